@@ -1,0 +1,47 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.rowshard</groupId>
+    <artifactId>rowshard-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>rowshard-cli</artifactId>
+  <description>The rowshard command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-benchmark</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
+</project>
