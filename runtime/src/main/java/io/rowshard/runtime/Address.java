@@ -1,0 +1,24 @@
+package io.rowshard.runtime;
+
+import com.google.common.net.HostAndPort;
+
+/** A TCP endpoint. The host is resolved at each connection attempt. */
+public record Address(String host, int port) {
+  /**
+   * Parses {@code host:port}.
+   *
+   * @throws IllegalArgumentException if {@code text} has another form
+   */
+  public static Address parse(String text) {
+    HostAndPort parsed = HostAndPort.fromString(text.strip());
+    if (!parsed.hasPort() || parsed.getHost().isEmpty()) {
+      throw new IllegalArgumentException("address '" + text + "' must have the form host:port");
+    }
+    return new Address(parsed.getHost(), parsed.getPort());
+  }
+
+  @Override
+  public String toString() {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+}

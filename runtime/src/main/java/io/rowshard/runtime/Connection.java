@@ -1,0 +1,45 @@
+package io.rowshard.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+
+/** An ordered stream of frames in each direction. Any suffix of either stream may be lost. */
+public interface Connection {
+  /** The size of the big-endian length that precedes each frame's content. */
+  int LENGTH_BYTES = 4;
+
+  /** Receives one connection's events. No method is called from within a call to the connection. */
+  interface Handler {
+    /** Reports that an outbound connection is established. Before this, no byte has been sent. */
+    default void onOpen() {}
+
+    /**
+     * Delivers a frame's content, without its length. The buffer is valid only during the call:
+     * copy what must outlive it.
+     */
+    void onFrame(ByteBuf frame);
+
+    /**
+     * Reports the end of the connection, once, unless {@link Connection#close} was called first.
+     *
+     * @param cause a {@link java.net.ConnectException} only if the peer's host refused the
+     *     connection; an {@link javax.net.ssl.SSLException} if a certificate was refused
+     */
+    void onClose(IOException cause);
+  }
+
+  /**
+   * Sends a frame now and takes ownership of the buffer. Its first {@link #LENGTH_BYTES} readable
+   * bytes hold the length of the rest. A closed connection discards the frame.
+   */
+  void send(ByteBuf frame);
+
+  /** Returns the bytes passed to {@link #send} that the operating system has not accepted yet. */
+  long getPendingBytes();
+
+  /** Returns the peer's identity. Valid once the connection is open. */
+  PeerIdentity getPeerIdentity();
+
+  /** Closes the connection. Its handler receives no further event. */
+  void close();
+}

@@ -1,0 +1,34 @@
+package io.rowshard.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.function.Function;
+
+/** Length-delimited frames over TCP. Confined to one {@link EventLoop}, as are all callbacks. */
+public interface Network {
+  /** The largest frame on a connection that this process opened. */
+  int MAX_FRAME_BYTES = 64 << 20;
+
+  /** An open port. */
+  interface Listener {
+    /** Closes the port and every connection that it accepted. */
+    void close();
+  }
+
+  /**
+   * Starts to connect. Frames may be sent at once; they are queued until the connection opens. A
+   * failure is reported to {@code handler} later, never during this call.
+   */
+  Connection connect(Address address, Connection.Handler handler);
+
+  /**
+   * Accepts connections, each after its TLS handshake. A frame above {@code maxFrameBytes} closes
+   * its connection.
+   */
+  Listener listen(
+      Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
+      throws IOException;
+
+  /** Returns the thread-safe allocator of frames and other short-lived buffers. */
+  ByteBufAllocator getAllocator();
+}
