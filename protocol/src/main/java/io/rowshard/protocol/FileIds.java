@@ -1,0 +1,16 @@
+package io.rowshard.protocol;
+
+/** A file ID holds the ID of the log that created the file above a counter of that log. */
+public final class FileIds {
+  private static final int COUNTER_BITS = 36;
+
+  private FileIds() {}
+
+  public static long getFirstFileId(int logId) {
+    return (long) logId << COUNTER_BITS;
+  }
+
+  public static int getLogId(long fileId) {
+    return (int) (fileId >>> COUNTER_BITS);
+  }
+}

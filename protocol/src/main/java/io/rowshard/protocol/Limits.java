@@ -1,0 +1,26 @@
+package io.rowshard.protocol;
+
+/** The stated limits. Clients refuse input beyond them at once, and servers check them again. */
+public final class Limits {
+  public static final int MAX_ROW_KEY_BYTES = 4 << 10;
+  public static final int MAX_COLUMN_NAME_BYTES = 1 << 10;
+  public static final int MAX_IDEMPOTENCY_KEY_BYTES = 1 << 10;
+  public static final int MAX_CELL_BYTES = 10 << 20;
+
+  /** The limit on a mutation's encoding. */
+  public static final int MAX_MUTATION_BYTES = 16 << 20;
+
+  /** The limit on a client's request. */
+  public static final int MAX_FRAME_BYTES = 32 << 20;
+
+  /** The largest row that a get or scan returns. */
+  public static final int MAX_ROW_BYTES = 48 << 20;
+
+  /** The longest delivery timeout, which bounds how long a server remembers a session. */
+  public static final long MAX_DELIVERY_TIMEOUT_MILLIS = 3_600_000;
+
+  /** How long an unacknowledged outcome is kept past its mutation's deadline. */
+  public static final long OUTCOME_RETENTION_MILLIS = 600_000;
+
+  private Limits() {}
+}

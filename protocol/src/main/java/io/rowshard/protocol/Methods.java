@@ -1,0 +1,88 @@
+package io.rowshard.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FileIdList;
+import io.rowshard.protocol.proto.FlushRangesRequest;
+import io.rowshard.protocol.proto.FlushRangesResponse;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
+import io.rowshard.protocol.proto.GetMetricsRequest;
+import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.PingResponse;
+import io.rowshard.protocol.proto.ProbeRequest;
+import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.RegisterResponse;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.runtime.PeerIdentity.Role;
+
+/** The calls between clients, servers and coordinators. IDs from 64 belong to the segment store. */
+public final class Methods {
+  // Served on a server's client port.
+
+  /** See {@link WriteRequest} and {@link WriteOutcome}. Any failure is indeterminate. */
+  public static final Method<ByteBuf, ByteBuf> WRITE =
+      new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW);
+
+  /** The response is the row's cell block, which is empty if the row does not exist. */
+  public static final Method<GetRequest, ByteBuf> GET =
+      new Method<>(2, "Get", Role.CLIENT, Codec.of(GetRequest.parser()), Codec.RAW);
+
+  /** The response is a {@link ScanPage}. */
+  public static final Method<ScanRequest, ByteBuf> SCAN =
+      new Method<>(3, "Scan", Role.CLIENT, Codec.of(ScanRequest.parser()), Codec.RAW);
+
+  public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
+      new Method<>(4, "GetMap", Role.CLIENT, Codec.of(GetMapRequest.parser()), Codec.of(GetMapResponse.parser()));
+
+  public static final Method<FlushRangesRequest, FlushRangesResponse> FLUSH_RANGES =
+      new Method<>(5, "FlushRanges", Role.ADMIN, Codec.of(FlushRangesRequest.parser()), Codec.of(FlushRangesResponse.parser()));
+
+  // Served on a server's client port and by coordinators.
+
+  public static final Method<AdminRequest, AdminResponse> ADMIN =
+      new Method<>(6, "Admin", Role.ADMIN, Codec.of(AdminRequest.parser()), Codec.of(AdminResponse.parser()));
+
+  /** A standby coordinator answers this too. */
+  public static final Method<GetMetricsRequest, GetMetricsResponse> GET_METRICS =
+      new Method<>(7, "GetMetrics", Role.ADMIN, Codec.of(GetMetricsRequest.parser()), Codec.of(GetMetricsResponse.parser()));
+
+  // Served by the active coordinator.
+
+  public static final Method<RegisterRequest, RegisterResponse> REGISTER =
+      new Method<>(16, "Register", Role.NODE, Codec.of(RegisterRequest.parser()), Codec.of(RegisterResponse.parser()));
+
+  public static final Method<WatchRequest, WatchResponse> WATCH =
+      new Method<>(17, "Watch", Role.NODE, Codec.of(WatchRequest.parser()), Codec.of(WatchResponse.parser()));
+
+  public static final Method<CommitRequest, CommitResponse> COMMIT =
+      new Method<>(18, "Commit", Role.NODE, Codec.of(CommitRequest.parser()), Codec.of(CommitResponse.parser()));
+
+  public static final Method<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
+      new Method<>(19, "Heartbeat", Role.NODE, Codec.of(HeartbeatRequest.parser()), Codec.of(HeartbeatResponse.parser()));
+
+  public static final Method<FileIdList, FileIdList> FIND_GARBAGE =
+      new Method<>(20, "FindGarbage", Role.NODE, Codec.of(FileIdList.parser()), Codec.of(FileIdList.parser()));
+
+  // Served on a server's peer port.
+
+  public static final Method<Empty, PingResponse> PING =
+      new Method<>(32, "Ping", Role.NODE, Codec.of(Empty.parser()), Codec.of(PingResponse.parser()));
+
+  public static final Method<ProbeRequest, ProbeResponse> PROBE =
+      new Method<>(33, "Probe", Role.NODE, Codec.of(ProbeRequest.parser()), Codec.of(ProbeResponse.parser()));
+
+  private Methods() {}
+}

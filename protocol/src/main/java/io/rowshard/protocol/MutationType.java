@@ -1,0 +1,40 @@
+package io.rowshard.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of sequenced operation, and the meaning of each one's cell values. */
+public enum MutationType {
+  PUT(1),
+  /** The values are empty. With no cell, the whole row is deleted. */
+  DELETE(2),
+  /** Each value is an 8-byte delta. */
+  INCREMENT(3),
+  /** Each value is a suffix. */
+  APPEND(4),
+  /**
+   * Asks for the outcome of an earlier increment or append, and bars it from applying later. Its
+   * one cell has an empty name, and holds that mutation's sequence and deadline, 8 bytes each.
+   */
+  RESOLVE(5);
+
+  private static final MutationType[] VALUES = values();
+
+  private final int id;
+
+  MutationType(int id) {
+    this.id = id;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public static @Nullable MutationType fromId(int id) {
+    return id >= 1 && id <= VALUES.length ? VALUES[id - 1] : null;
+  }
+
+  /** Returns whether the mutation depends on the row's current cells. */
+  public boolean isReadModifyWrite() {
+    return this == INCREMENT || this == APPEND;
+  }
+}

@@ -1,0 +1,71 @@
+package io.rowshard.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+
+/**
+ * The server's answer to one attempt of one mutation.
+ *
+ * <pre>
+ * response: mapVersion:u64  wallClockMillis:u64  retryAfterMillis:u32  entry*
+ * entry:    sequence:u64  outcome:u8  payloadLength:u32  payload
+ * </pre>
+ *
+ * A response has one entry for each mutation. Entries of one range are in sequence order; ranges may
+ * be in any order. A <em>refusal</em> says only that this attempt had no effect. Every later mutation
+ * in its batch is refused too.
+ */
+public enum WriteOutcome {
+  /**
+   * Applied once and committed. An increment's payload is its new values, 8 bytes for each cell in
+   * order. For a resolve: the original was saved.
+   */
+  SAVED(1),
+  /**
+   * Never applied, by any attempt. The payload is a UTF-8 message. For a resolve: the original was
+   * not applied and never will be.
+   */
+  REJECTED(2),
+  /** Only for a resolve: the original's outcome may have expired. */
+  UNKNOWN(3),
+  /** A refusal: the server does not own the range in that epoch. Either map may be the older. */
+  WRONG_OWNER(4),
+  /**
+   * A refusal: the range is opening or closing, the server is overloaded, or an earlier mutation of
+   * the batch was refused. Retry after the response's hint. A payload is a UTF-8 reason.
+   */
+  RETRY(5),
+  /**
+   * A refusal that retries will not cure: a missing grant, a full cluster, or a deadline that is too
+   * old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
+   * applied only if it has no unanswered attempt.
+   */
+  REFUSED(6);
+
+  public static final int RESPONSE_HEADER_BYTES = 20;
+  public static final int ENTRY_HEADER_BYTES = 13;
+
+  private static final WriteOutcome[] VALUES = values();
+
+  private final int id;
+
+  WriteOutcome(int id) {
+    this.id = id;
+  }
+
+  public static WriteOutcome fromId(int id) throws IOException {
+    if (id < 1 || id > VALUES.length) {
+      throw new IOException("unknown write outcome " + id);
+    }
+    return VALUES[id - 1];
+  }
+
+  public boolean isRefusal() {
+    return id >= WRONG_OWNER.id;
+  }
+
+  /** Appends an entry with this outcome to a response. */
+  public void writeEntry(ByteBuf target, long sequence, byte[] payload) {
+    target.writeLong(sequence).writeByte(id).writeInt(payload.length).writeBytes(payload);
+  }
+}

@@ -1,0 +1,83 @@
+package io.rowshard.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.rpc.Codec;
+import java.io.IOException;
+
+/**
+ * The flat encoding of a multi-row write.
+ *
+ * <pre>
+ * request: urgent:u8  sessionHigh:u64  sessionLow:u64  batch*
+ * batch:   rangeId:u64  epoch:u32  unknownCount:u32  mutationCount:u32
+ *          unknownSequence:u64*  mutation+
+ * </pre>
+ *
+ * A batch holds a prefix of the session's unresolved mutations for one range, in sequence order. It
+ * acknowledges the outcome of every lower sequence, except the ascending {@code unknownSequence}
+ * list. An urgent request does not wait for the log's group interval.
+ */
+public final class WriteRequest {
+  public static final int HEADER_BYTES = 17;
+  public static final int BATCH_HEADER_BYTES = 20;
+
+  /** Encodes a body unchanged, and checks its framing when decoding. */
+  static final Codec<ByteBuf> CODEC =
+      new Codec<>() {
+        @Override
+        public int estimateSize(ByteBuf value) {
+          return RAW.estimateSize(value);
+        }
+
+        @Override
+        public void encode(ByteBuf value, ByteBuf target) {
+          RAW.encode(value, target);
+        }
+
+        @Override
+        public ByteBuf decode(ByteBuf source) throws IOException {
+          checkFraming(source);
+          return source;
+        }
+      };
+
+  private WriteRequest() {}
+
+  public static void writeHeader(ByteBuf target, boolean urgent, long sessionHigh, long sessionLow) {
+    target.writeBoolean(urgent).writeLong(sessionHigh).writeLong(sessionLow);
+  }
+
+  /** Appends a batch's header. The caller appends the unknown sequences and the mutations. */
+  public static void writeBatchHeader(
+      ByteBuf target, long rangeId, int epoch, int unknownCount, int mutationCount) {
+    target.writeLong(rangeId).writeInt(epoch).writeInt(unknownCount).writeInt(mutationCount);
+  }
+
+  private static void checkFraming(ByteBuf body) throws IOException {
+    int endOffset = body.writerIndex();
+    int offset = body.readerIndex() + HEADER_BYTES;
+    while (offset <= endOffset - BATCH_HEADER_BYTES) {
+      int unknownCount = body.getInt(offset + 12);
+      int mutationCount = body.getInt(offset + 16);
+      offset += BATCH_HEADER_BYTES;
+      if (unknownCount < 0 || unknownCount > (endOffset - offset) / 8 || mutationCount < 1) {
+        throw new IOException(
+            "batch has unknownCount " + unknownCount + " and mutationCount " + mutationCount);
+      }
+      offset += unknownCount * Long.BYTES;
+      long previousSequence = 0;
+      for (int i = 0; i < mutationCount; i++) {
+        int length = MutationView.checkFraming(body, offset, endOffset);
+        long sequence = body.getLong(offset + MutationView.SEQUENCE_OFFSET);
+        if (sequence <= previousSequence) {
+          throw new IOException("sequence " + sequence + " follows " + previousSequence);
+        }
+        previousSequence = sequence;
+        offset += length;
+      }
+    }
+    if (offset != endOffset) {
+      throw new IOException("request of " + body.readableBytes() + " bytes is truncated");
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.rowshard.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.runtime.Connection;
+import java.io.IOException;
+
+/**
+ * The header of every frame: {@code length:u32 version:u8 tag:u8 callId:u32}, then the body. A
+ * request's tag is its method. A response's tag is {@link #OK}, or an error code whose body is a
+ * UTF-8 message.
+ */
+final class Frames {
+  static final int OK = 0;
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = Connection.LENGTH_BYTES + 6;
+
+  private Frames() {}
+
+  static <T> ByteBuf encode(
+      ByteBufAllocator allocator, int tag, int callId, Codec<T> codec, T body) {
+    ByteBuf frame = allocator.ioBuffer(HEADER_BYTES + codec.estimateSize(body));
+    frame.writeInt(0).writeByte(VERSION).writeByte(tag).writeInt(callId);
+    codec.encode(body, frame);
+    return frame.setInt(0, frame.readableBytes() - Connection.LENGTH_BYTES);
+  }
+
+  /** Checks the version and returns the tag. The call ID is next. */
+  static int readTag(ByteBuf frame) throws IOException {
+    int version = frame.readUnsignedByte();
+    if (version != VERSION) {
+      throw new IOException("frame has version " + version + ", expected " + VERSION);
+    }
+    return frame.readUnsignedByte();
+  }
+}

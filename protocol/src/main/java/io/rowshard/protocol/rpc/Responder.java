@@ -1,0 +1,59 @@
+package io.rowshard.protocol.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.PeerIdentity;
+import java.io.IOException;
+
+/** Answers one call, at most once. An answer to a closed connection is discarded. */
+public final class Responder<R> {
+  private final RpcServer.Peer peer;
+  private final Codec<R> codec;
+  private final int callId;
+
+  Responder(RpcServer.Peer peer, Codec<R> codec, int callId) {
+    this.peer = peer;
+    this.codec = codec;
+    this.callId = callId;
+  }
+
+  public PeerIdentity getCaller() {
+    return peer.getIdentity();
+  }
+
+  public boolean isConnected() {
+    return peer.isConnected();
+  }
+
+  /** Sends {@code response}, which is encoded before this returns. */
+  public void respond(R response) {
+    peer.send(Frames.OK, callId, codec, response);
+  }
+
+  public void fail(Code code, String message) {
+    peer.send(code.id, callId, Codec.RAW, Unpooled.wrappedBuffer(message.getBytes(UTF_8)));
+  }
+
+  /** Forwards a failure. A nested call's transport failure becomes {@link Code#UNAVAILABLE}. */
+  public void fail(IOException failure) {
+    Code code = RpcException.getCode(failure);
+    fail(
+        switch (code) {
+          case TIMEOUT, DISCONNECTED, UNREACHABLE, REFUSED -> Code.UNAVAILABLE;
+          default -> code;
+        },
+        String.valueOf(failure.getMessage()));
+  }
+
+  /** Closes the connection, which leaves the outcome of all its calls indeterminate. */
+  public void disconnect() {
+    peer.close();
+  }
+
+  /** Replaces the task that runs if the peer closes this call's connection. */
+  public void setDisconnectListener(Runnable listener) {
+    peer.setDisconnectListener(listener);
+  }
+}

@@ -1,0 +1,195 @@
+package io.rowshard.protocol.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one peer over at most one connection, which opens on demand. Requests are sent in call
+ * order and never repeated. Confined to the event loop.
+ *
+ * <p>If a call times out and nothing has arrived since it was sent, the connection is closed and
+ * its other calls fail, so that a dead connection is never reused.
+ */
+public final class RpcChannel {
+  private final EventLoop loop;
+  private final Network network;
+  private final Address address;
+  private final Int2ObjectLinkedOpenHashMap<Call<?>> calls = new Int2ObjectLinkedOpenHashMap<>(2);
+  private @Nullable Connection connection;
+  private boolean open;
+  private int nextCallId;
+  private long receivedFrameCount;
+
+  // One timer serves all calls and is left to expire, so a prompt response costs no timer operation.
+  private EventLoop.@Nullable Timer timer;
+  private long timerDeadlineNanos;
+
+  private static final class Call<R> extends CompletableFuture<R> {
+    final int callId;
+    final Method<?, R> method;
+    final long deadlineNanos;
+    final long receivedFrameCountAtSend;
+
+    Call(int callId, Method<?, R> method, long deadlineNanos, long receivedFrameCountAtSend) {
+      this.callId = callId;
+      this.method = method;
+      this.deadlineNanos = deadlineNanos;
+      this.receivedFrameCountAtSend = receivedFrameCountAtSend;
+    }
+  }
+
+  public RpcChannel(EventLoop loop, Network network, Address address) {
+    this.loop = loop;
+    this.network = network;
+    this.address = address;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  /** Returns whether the connection is established. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** Returns the request bytes that wait for the peer to read. */
+  public long getPendingBytes() {
+    return connection == null ? 0 : connection.getPendingBytes();
+  }
+
+  /**
+   * Sends {@code request}, which is encoded before this returns. The future completes later, with
+   * the response or an {@link RpcException}.
+   */
+  public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, long timeoutNanos) {
+    if (connection == null) {
+      connection = network.connect(address, new ResponseHandler());
+    }
+    long deadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
+    Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, receivedFrameCount);
+    calls.put(call.callId, call);
+    connection.send(
+        Frames.encode(
+            network.getAllocator(), method.id(), call.callId, method.requestCodec(), request));
+    scheduleTimeout(deadlineNanos);
+    return call;
+  }
+
+  /** Closes the connection and fails its calls. A later call opens a new connection. */
+  public void disconnect() {
+    disconnect(new IOException("closed locally"));
+  }
+
+  private void disconnect(IOException cause) {
+    Code code;
+    if (open) {
+      code = Code.DISCONNECTED;
+    } else if (cause instanceof SSLException) {
+      code = Code.PERMISSION_DENIED;
+    } else {
+      code = cause instanceof ConnectException ? Code.REFUSED : Code.UNREACHABLE;
+    }
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    open = false;
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    List<Call<?>> failedCalls = List.copyOf(calls.values());
+    calls.clear();
+    for (Call<?> call : failedCalls) {
+      call.completeExceptionally(
+          new RpcException(code, describe(call) + " failed: " + cause.getMessage(), cause));
+    }
+  }
+
+  private void scheduleTimeout(long deadlineNanos) {
+    if (timer != null) {
+      if (timerDeadlineNanos <= deadlineNanos) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerDeadlineNanos = deadlineNanos;
+    timer = loop.schedule(deadlineNanos - loop.getMonotonicNanos(), this::expireCalls);
+  }
+
+  private void expireCalls() {
+    timer = null;
+    long nowNanos = loop.getMonotonicNanos();
+    for (Call<?> call : List.copyOf(calls.values())) {
+      if (!calls.containsKey(call.callId)) {
+        continue;
+      }
+      if (call.deadlineNanos > nowNanos) {
+        scheduleTimeout(call.deadlineNanos);
+        continue;
+      }
+      calls.remove(call.callId);
+      Code code = open ? Code.TIMEOUT : Code.UNREACHABLE;
+      if (call.receivedFrameCountAtSend == receivedFrameCount) {
+        disconnect(new IOException("the peer is silent"));
+      }
+      call.completeExceptionally(new RpcException(code, describe(call) + " timed out"));
+    }
+  }
+
+  private String describe(Call<?> call) {
+    return call.method.name() + " to " + address;
+  }
+
+  private final class ResponseHandler implements Connection.Handler {
+    @Override
+    public void onOpen() {
+      open = true;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      receivedFrameCount++;
+      try {
+        int tag = Frames.readTag(frame);
+        Call<?> call = calls.get(frame.readInt());
+        if (call != null) {
+          complete(call, tag, frame);
+        }
+      } catch (IOException | IndexOutOfBoundsException e) {
+        disconnect(new IOException("malformed response: " + e.getMessage(), e));
+      }
+    }
+
+    private <R> void complete(Call<R> call, int tag, ByteBuf body) throws IOException {
+      if (tag == Frames.OK) {
+        R response = call.method.responseCodec().decode(body);
+        calls.remove(call.callId);
+        call.complete(response);
+      } else {
+        RpcException failure = new RpcException(Code.fromId(tag), body.toString(UTF_8));
+        calls.remove(call.callId);
+        call.completeExceptionally(failure);
+      }
+    }
+
+    @Override
+    public void onClose(IOException cause) {
+      disconnect(cause);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.rowshard.protocol.rpc;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A failed call. It has no stack trace, because failures are routine and the code names them. */
+public final class RpcException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  /** The cause of a failure. */
+  public enum Code {
+    /** No response came in time. The call may have run, or may still run. */
+    TIMEOUT(1),
+    /** The connection ended after the request may have been sent. */
+    DISCONNECTED(2),
+    /** The connection never opened, so the request was not sent. */
+    UNREACHABLE(3),
+    /** As {@link #UNREACHABLE}, and the host said that no process listens on the port. */
+    REFUSED(4),
+    /** The request can never succeed. */
+    INVALID_ARGUMENT(5),
+    PERMISSION_DENIED(6),
+    NOT_FOUND(7),
+    ALREADY_EXISTS(8),
+    /** The peer cannot serve the request now. Retry later. */
+    UNAVAILABLE(9),
+    /** The server does not own the range in the request's epoch. */
+    WRONG_OWNER(10),
+    /** The coordinator is a standby. */
+    NOT_ACTIVE(11),
+    /** The log segment accepts no more appends. */
+    FENCED(12),
+    DISK_FULL(13),
+    /** A checksum does not match. */
+    CORRUPT(14),
+    /** Any other I/O error on the peer. */
+    IO_ERROR(15);
+
+    final int id;
+
+    Code(int id) {
+      this.id = id;
+    }
+
+    static Code fromId(int id) throws IOException {
+      for (Code code : values()) {
+        if (code.id == id) {
+          return code;
+        }
+      }
+      throw new IOException("unknown error code " + id);
+    }
+  }
+
+  private final Code code;
+
+  public RpcException(Code code, String message) {
+    this(code, message, null);
+  }
+
+  public RpcException(Code code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  /** Returns the code of {@code failure}, which is {@link Code#IO_ERROR} for other exceptions. */
+  public static Code getCode(IOException failure) {
+    return failure instanceof RpcException rpcFailure ? rpcFailure.code : Code.IO_ERROR;
+  }
+
+  public Code getCode() {
+    return code;
+  }
+
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+}

@@ -1,0 +1,140 @@
+package io.rowshard.protocol.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dispatches one port's requests, in arrival order, after checking the caller's role. A malformed
+ * request, or a peer that stops reading responses, closes that connection alone.
+ */
+public final class RpcServer {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+  /** Serves one method. */
+  public interface Handler<Q, R> {
+    void handle(Q request, Responder<R> responder);
+  }
+
+  private record Binding<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
+
+  private final Network network;
+  private final long maxPendingBytes;
+  private final @Nullable Binding<?, ?>[] bindings = new Binding<?, ?>[256];
+
+  /** A connection is closed when a response would queue behind {@code maxPendingBytes}. */
+  public RpcServer(Network network, long maxPendingBytes) {
+    this.network = network;
+    this.maxPendingBytes = maxPendingBytes;
+  }
+
+  public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+    checkState(bindings[method.id()] == null, "method id %s is registered twice", method.id());
+    bindings[method.id()] = new Binding<>(method, handler);
+  }
+
+  public Network.Listener listen(Address address, int maxFrameBytes) throws IOException {
+    return network.listen(address, maxFrameBytes, Peer::new);
+  }
+
+  /** One accepted connection. */
+  final class Peer implements Connection.Handler {
+    private final Connection connection;
+    private boolean connected = true;
+    private @Nullable Runnable disconnectListener;
+
+    private Peer(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      int methodId;
+      int callId;
+      try {
+        methodId = Frames.readTag(frame);
+        callId = frame.readInt();
+      } catch (IOException | IndexOutOfBoundsException e) {
+        reject("malformed header: " + e.getMessage());
+        return;
+      }
+      Binding<?, ?> binding = bindings[methodId];
+      if (binding == null) {
+        reject("unknown method id " + methodId);
+      } else {
+        dispatch(binding, callId, frame);
+      }
+    }
+
+    private <Q, R> void dispatch(Binding<Q, R> binding, int callId, ByteBuf body) {
+      Method<Q, R> method = binding.method();
+      Responder<R> responder = new Responder<>(this, method.responseCodec(), callId);
+      PeerIdentity caller = getIdentity();
+      if (!caller.role().includes(method.requiredRole())) {
+        responder.fail(
+            Code.PERMISSION_DENIED,
+            "%s needs role %s, but certificate '%s' has role %s"
+                .formatted(method.name(), method.requiredRole(), caller.name(), caller.role()));
+        return;
+      }
+      Q request;
+      try {
+        request = method.requestCodec().decode(body);
+      } catch (IOException | IndexOutOfBoundsException e) {
+        reject("malformed " + method.name() + " request: " + e.getMessage());
+        return;
+      }
+      binding.handler().handle(request, responder);
+    }
+
+    <T> void send(int tag, int callId, Codec<T> codec, T body) {
+      if (!connected) {
+        return;
+      }
+      if (connection.getPendingBytes() > maxPendingBytes) {
+        reject("the peer has not read " + connection.getPendingBytes() + " bytes of responses");
+      } else {
+        connection.send(Frames.encode(network.getAllocator(), tag, callId, codec, body));
+      }
+    }
+
+    private void reject(String reason) {
+      LOG.warn("Closing a connection of '{}': {}", getIdentity().name(), reason);
+      close();
+    }
+
+    void close() {
+      connected = false;
+      connection.close();
+    }
+
+    @Override
+    public void onClose(IOException cause) {
+      connected = false;
+      if (disconnectListener != null) {
+        disconnectListener.run();
+      }
+    }
+
+    boolean isConnected() {
+      return connected;
+    }
+
+    PeerIdentity getIdentity() {
+      return connection.getPeerIdentity();
+    }
+
+    void setDisconnectListener(Runnable listener) {
+      disconnectListener = listener;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.rowshard.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.FileInfo;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Immutable files of opaque bytes with three replicas. Confined to the event loop, where every future
+ * completes in bounded time. Failures are {@link java.io.IOException}s.
+ */
+public interface RunFiles {
+  /** Writes one new file. After a failure, close it and start another, which avoids the cause. */
+  interface Writer {
+    /**
+     * Appends a chunk of any size, preferably about 1 MiB, and releases it. The future completes when
+     * the writer has room for another chunk.
+     */
+    CompletableFuture<Void> append(ByteBuf chunk);
+
+    /** Appends the last chunk, and completes when the file is durable on three machines. */
+    CompletableFuture<FileInfo> finish(ByteBuf lastChunk);
+
+    /**
+     * Ends the file's protection from garbage collection. Call it once the file is in the manifest
+     * that the range's store reports, or is abandoned.
+     */
+    void close();
+  }
+
+  /** How urgent a read is. */
+  enum Priority {
+    /** A client waits for it, so a late replica is abandoned quickly. */
+    FOREGROUND,
+    BACKGROUND
+  }
+
+  Writer createWriter();
+
+  /**
+   * Reads verified bytes from any intact replica. The caller releases the buffer. It may read the
+   * buffer from any thread.
+   */
+  CompletableFuture<ByteBuf> read(FileInfo file, long offset, int length, Priority priority);
+
+  /**
+   * Returns whether {@code file} should be copied to a new file: a replica is missing or corrupt, or
+   * its server has been down too long or is being decommissioned. This does no I/O itself, but may
+   * start checks that a later call reflects. Call it for each run every few seconds.
+   */
+  boolean needsRepair(FileInfo file);
+
+  /** Returns whether fewer than three machines have room for a new run because disks are full. */
+  boolean isClusterFull();
+}

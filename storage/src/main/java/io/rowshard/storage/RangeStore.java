@@ -1,0 +1,96 @@
+package io.rowshard.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.RunInfo;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one range. It knows nothing of sessions, the log or ownership. Confined to the event
+ * loop, where its futures complete. Expected failures are {@link java.io.IOException}s.
+ */
+public interface RangeStore {
+  /** The result of {@link #apply}. */
+  sealed interface Result {
+    /** The mutation needs cells that are in runs: {@link #load} them, and apply it again. */
+    record NeedsLoad() implements Result {}
+
+    /**
+     * The mutation was applied, or its idempotency key shows that it was applied before.
+     *
+     * @param values an increment's new values, 8 bytes for each cell; otherwise empty
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Applied(byte[] values) implements Result {}
+
+    /** The mutation had no effect, because of the row's current cells. */
+    record Rejected(String reason) implements Result {}
+  }
+
+  /**
+   * Applies a valid put, delete, increment or append, atomically. Only for {@link Result.Applied}, it
+   * may append a redo record to {@code redo}: at most about 16 MiB, and sufficient for {@link #replay}
+   * to repeat the effect without reading a run.
+   */
+  Result apply(MutationView mutation, ByteBuf redo);
+
+  /**
+   * Reads what {@code mutation} needs from runs, if anything; the view is not used after the call.
+   * Concurrent loads of one row share the read. An {@link #apply} from the future's completion
+   * normally succeeds, but may ask for another load.
+   */
+  CompletableFuture<Void> load(MutationView mutation);
+
+  /**
+   * Repeats redo records in order, on a background thread, before any other use of the store. Each is
+   * the non-empty output of one {@link #apply}, and needs no release.
+   */
+  CompletableFuture<Void> replay(List<ByteBuf> redoRecords);
+
+  /**
+   * Returns the row's cell block as it is during this call, or an empty buffer. Later mutations are
+   * never included. The caller releases the buffer.
+   */
+  CompletableFuture<ByteBuf> get(byte[] rowKey);
+
+  /**
+   * Returns a {@link io.rowshard.protocol.ScanPage} of {@code [startKey, endKey)}, cut at the range's
+   * end, as it is during this call. The caller releases the buffer.
+   */
+  CompletableFuture<ByteBuf> scan(byte[] startKey, byte[] endKey, int rowLimit, int byteLimit);
+
+  /**
+   * Freezes the memtable during this call, and writes it with {@code checkpoint} as a new run, even if
+   * it is empty. Failed writes are retried until the store is closed. The future completes in the
+   * same event loop task in which {@link #getRuns} gains the run. One flush runs at a time.
+   *
+   * @param checkpoint opaque state that belongs with exactly this data
+   */
+  CompletableFuture<Void> flush(byte[] checkpoint);
+
+  /** Returns, once, the checkpoint of the last flush before the store opened, or an empty array. */
+  byte[] takeCheckpoint();
+
+  /** Returns the current runs, oldest first. Each is durable on three machines. */
+  List<RunInfo> getRuns();
+
+  /** Completes when no compaction is running or due, or the store is closed. */
+  CompletableFuture<Void> awaitCompactions();
+
+  /** Returns the memory of the memtable that takes writes. */
+  long getActiveMemtableBytes();
+
+  /** Returns an estimate of the bytes of runs that lie within the range's bounds. */
+  long getStoredBytes();
+
+  /** Finds a row key, above the start key, that halves the stored data; null if there is none. */
+  CompletableFuture<byte @Nullable []> findSplitKey();
+
+  /**
+   * Stops background work and frees memory; reads in progress still complete or fail. {@link #getRuns}
+   * stays valid and never changes again. An unfinished flush never completes.
+   */
+  void close();
+}

@@ -1,0 +1,33 @@
+package io.rowshard.storage;
+
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.segment.RunFiles;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What one server's ranges share: memtable memory, the cache, and the scheduling of compaction,
+ * expiry and repair. It lives as long as the process, and is confined to the server's event loop.
+ */
+public interface StorageEngine {
+  /**
+   * Opens a store over the runs of {@code range}'s manifest. It fails with an {@link
+   * java.io.IOException} if the newest checkpoint cannot be read.
+   *
+   * @param table returns the table's current options
+   * @param onRunsChanged runs after each change of {@link RangeStore#getRuns}
+   */
+  CompletableFuture<RangeStore> open(
+      RangeRecord range, Supplier<TableInfo> table, RunFiles files, Runnable onRunsChanged);
+
+  /** Returns the memory of all memtables, including those being flushed. */
+  long getMemtableBytes();
+
+  /** Returns 0 while compaction keeps up, rising smoothly to 1, at which writes should stop. */
+  double getCompactionPressure();
+
+  long getCompactionBacklogBytes();
+
+  int getRepairBacklogRunCount();
+}
