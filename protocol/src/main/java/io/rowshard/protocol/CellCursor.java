@@ -5,8 +5,8 @@ import io.netty.buffer.Unpooled;
 
 /**
  * A reusable cursor over a cell block, the encoding of cells in mutations, memtables, runs and read
- * responses. A block is a sequence of {@code nameLength:u16 valueLength:u32 name value}, in strictly
- * ascending unsigned order of name.
+ * responses. A block is a sequence of {@code nameLength:u16 valueLength:u32 name value}, in
+ * strictly ascending unsigned order of name.
  */
 public final class CellCursor {
   public static final int HEADER_BYTES = 6;

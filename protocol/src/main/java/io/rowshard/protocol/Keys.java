@@ -8,7 +8,12 @@ public final class Keys {
   private Keys() {}
 
   public static int compare(
-      ByteBuf left, int leftOffset, int leftLength, ByteBuf right, int rightOffset, int rightLength) {
+      ByteBuf left,
+      int leftOffset,
+      int leftLength,
+      ByteBuf right,
+      int rightOffset,
+      int rightLength) {
     int commonLength = Math.min(leftLength, rightLength);
     int index = 0;
     for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {

@@ -45,44 +45,95 @@ public final class Methods {
       new Method<>(3, "Scan", Role.CLIENT, Codec.of(ScanRequest.parser()), Codec.RAW);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
-      new Method<>(4, "GetMap", Role.CLIENT, Codec.of(GetMapRequest.parser()), Codec.of(GetMapResponse.parser()));
+      new Method<>(
+          4,
+          "GetMap",
+          Role.CLIENT,
+          Codec.of(GetMapRequest.parser()),
+          Codec.of(GetMapResponse.parser()));
 
   public static final Method<FlushRangesRequest, FlushRangesResponse> FLUSH_RANGES =
-      new Method<>(5, "FlushRanges", Role.ADMIN, Codec.of(FlushRangesRequest.parser()), Codec.of(FlushRangesResponse.parser()));
+      new Method<>(
+          5,
+          "FlushRanges",
+          Role.ADMIN,
+          Codec.of(FlushRangesRequest.parser()),
+          Codec.of(FlushRangesResponse.parser()));
 
   // Served on a server's client port and by coordinators.
 
   public static final Method<AdminRequest, AdminResponse> ADMIN =
-      new Method<>(6, "Admin", Role.ADMIN, Codec.of(AdminRequest.parser()), Codec.of(AdminResponse.parser()));
+      new Method<>(
+          6,
+          "Admin",
+          Role.ADMIN,
+          Codec.of(AdminRequest.parser()),
+          Codec.of(AdminResponse.parser()));
 
   /** A standby coordinator answers this too. */
   public static final Method<GetMetricsRequest, GetMetricsResponse> GET_METRICS =
-      new Method<>(7, "GetMetrics", Role.ADMIN, Codec.of(GetMetricsRequest.parser()), Codec.of(GetMetricsResponse.parser()));
+      new Method<>(
+          7,
+          "GetMetrics",
+          Role.ADMIN,
+          Codec.of(GetMetricsRequest.parser()),
+          Codec.of(GetMetricsResponse.parser()));
 
   // Served by the active coordinator.
 
   public static final Method<RegisterRequest, RegisterResponse> REGISTER =
-      new Method<>(16, "Register", Role.NODE, Codec.of(RegisterRequest.parser()), Codec.of(RegisterResponse.parser()));
+      new Method<>(
+          16,
+          "Register",
+          Role.NODE,
+          Codec.of(RegisterRequest.parser()),
+          Codec.of(RegisterResponse.parser()));
 
   public static final Method<WatchRequest, WatchResponse> WATCH =
-      new Method<>(17, "Watch", Role.NODE, Codec.of(WatchRequest.parser()), Codec.of(WatchResponse.parser()));
+      new Method<>(
+          17,
+          "Watch",
+          Role.NODE,
+          Codec.of(WatchRequest.parser()),
+          Codec.of(WatchResponse.parser()));
 
   public static final Method<CommitRequest, CommitResponse> COMMIT =
-      new Method<>(18, "Commit", Role.NODE, Codec.of(CommitRequest.parser()), Codec.of(CommitResponse.parser()));
+      new Method<>(
+          18,
+          "Commit",
+          Role.NODE,
+          Codec.of(CommitRequest.parser()),
+          Codec.of(CommitResponse.parser()));
 
   public static final Method<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
-      new Method<>(19, "Heartbeat", Role.NODE, Codec.of(HeartbeatRequest.parser()), Codec.of(HeartbeatResponse.parser()));
+      new Method<>(
+          19,
+          "Heartbeat",
+          Role.NODE,
+          Codec.of(HeartbeatRequest.parser()),
+          Codec.of(HeartbeatResponse.parser()));
 
   public static final Method<FileIdList, FileIdList> FIND_GARBAGE =
-      new Method<>(20, "FindGarbage", Role.NODE, Codec.of(FileIdList.parser()), Codec.of(FileIdList.parser()));
+      new Method<>(
+          20,
+          "FindGarbage",
+          Role.NODE,
+          Codec.of(FileIdList.parser()),
+          Codec.of(FileIdList.parser()));
 
   // Served on a server's peer port.
 
   public static final Method<Empty, PingResponse> PING =
-      new Method<>(32, "Ping", Role.NODE, Codec.of(Empty.parser()), Codec.of(PingResponse.parser()));
+      new Method<>(
+          32, "Ping", Role.NODE, Codec.of(Empty.parser()), Codec.of(PingResponse.parser()));
 
   public static final Method<ProbeRequest, ProbeResponse> PROBE =
-      new Method<>(33, "Probe", Role.NODE, Codec.of(ProbeRequest.parser()), Codec.of(ProbeResponse.parser()));
+      new Method<>(
+          33,
+          "Probe",
+          Role.NODE,
+          Codec.of(ProbeRequest.parser()),
+          Codec.of(ProbeResponse.parser()));
 
   private Methods() {}
 }

@@ -10,8 +10,8 @@ import io.netty.buffer.ByteBuf;
  * row:  keyLength:u16  cellsLength:u32  key  cell block
  * </pre>
  *
- * The resume key extends to the end of the page. It is the next request's start key, and is empty if
- * the range has no more rows before the end key. A page may have a resume key and no row.
+ * The resume key extends to the end of the page. It is the next request's start key, and is empty
+ * if the range has no more rows before the end key. A page may have a resume key and no row.
  */
 public final class ScanPage {
   public static final int ROW_HEADER_BYTES = 6;

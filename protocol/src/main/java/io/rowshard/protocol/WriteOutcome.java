@@ -11,9 +11,9 @@ import java.io.IOException;
  * entry:    sequence:u64  outcome:u8  payloadLength:u32  payload
  * </pre>
  *
- * A response has one entry for each mutation. Entries of one range are in sequence order; ranges may
- * be in any order. A <em>refusal</em> says only that this attempt had no effect. Every later mutation
- * in its batch is refused too.
+ * A response has one entry for each mutation. Entries of one range are in sequence order; ranges
+ * may be in any order. A <em>refusal</em> says only that this attempt had no effect. Every later
+ * mutation in its batch is refused too.
  */
 public enum WriteOutcome {
   /**
@@ -36,8 +36,8 @@ public enum WriteOutcome {
    */
   RETRY(5),
   /**
-   * A refusal that retries will not cure: a missing grant, a full cluster, or a deadline that is too
-   * old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
+   * A refusal that retries will not cure: a missing grant, a full cluster, or a deadline that is
+   * too old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
    * applied only if it has no unanswered attempt.
    */
   REFUSED(6);

@@ -43,7 +43,8 @@ public final class WriteRequest {
 
   private WriteRequest() {}
 
-  public static void writeHeader(ByteBuf target, boolean urgent, long sessionHigh, long sessionLow) {
+  public static void writeHeader(
+      ByteBuf target, boolean urgent, long sessionHigh, long sessionLow) {
     target.writeBoolean(urgent).writeLong(sessionHigh).writeLong(sessionLow);
   }
 

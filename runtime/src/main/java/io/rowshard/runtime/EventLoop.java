@@ -57,14 +57,12 @@ public interface EventLoop extends Executor {
   void abort(Throwable cause);
 
   /**
-   * Ends a chain of futures. An {@link IOException}, the type of all expected failures,
-   * goes to {@code onFailure}. Any other exception, including one from either callback, aborts.
+   * Ends a chain of futures. An {@link IOException}, the type of all expected failures, goes to
+   * {@code onFailure}. Any other exception, including one from either callback, aborts.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage catches everything.
   default <T> void observe(
-      CompletableFuture<T> future,
-      Consumer<? super T> onSuccess,
-      Consumer<IOException> onFailure) {
+      CompletableFuture<T> future, Consumer<? super T> onSuccess, Consumer<IOException> onFailure) {
     future.whenComplete(
         (value, failure) -> {
           try {

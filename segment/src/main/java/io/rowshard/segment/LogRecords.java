@@ -11,7 +11,9 @@ public final class LogRecords {
 
   private LogRecords() {}
 
-  /** Appends a header and returns its offset. The caller appends the body and calls {@link #end}. */
+  /**
+   * Appends a header and returns its offset. The caller appends the body and calls {@link #end}.
+   */
   public static int begin(ByteBuf group, long rangeId, int epoch) {
     int offset = group.writerIndex();
     group.writeInt(0).writeLong(rangeId).writeInt(epoch);

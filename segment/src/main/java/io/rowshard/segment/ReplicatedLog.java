@@ -6,15 +6,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The owner's side of one server's log. Callbacks run in the order of the calls that passed them,
- * never during such a call, and never after the log is fenced or closed. Nothing fails: without three
- * replicas, groups wait.
+ * never during such a call, and never after the log is fenced or closed. Nothing fails: without
+ * three replicas, groups wait.
  */
 public interface ReplicatedLog {
   /** The log's connection to its server. */
   interface Listener {
     /**
-     * Stores {@code manifest} in metadata. The future completes once it or a later one is committed,
-     * and never fails.
+     * Stores {@code manifest} in metadata. The future completes once it or a later one is
+     * committed, and never fails.
      *
      * @param urgent false if the update may wait about a second for others to share its transaction
      */
@@ -43,8 +43,8 @@ public interface ReplicatedLog {
   void release(long lsn);
 
   /**
-   * Returns the highest LSN whose segment has lost a replica or must leave a server, or 0. The server
-   * restores three replicas of those records by flushing past it.
+   * Returns the highest LSN whose segment has lost a replica or must leave a server, or 0. The
+   * server restores three replicas of those records by flushing past it.
    */
   long getUnderReplicatedLsn();
 

@@ -5,15 +5,15 @@ import io.rowshard.protocol.proto.FileInfo;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Immutable files of opaque bytes with three replicas. Confined to the event loop, where every future
- * completes in bounded time. Failures are {@link java.io.IOException}s.
+ * Immutable files of opaque bytes with three replicas. Confined to the event loop, where every
+ * future completes in bounded time. Failures are {@link java.io.IOException}s.
  */
 public interface RunFiles {
   /** Writes one new file. After a failure, close it and start another, which avoids the cause. */
   interface Writer {
     /**
-     * Appends a chunk of any size, preferably about 1 MiB, and releases it. The future completes when
-     * the writer has room for another chunk.
+     * Appends a chunk of any size, preferably about 1 MiB, and releases it. The future completes
+     * when the writer has room for another chunk.
      */
     CompletableFuture<Void> append(ByteBuf chunk);
 
@@ -43,9 +43,9 @@ public interface RunFiles {
   CompletableFuture<ByteBuf> read(FileInfo file, long offset, int length, Priority priority);
 
   /**
-   * Returns whether {@code file} should be copied to a new file: a replica is missing or corrupt, or
-   * its server has been down too long or is being decommissioned. This does no I/O itself, but may
-   * start checks that a later call reflects. Call it for each run every few seconds.
+   * Returns whether {@code file} should be copied to a new file: a replica is missing or corrupt,
+   * or its server has been down too long or is being decommissioned. This does no I/O itself, but
+   * may start checks that a later call reflects. Call it for each run every few seconds.
    */
   boolean needsRepair(FileInfo file);
 

@@ -36,8 +36,8 @@ public interface SegmentService {
   Writer openWriter(int serverId, int logId, ReplicatedLog.Listener listener);
 
   /**
-   * Fences a closed log and reads records from it. It fails with an {@link java.io.IOException} that
-   * names the missing evidence if the log's end or content cannot be established now.
+   * Fences a closed log and reads records from it. It fails with an {@link java.io.IOException}
+   * that names the missing evidence if the log's end or content cannot be established now.
    *
    * @return for each filter, buffers of whole {@link LogRecords} in log order. They are immutable,
    *     may be read from any thread, and need no release.

@@ -30,9 +30,9 @@ public interface RangeStore {
   }
 
   /**
-   * Applies a valid put, delete, increment or append, atomically. Only for {@link Result.Applied}, it
-   * may append a redo record to {@code redo}: at most about 16 MiB, and sufficient for {@link #replay}
-   * to repeat the effect without reading a run.
+   * Applies a valid put, delete, increment or append, atomically. Only for {@link Result.Applied},
+   * it may append a redo record to {@code redo}: at most about 16 MiB, and sufficient for {@link
+   * #replay} to repeat the effect without reading a run.
    */
   Result apply(MutationView mutation, ByteBuf redo);
 
@@ -44,8 +44,8 @@ public interface RangeStore {
   CompletableFuture<Void> load(MutationView mutation);
 
   /**
-   * Repeats redo records in order, on a background thread, before any other use of the store. Each is
-   * the non-empty output of one {@link #apply}, and needs no release.
+   * Repeats redo records in order, on a background thread, before any other use of the store. Each
+   * is the non-empty output of one {@link #apply}, and needs no release.
    */
   CompletableFuture<Void> replay(List<ByteBuf> redoRecords);
 
@@ -56,15 +56,15 @@ public interface RangeStore {
   CompletableFuture<ByteBuf> get(byte[] rowKey);
 
   /**
-   * Returns a {@link io.rowshard.protocol.ScanPage} of {@code [startKey, endKey)}, cut at the range's
-   * end, as it is during this call. The caller releases the buffer.
+   * Returns a {@link io.rowshard.protocol.ScanPage} of {@code [startKey, endKey)}, cut at the
+   * range's end, as it is during this call. The caller releases the buffer.
    */
   CompletableFuture<ByteBuf> scan(byte[] startKey, byte[] endKey, int rowLimit, int byteLimit);
 
   /**
-   * Freezes the memtable during this call, and writes it with {@code checkpoint} as a new run, even if
-   * it is empty. Failed writes are retried until the store is closed. The future completes in the
-   * same event loop task in which {@link #getRuns} gains the run. One flush runs at a time.
+   * Freezes the memtable during this call, and writes it with {@code checkpoint} as a new run, even
+   * if it is empty. Failed writes are retried until the store is closed. The future completes in
+   * the same event loop task in which {@link #getRuns} gains the run. One flush runs at a time.
    *
    * @param checkpoint opaque state that belongs with exactly this data
    */
@@ -89,8 +89,8 @@ public interface RangeStore {
   CompletableFuture<byte @Nullable []> findSplitKey();
 
   /**
-   * Stops background work and frees memory; reads in progress still complete or fail. {@link #getRuns}
-   * stays valid and never changes again. An unfinished flush never completes.
+   * Stops background work and frees memory; reads in progress still complete or fail. {@link
+   * #getRuns} stays valid and never changes again. An unfinished flush never completes.
    */
   void close();
 }

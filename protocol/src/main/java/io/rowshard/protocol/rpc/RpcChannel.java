@@ -33,7 +33,8 @@ public final class RpcChannel {
   private int nextCallId;
   private long receivedFrameCount;
 
-  // One timer serves all calls and is left to expire, so a prompt response costs no timer operation.
+  // One timer serves all calls and is left to expire, so a prompt response costs no timer
+  // operation.
   private EventLoop.@Nullable Timer timer;
   private long timerDeadlineNanos;
 
