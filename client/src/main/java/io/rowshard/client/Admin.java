@@ -1,0 +1,64 @@
+package io.rowshard.client;
+
+import io.rowshard.protocol.proto.ClusterStatus;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Administers tables, ranges and servers. Thread-safe. Each call retries until {@code
+ * deliveryTimeout} and then throws {@link RowshardException}.
+ */
+public interface Admin {
+  /** Creates a table with {@link TableOptions#DEFAULT}. */
+  default void createTable(String table, List<byte[]> splitKeys) {
+    createTable(table, splitKeys, TableOptions.DEFAULT);
+  }
+
+  /**
+   * Creates a table with one range more than {@code splitKeys}, and returns when every range
+   * accepts writes. Fails with {@link ErrorCode#TABLE_EXISTS} if another call created it.
+   */
+  void createTable(String table, List<byte[]> splitKeys, TableOptions options);
+
+  /** Replaces a table's options. */
+  void alterTable(String table, TableOptions options);
+
+  /** Deletes a table and its data. */
+  void dropTable(String table);
+
+  /** Returns all tables in name order. */
+  List<TableDescription> listTables();
+
+  /** Returns a table's ranges in key order. */
+  List<RangeLocation> listRanges(String table);
+
+  /** Returns when the table's memtables are flushed and its due compactions are done. */
+  void flushTable(String table);
+
+  /** Adds {@code permissions} on {@code table} to the client certificate named {@code identity}. */
+  void grant(String table, String identity, Set<Permission> permissions);
+
+  /** Removes {@code permissions} on {@code table} from {@code identity}. */
+  void revoke(String table, String identity, Set<Permission> permissions);
+
+  /** Splits the range that contains {@code splitKey}, so that a range starts at that key. */
+  void splitRange(String table, byte[] splitKey);
+
+  /** Moves the range that contains {@code rowKey} to the server at {@code serverAddress}. */
+  void moveRange(String table, byte[] rowKey, String serverAddress);
+
+  /** Moves all ranges off a server and assigns it no more, for example before a restart. */
+  void drainServer(String serverAddress);
+
+  /** Lets a drained server take ranges again. */
+  void undrainServer(String serverAddress);
+
+  /** Moves all ranges and all replicas off a server, so that it can be removed for good. */
+  void decommissionServer(String serverAddress);
+
+  /** Returns the active coordinator's view of servers, tables and ranges. */
+  ClusterStatus getClusterStatus();
+
+  /** Returns the metrics of every reachable server and coordinator. */
+  List<NodeMetrics> getNodeMetrics();
+}

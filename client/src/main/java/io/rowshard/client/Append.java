@@ -1,0 +1,25 @@
+package io.rowshard.client;
+
+/** Appends bytes to cells, exactly once. An absent cell is empty. */
+public final class Append extends Mutation {
+  public Append(String table, byte[] rowKey) {
+    super(table, rowKey);
+  }
+
+  /** Appends {@code suffix} to {@code column}. */
+  public Append add(byte[] column, byte[] suffix) {
+    addCell(column, suffix);
+    return this;
+  }
+
+  /** Like {@link #add(byte[], byte[])}, with the column name in UTF-8. */
+  public Append add(String column, byte[] suffix) {
+    return add(encodeColumn(column), suffix);
+  }
+
+  /** See {@link Increment#idempotencyKey}. */
+  public Append idempotencyKey(byte[] key) {
+    setIdempotencyKey(key);
+    return this;
+  }
+}

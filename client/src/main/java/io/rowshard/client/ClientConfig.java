@@ -1,0 +1,124 @@
+package io.rowshard.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable settings of a {@link RowshardClient}. */
+public final class ClientConfig {
+  private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(1);
+  private static final long MIN_BUFFER_BYTES = 1024;
+
+  private final String bootstrapServers;
+  private final Duration linger;
+  private final Duration deliveryTimeout;
+  private final long bufferBytes;
+  private final @Nullable ClientResources resources;
+  private final @Nullable TlsSettings tls;
+
+  private ClientConfig(Builder builder) {
+    bootstrapServers = builder.bootstrapServers;
+    linger = builder.linger;
+    deliveryTimeout = builder.deliveryTimeout;
+    bufferBytes = builder.bufferBytes;
+    resources = builder.resources;
+    tls = builder.tls;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public String getBootstrapServers() {
+    return bootstrapServers;
+  }
+
+  public Duration getLinger() {
+    return linger;
+  }
+
+  public Duration getDeliveryTimeout() {
+    return deliveryTimeout;
+  }
+
+  public long getBufferBytes() {
+    return bufferBytes;
+  }
+
+  public @Nullable ClientResources getResources() {
+    return resources;
+  }
+
+  public @Nullable TlsSettings getTls() {
+    return tls;
+  }
+
+  /** Builds a {@link ClientConfig}. Only {@link #bootstrapServers} is required. */
+  public static final class Builder {
+    private String bootstrapServers = "";
+    private Duration linger = Duration.ofMillis(5);
+    private Duration deliveryTimeout = Duration.ofSeconds(30);
+    private long bufferBytes = 32 << 20;
+    private @Nullable ClientResources resources;
+    private @Nullable TlsSettings tls;
+
+    private Builder() {}
+
+    /** Sets {@code "host:port,host:port"}: any storage servers, used to find the others. */
+    public Builder bootstrapServers(String bootstrapServers) {
+      this.bootstrapServers = requireNonNull(bootstrapServers, "bootstrapServers");
+      return this;
+    }
+
+    /** Sets the longest wait of a row in the buffer for a healthy server. Default: 5 ms. */
+    public Builder linger(Duration linger) {
+      this.linger = requireNonNull(linger, "linger");
+      return this;
+    }
+
+    /** Sets the longest time from a call to its outcome, retries included. Default: 30 s. */
+    public Builder deliveryTimeout(Duration deliveryTimeout) {
+      this.deliveryTimeout = requireNonNull(deliveryTimeout, "deliveryTimeout");
+      return this;
+    }
+
+    /** Sets the memory for rows that have no outcome yet. Default: 32 MiB. */
+    public Builder bufferBytes(long bufferBytes) {
+      this.bufferBytes = bufferBytes;
+      return this;
+    }
+
+    /** Shares I/O threads with other clients. By default a client has one thread of its own. */
+    public Builder resources(ClientResources resources) {
+      this.resources = requireNonNull(resources, "resources");
+      return this;
+    }
+
+    /** Connects with mutual TLS. By default connections are not encrypted. */
+    public Builder tls(TlsSettings tls) {
+      this.tls = requireNonNull(tls, "tls");
+      return this;
+    }
+
+    /** Validates the settings; an {@link IllegalArgumentException} names the one at fault. */
+    public ClientConfig build() {
+      checkArgument(!bootstrapServers.isBlank(), "bootstrapServers is required: host:port,...");
+      checkArgument(!linger.isNegative(), "linger=%s must not be negative", linger);
+      checkArgument(
+          deliveryTimeout.compareTo(linger) > 0
+              && deliveryTimeout.compareTo(MAX_DELIVERY_TIMEOUT) <= 0,
+          "deliveryTimeout=%s must be longer than linger=%s and at most %s",
+          deliveryTimeout,
+          linger,
+          MAX_DELIVERY_TIMEOUT);
+      checkArgument(
+          bufferBytes >= MIN_BUFFER_BYTES,
+          "bufferBytes=%s must be at least %s",
+          bufferBytes,
+          MIN_BUFFER_BYTES);
+      return new ClientConfig(this);
+    }
+  }
+}

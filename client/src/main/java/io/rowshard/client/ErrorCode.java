@@ -1,0 +1,26 @@
+package io.rowshard.client;
+
+/** The stable cause of a {@link RowshardException}. */
+public enum ErrorCode {
+  /** No outcome arrived within {@code deliveryTimeout} or the timeout given to {@code close}. */
+  TIMEOUT,
+  /** The buffer, or an unhealthy server's share of it, was full. */
+  BUFFER_FULL,
+  /** The client was closed. */
+  CLIENT_CLOSED,
+  /** The calling thread was interrupted; its interrupt status is set. */
+  INTERRUPTED,
+  TABLE_NOT_FOUND,
+  TABLE_EXISTS,
+  /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
+  INVALID_ARGUMENT,
+  PERMISSION_DENIED,
+  /** The cluster is out of disk space or memory. */
+  RESOURCE_EXHAUSTED,
+  /** The cluster refused the operation in its current state. */
+  REFUSED,
+  /** Some writes failed; see {@link FlushException#getFailures}. */
+  WRITES_FAILED,
+  /** A defect, or a reply that violates the protocol. */
+  INTERNAL
+}

@@ -1,0 +1,30 @@
+package io.rowshard.client;
+
+import java.util.List;
+
+/** Reports the failed writes that no earlier {@code flush} reported. */
+public final class FlushException extends RowshardException {
+  private static final long serialVersionUID = 1;
+
+  private final long failureCount;
+  private final transient List<WriteException> failures;
+
+  /** Creates the exception from the total count and the first failures, at least one. */
+  public FlushException(long failureCount, List<WriteException> failures) {
+    super(
+        ErrorCode.WRITES_FAILED,
+        "failure_count=" + failureCount + "; the first is " + failures.get(0).getMessage());
+    this.failureCount = failureCount;
+    this.failures = List.copyOf(failures);
+  }
+
+  /** Returns the number of failed writes, which may exceed the size of {@link #getFailures}. */
+  public long getFailureCount() {
+    return failureCount;
+  }
+
+  /** Returns the first failures. The list is bounded; each write's future has its own outcome. */
+  public List<WriteException> getFailures() {
+    return failures;
+  }
+}

@@ -1,0 +1,38 @@
+package io.rowshard.client;
+
+import com.google.common.primitives.Longs;
+
+/**
+ * Adds to counters, exactly once. A counter is an 8-byte big-endian cell; an absent cell is zero.
+ * The increment fails as a whole if a cell has another length or a sum overflows.
+ */
+public final class Increment extends Mutation {
+  public Increment(String table, byte[] rowKey) {
+    super(table, rowKey);
+  }
+
+  /** Adds {@code delta}, which may be negative, to {@code column}. */
+  public Increment add(byte[] column, long delta) {
+    addCell(column, Longs.toByteArray(delta));
+    return this;
+  }
+
+  /** Like {@link #add(byte[], long)}, with the column name in UTF-8. */
+  public Increment add(String column, long delta) {
+    return add(encodeColumn(column), delta);
+  }
+
+  /** Returns the delta of the {@code index}th {@code add} call. */
+  public long getDelta(int index) {
+    return Longs.fromByteArray(getValue(index));
+  }
+
+  /**
+   * Extends exactly-once across clients and processes. Within the table's retention for keys, a
+   * later increment or append to this row with the same {@code key} succeeds without taking effect.
+   */
+  public Increment idempotencyKey(byte[] key) {
+    setIdempotencyKey(key);
+    return this;
+  }
+}

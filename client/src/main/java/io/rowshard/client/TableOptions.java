@@ -1,0 +1,35 @@
+package io.rowshard.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The settings of a table.
+ *
+ * @param timeToLive how long a cell is kept after it was written; zero keeps it forever
+ * @param idempotencyKeyRetention how long an idempotency key suppresses a repeated mutation
+ */
+public record TableOptions(Duration timeToLive, Duration idempotencyKeyRetention) {
+  /** Cells are kept forever and idempotency keys for 24 hours. */
+  public static final TableOptions DEFAULT = new TableOptions(Duration.ZERO, Duration.ofHours(24));
+
+  public TableOptions {
+    checkArgument(
+        timeToLive.isZero() || timeToLive.toMillis() > 0,
+        "timeToLive=%s must be zero or at least 1 ms",
+        timeToLive);
+    checkArgument(
+        idempotencyKeyRetention.toMillis() > 0,
+        "idempotencyKeyRetention=%s must be at least 1 ms",
+        idempotencyKeyRetention);
+  }
+
+  public TableOptions withTimeToLive(Duration newTimeToLive) {
+    return new TableOptions(newTimeToLive, idempotencyKeyRetention);
+  }
+
+  public TableOptions withIdempotencyKeyRetention(Duration newRetention) {
+    return new TableOptions(timeToLive, newRetention);
+  }
+}

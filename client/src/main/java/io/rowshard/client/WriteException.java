@@ -1,0 +1,40 @@
+package io.rowshard.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** The failure of one mutation. It has no stack trace, because it arises on an I/O thread. */
+public final class WriteException extends RowshardException {
+  private static final long serialVersionUID = 1;
+
+  private final WriteStatus status;
+  private final transient Mutation mutation;
+  private final transient @Nullable Object nonce;
+
+  /** For the client's implementation; {@code nonce} identifies the write to {@code resolve}. */
+  public WriteException(
+      WriteStatus status,
+      ErrorCode code,
+      Mutation mutation,
+      String reason,
+      @Nullable Object nonce) {
+    super(code, status + ": " + mutation + ": " + reason, null, false);
+    this.status = status;
+    this.mutation = mutation;
+    this.nonce = nonce;
+  }
+
+  /** Returns {@link WriteStatus#NOT_APPLIED} or {@link WriteStatus#UNKNOWN}. */
+  public WriteStatus getStatus() {
+    return status;
+  }
+
+  /** Returns the object that was given to {@code write}. */
+  public Mutation getMutation() {
+    return mutation;
+  }
+
+  /** Returns the opaque identity of a write whose status is unknown, otherwise null. */
+  public @Nullable Object getNonce() {
+    return nonce;
+  }
+}
