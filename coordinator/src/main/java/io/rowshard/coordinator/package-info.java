@@ -1,0 +1,5 @@
+/** The coordinator: metadata, assignment, failure detection, balancing and garbage collection. */
+@NullMarked
+package io.rowshard.coordinator;
+
+import org.jspecify.annotations.NullMarked;

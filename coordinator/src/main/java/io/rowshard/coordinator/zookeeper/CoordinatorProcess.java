@@ -1,0 +1,79 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.coordinator.Coordinator;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * A {@link Coordinator} with its embedded ZooKeeper member. Thread-safe.
+ *
+ * <p>An empty directory needs no flag: a new cluster forms once all its coordinators run, and an
+ * emptied member of an existing cluster copies the leader's database.
+ */
+public final class CoordinatorProcess implements AutoCloseable {
+  /** A coordinator uses this many consecutive ports, starting with the one in its address. */
+  public static final int PORT_COUNT = 4;
+
+  private final EventLoop loop;
+  private final ZooKeeperStore store;
+  private final Coordinator coordinator;
+
+  private CoordinatorProcess(EventLoop loop, ZooKeeperStore store, Coordinator coordinator) {
+    this.loop = loop;
+    this.store = store;
+    this.coordinator = coordinator;
+  }
+
+  /**
+   * Loads the metadata in {@code directory} and opens the ports, without waiting for a quorum. This
+   * blocks, so it must not be called on {@code loop}.
+   */
+  public static CoordinatorProcess start(
+      CoordinatorConfig config,
+      Path directory,
+      EventLoop loop,
+      Network network,
+      MeterRegistry registry)
+      throws IOException {
+    checkArgument(
+        config.coordinators().size() >= 3,
+        "a cluster needs at least 3 coordinators, but coordinators=%s",
+        config.coordinators());
+    ZooKeeperStore store = ZooKeeperStore.start(config, directory, loop, network);
+    FutureTask<Coordinator> startTask =
+        new FutureTask<>(() -> Coordinator.start(config, loop, network, store, registry));
+    loop.execute(startTask);
+    try {
+      return new CoordinatorProcess(loop, store, Uninterruptibles.getUninterruptibly(startTask));
+    } catch (ExecutionException e) {
+      store.close();
+      Throwables.throwIfInstanceOf(Throwables.getRootCause(e), IOException.class);
+      throw new IllegalStateException("cannot start the coordinator", e);
+    }
+  }
+
+  /** Returns whether this coordinator belongs to a quorum, as the active one or as a standby. */
+  public boolean isReady() {
+    return store.isInQuorum();
+  }
+
+  public boolean isActive() {
+    return coordinator.isActive();
+  }
+
+  @Override
+  public void close() {
+    loop.execute(coordinator::close);
+    store.close();
+  }
+}

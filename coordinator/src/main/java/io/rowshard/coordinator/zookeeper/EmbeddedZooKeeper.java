@@ -1,0 +1,154 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.runtime.Address;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ServerMetrics;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Configures and runs this process's member of the ZooKeeper ensemble. */
+final class EmbeddedZooKeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+
+  // ZooKeeper's ports follow the coordinator's own.
+  private static final int QUORUM_PORT_OFFSET = 1;
+  private static final int ELECTION_PORT_OFFSET = 2;
+  private static final int CLIENT_PORT_OFFSET = 3;
+
+  private static final int TICK_MILLIS = 500;
+  private static final int SILENCE_TICKS = 5;
+  private static final int SYNCHRONIZATION_TICKS = 60;
+  private static final int SESSION_TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_CLIENT_COUNT = 8;
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+  private static final int PURGE_INTERVAL_SECONDS = 30;
+
+  /** ZooKeeper reads these settings only from system properties. */
+  private static final Map<String, String> SYSTEM_PROPERTIES =
+      Map.ofEntries(
+          Map.entry("zookeeper.admin.enableServer", "false"),
+          Map.entry("zookeeper.jmx.log4j.disable", "true"),
+          Map.entry("zookeeper.4lw.commands.whitelist", ""),
+          // A vote is evaluated again only when a notification arrives, so they stay frequent.
+          Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
+          // A candidate whose voter rejects the result gives up after this many milliseconds.
+          Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "1500"),
+          Map.entry("zookeeper.cnxTimeout", "1000"),
+          // A snapshot after about this much log bounds both disk use and restart time.
+          Map.entry("zookeeper.snapSizeLimitInKb", "262144"),
+          Map.entry("zookeeper.preAllocSize", "8192"),
+          Map.entry("zookeeper.digest.enabled", "false"),
+          // There is one client, with one request outstanding.
+          Map.entry("zookeeper.nio.numSelectorThreads", "1"),
+          Map.entry("zookeeper.nio.numWorkerThreads", "0"),
+          Map.entry("zookeeper.commitProcessor.numWorkerThreads", "0"));
+
+  private final GuardedQuorumPeer peer;
+  private final InetSocketAddress clientAddress;
+  private final ScheduledExecutorService purgeExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setNameFormat("zookeeper-purge").setDaemon(true).build());
+
+  /** Must precede the first use of a ZooKeeper class, whose initializer may read the settings. */
+  static void configureLibrary() {
+    SYSTEM_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    ServerMetrics.metricsProviderInitialized(NullMetricsProvider.INSTANCE);
+  }
+
+  EmbeddedZooKeeper(GuardedQuorumPeer peer, CoordinatorConfig config) {
+    this.peer = peer;
+    this.clientAddress =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), config.getAddress().port() + CLIENT_PORT_OFFSET);
+    Map<Long, QuorumServer> members = new HashMap<>();
+    for (Address address : config.coordinators()) {
+      long memberId = members.size() + 1L;
+      members.put(
+          memberId,
+          new QuorumServer(
+              memberId,
+              new InetSocketAddress(address.host(), address.port() + QUORUM_PORT_OFFSET),
+              new InetSocketAddress(address.host(), address.port() + ELECTION_PORT_OFFSET)));
+    }
+    peer.setMyid(config.index() + 1L);
+    peer.setQuorumVerifier(new QuorumMaj(members), false);
+    peer.setQuorumListenOnAllIPs(!config.listenHost().equals(config.getAddress().host()));
+    peer.setElectionType(FAST_LEADER_ELECTION);
+    peer.setTickTime(TICK_MILLIS);
+    peer.setSyncLimit(SILENCE_TICKS);
+    peer.setInitLimit(SYNCHRONIZATION_TICKS);
+    peer.setMinSessionTimeout(SESSION_TIMEOUT_MILLIS);
+    peer.setMaxSessionTimeout(SESSION_TIMEOUT_MILLIS);
+  }
+
+  /** Reads the database in {@code directory}, which is created if it is absent. */
+  void loadDatabase(Path directory) throws IOException {
+    peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
+    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    peer.initConfigInZKDatabase();
+    peer.getDatabase().loadDataBase();
+  }
+
+  /** Opens the ports and starts to look for a leader. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
+  void start(Path directory) throws IOException {
+    peer.setCnxnFactory(ServerCnxnFactory.createFactory(clientAddress, MAX_CLIENT_COUNT));
+    peer.start();
+    purgeExecutor.scheduleWithFixedDelay(
+        () -> purgeFiles(directory.toFile()),
+        PURGE_INTERVAL_SECONDS,
+        PURGE_INTERVAL_SECONDS,
+        SECONDS);
+  }
+
+  /** ZooKeeper's own purge runs hourly at most, and a large cluster logs gigabytes in an hour. */
+  private static void purgeFiles(File directory) {
+    try {
+      PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete old snapshots in {}", directory, e);
+    }
+  }
+
+  GuardedQuorumPeer getPeer() {
+    return peer;
+  }
+
+  /** Opens a session with this member. The client port serves nothing else. */
+  ZooKeeper openSession() throws IOException {
+    ZKClientConfig clientConfig = new ZKClientConfig();
+    clientConfig.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    String address =
+        new Address(clientAddress.getAddress().getHostAddress(), clientAddress.getPort())
+            .toString();
+    return new ZooKeeper(address, SESSION_TIMEOUT_MILLIS, event -> {}, clientConfig);
+  }
+
+  @Override
+  public void close() {
+    purgeExecutor.shutdownNow();
+    peer.shutdown();
+  }
+}
