@@ -1,0 +1,226 @@
+package io.rowshard.simulator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.simulator.ProcessNetwork.Port;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. Packets arrive in the kernel, which acts while a process is paused. */
+final class Endpoint implements Connection {
+  private final SimulatedProcess process;
+  private final SimulatedNetwork network;
+  private final @Nullable Port acceptingPort;
+  private @Nullable Handler handler;
+  private @Nullable Stream output;
+  private @Nullable Endpoint peer;
+
+  /** The frames sent before the connection opened; null afterwards. */
+  private @Nullable List<ByteBuf> earlyFrames;
+
+  private long undeliveredBytes;
+  private boolean isClosed;
+
+  Endpoint(
+      SimulatedProcess process,
+      SimulatedNetwork network,
+      @Nullable Port acceptingPort,
+      @Nullable Handler handler) {
+    this.process = process;
+    this.network = network;
+    this.acceptingPort = acceptingPort;
+    this.handler = handler;
+    this.earlyFrames = acceptingPort == null ? new ArrayList<>() : null;
+    process.getProcessNetwork().addEndpoint(this);
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    process.checkOnLoop();
+    int frameBytes = frame.readableBytes();
+    int declaredBytes = frame.getInt(frame.readerIndex());
+    checkArgument(
+        declaredBytes == frameBytes - LENGTH_BYTES,
+        "the frame declares %s bytes and has %s",
+        declaredBytes,
+        frameBytes - LENGTH_BYTES);
+    if (isClosed || !process.isAlive()) {
+      frame.release();
+      return;
+    }
+    undeliveredBytes += frameBytes;
+    process.getMachine().getTraffic().recordSent(frameBytes);
+    if (earlyFrames != null) {
+      earlyFrames.add(frame);
+    } else {
+      transmit(frame);
+    }
+  }
+
+  @Override
+  public long getPendingBytes() {
+    int acceptedBytes = earlyFrames == null ? network.getSocketBufferBytes() : 0;
+    return isClosed ? 0 : Math.max(0, undeliveredBytes - acceptedBytes);
+  }
+
+  @Override
+  public PeerIdentity getPeerIdentity() {
+    return PeerIdentity.UNAUTHENTICATED;
+  }
+
+  @Override
+  public void close() {
+    process.checkOnLoop();
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    handler = null;
+    process.getProcessNetwork().removeEndpoint(this);
+    if (earlyFrames != null) {
+      earlyFrames.forEach(ByteBuf::release);
+      earlyFrames = null;
+    }
+    if (output != null && process.getMachine().isPowered()) {
+      output.add(null, this::deliverEndOfStream);
+    }
+  }
+
+  boolean isAcceptedBy(Port port) {
+    return port.equals(acceptingPort);
+  }
+
+  void connect(SimulatedMachine target, int portNumber) {
+    output = new Stream(network, process.getMachine(), target);
+    output.add(null, () -> deliverConnectRequest(target, portNumber));
+  }
+
+  /** Closes the connection and tells the handler. Must be called on the process's loop. */
+  void fail(IOException cause) {
+    Handler current = handler;
+    close();
+    if (current != null) {
+      current.onClose(cause);
+    }
+  }
+
+  /** Closes the connection because its listener closed. */
+  void disconnect() {
+    process.execute(() -> fail(new SocketException("the listener was closed")));
+  }
+
+  /** Closes the connection of a process that has ended. */
+  void abandon() {
+    if (output != null) {
+      output.dropRandomSuffix();
+    }
+    close();
+  }
+
+  /** Drops the frames in flight and closes both ends with an error. */
+  void reset() {
+    resetThisEnd();
+    if (peer != null) {
+      peer.resetThisEnd();
+    }
+  }
+
+  private void resetThisEnd() {
+    if (output != null) {
+      output.discardRest();
+    }
+    process.execute(() -> fail(new SocketException("connection reset")));
+  }
+
+  private void deliverConnectRequest(SimulatedMachine target, int portNumber) {
+    Stream input = new Stream(network, target, process.getMachine());
+    SimulatedProcess acceptor = target.findProcess();
+    Port port = acceptor == null ? null : acceptor.getProcessNetwork().findPort(portNumber);
+    if (acceptor == null || port == null) {
+      String message = "connection refused: " + target.getAddress(portNumber);
+      input.add(null, () -> runOnLoop(() -> fail(new ConnectException(message))));
+      return;
+    }
+    Endpoint accepted = new Endpoint(acceptor, network, port, null);
+    accepted.output = input;
+    accepted.peer = this;
+    peer = accepted;
+    input.add(null, () -> runOnLoop(this::open));
+    accepted.runOnLoop(() -> accepted.accept(port));
+  }
+
+  private void accept(Port port) {
+    Handler acceptedHandler = port.acceptor().apply(this);
+    if (!isClosed) {
+      handler = acceptedHandler;
+    }
+  }
+
+  private void open() {
+    List<ByteBuf> frames = earlyFrames;
+    if (frames != null) {
+      earlyFrames = null;
+      frames.forEach(this::transmit);
+      requireNonNull(handler).onOpen();
+    }
+  }
+
+  private void transmit(ByteBuf frame) {
+    requireNonNull(output).add(frame, () -> deliverFrame(frame));
+  }
+
+  /** Copies as late as possible, to expose a sender that modifies a buffer after sending it. */
+  private void deliverFrame(ByteBuf frame) {
+    Stream stream = requireNonNull(output);
+    Endpoint receiver = requireNonNull(peer);
+    byte[] content = ByteBufUtil.getBytes(frame.skipBytes(LENGTH_BYTES));
+    frame.release();
+    if (receiver.isClosed) {
+      new Stream(network, stream.target, stream.source).add(null, this::resetThisEnd);
+      return;
+    }
+    switch (network.inspectFrame(stream.source, stream.target, content)) {
+      case DELIVER -> receiver.runOnLoop(() -> receiver.receive(content));
+      case DISCARD_REST -> stream.discardRest();
+      case RESET -> reset();
+    }
+  }
+
+  private void deliverEndOfStream() {
+    Endpoint receiver = peer;
+    if (receiver != null) {
+      receiver.runOnLoop(() -> receiver.fail(new EOFException("the peer closed the connection")));
+    }
+  }
+
+  private void receive(byte[] content) {
+    requireNonNull(peer).undeliveredBytes -= content.length + LENGTH_BYTES;
+    int maxBytes = acceptingPort == null ? Network.MAX_FRAME_BYTES : acceptingPort.maxFrameBytes();
+    if (content.length > maxBytes) {
+      fail(new IOException("frame of " + content.length + " bytes exceeds " + maxBytes));
+    } else if (handler != null) {
+      process.getMachine().getTraffic().recordReceived(content.length + LENGTH_BYTES);
+      ByteBuf frame = Unpooled.wrappedBuffer(content);
+      handler.onFrame(frame);
+      frame.release();
+      Arrays.fill(content, PoisoningAllocator.POISON);
+    }
+  }
+
+  private void runOnLoop(Runnable task) {
+    process.dispatch(new Event(network.simulation.getNowNanos(), 0, process, task));
+  }
+}

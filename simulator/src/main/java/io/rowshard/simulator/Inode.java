@@ -1,0 +1,141 @@
+package io.rowshard.simulator;
+
+import io.rowshard.runtime.Disk;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.random.RandomGenerator;
+
+/** A file's content, as readers see it and as the device holds it. Pages are immutable. */
+final class Inode {
+  private static final int PAGE_BYTES = Disk.BLOCK_BYTES;
+  private static final int SECTOR_BYTES = 512;
+  private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
+
+  private final BitSet dirtyPages = new BitSet();
+  private byte[][] pages = new byte[0][];
+  private byte[][] durablePages = new byte[0][];
+  private long length;
+  private long durableLength;
+  private boolean isDeleted;
+
+  boolean isDeleted() {
+    return isDeleted;
+  }
+
+  void setDeleted(boolean isDeleted) {
+    this.isDeleted = isDeleted;
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  int read(long offset, ByteBuffer target) {
+    int totalBytes = (int) Math.max(0, Math.min(target.remaining(), length - offset));
+    for (long position = offset, end = offset + totalBytes; position < end; ) {
+      int pageOffset = (int) (position % PAGE_BYTES);
+      int count = (int) Math.min(PAGE_BYTES - pageOffset, end - position);
+      target.put(pages[getPageIndex(position)], pageOffset, count);
+      position += count;
+    }
+    return totalBytes;
+  }
+
+  void write(long offset, ByteBuffer source, int byteCount) {
+    long end = offset + byteCount;
+    grow(end);
+    for (long position = offset; position < end; ) {
+      int index = getPageIndex(position);
+      int pageOffset = (int) (position % PAGE_BYTES);
+      int count = (int) Math.min(PAGE_BYTES - pageOffset, end - position);
+      byte[] page = pages[index].clone();
+      source.get(page, pageOffset, count);
+      pages[index] = Arrays.equals(page, ZERO_PAGE) ? ZERO_PAGE : page;
+      dirtyPages.set(index);
+      position += count;
+    }
+  }
+
+  void syncRange(long startOffset, long endOffset) {
+    int endIndex = getPageIndex(endOffset + PAGE_BYTES - 1);
+    for (int index = dirtyPages.nextSetBit(getPageIndex(startOffset));
+        index >= 0 && index < endIndex;
+        index = dirtyPages.nextSetBit(index + 1)) {
+      durablePages[index] = pages[index];
+      dirtyPages.clear(index);
+    }
+    durableLength = Math.max(durableLength, endOffset);
+  }
+
+  /** Marks the dirty pages clean without writing them, as Linux does when a sync fails. */
+  void forgetDirtyPages() {
+    dirtyPages.clear();
+  }
+
+  /** Keeps none, all or a random subset of the unsynced sectors. A sector is never split. */
+  void losePower(RandomGenerator random, boolean isTearing) {
+    double survivalProbability = isTearing ? random.nextInt(3) / 2.0 : 0;
+    if (survivalProbability < 1) {
+      length =
+          isTearing && random.nextBoolean()
+              ? random.nextLong(durableLength, length + 1)
+              : durableLength;
+    }
+    for (int index = 0; index < pages.length; index++) {
+      long validBytes = Math.max(0, length - (long) index * PAGE_BYTES);
+      if (validBytes == 0) {
+        pages[index] = ZERO_PAGE;
+      } else if (pages[index] != durablePages[index]) {
+        byte[] page = durablePages[index].clone();
+        for (int start = 0; start < PAGE_BYTES; start += SECTOR_BYTES) {
+          if (random.nextDouble() < survivalProbability) {
+            System.arraycopy(pages[index], start, page, start, SECTOR_BYTES);
+          }
+        }
+        Arrays.fill(page, (int) Math.min(validBytes, PAGE_BYTES), PAGE_BYTES, (byte) 0);
+        pages[index] = page;
+      }
+    }
+    durablePages = pages.clone();
+    durableLength = length;
+    dirtyPages.clear();
+  }
+
+  void flipBit(long offset, int bitIndex) {
+    int index = getPageIndex(offset);
+    byte[] page = pages[index].clone();
+    page[(int) (offset % PAGE_BYTES)] ^= (byte) (1 << bitIndex);
+    if (durablePages[index] == pages[index]) {
+      durablePages[index] = page;
+    }
+    pages[index] = page;
+  }
+
+  /** Returns a fully synced copy of what readers see now. */
+  Inode copy() {
+    Inode copy = new Inode();
+    copy.pages = pages.clone();
+    copy.durablePages = pages.clone();
+    copy.length = length;
+    copy.durableLength = length;
+    return copy;
+  }
+
+  private void grow(long minLength) {
+    length = Math.max(length, minLength);
+    int oldCount = pages.length;
+    int neededCount = getPageIndex(length + PAGE_BYTES - 1);
+    if (neededCount > oldCount) {
+      int newCount = Math.max(neededCount, 2 * oldCount);
+      pages = Arrays.copyOf(pages, newCount);
+      durablePages = Arrays.copyOf(durablePages, newCount);
+      Arrays.fill(pages, oldCount, newCount, ZERO_PAGE);
+      Arrays.fill(durablePages, oldCount, newCount, ZERO_PAGE);
+    }
+  }
+
+  private static int getPageIndex(long offset) {
+    return Math.toIntExact(offset / PAGE_BYTES);
+  }
+}

@@ -1,0 +1,167 @@
+package io.rowshard.simulator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A machine's disk as a test sees it: its content and its faults. It outlives each process. */
+public final class SimulatedDisk {
+  /** A call of the {@link io.rowshard.runtime.Disk} interface. */
+  public enum Operation {
+    CREATE,
+    OPEN,
+    READ,
+    WRITE,
+    SYNC,
+    RENAME,
+    DELETE,
+    SYNC_DIRECTORY,
+    LIST
+  }
+
+  /** Runs before each operation. It may kill the process or cut the power in mid-task. */
+  public interface Interceptor {
+    /**
+     * A write in mode {@code DIRECT_SYNC} is a {@code WRITE} followed by a {@code SYNC}.
+     *
+     * @param fileName the name at the time of opening; empty for the directory
+     * @return whether the operation fails with an I/O error; a failed write or sync may still have
+     *     some or all of its effect
+     */
+    boolean shouldFail(Operation operation, String fileName);
+  }
+
+  /** The content of a disk at one time. */
+  public static final class Snapshot {
+    private final SortedMap<String, Inode> files;
+
+    private Snapshot(SortedMap<String, Inode> files) {
+      this.files = files;
+    }
+  }
+
+  final SplittableRandom random;
+  private final long[] operationCounts = new long[Operation.values().length];
+  private Directory directory = new Directory(new TreeMap<>());
+  private @Nullable Interceptor interceptor;
+  private double errorProbability;
+  private long capacityBytes = 1L << 40;
+  private long extraLatencyNanos;
+  private boolean isTearing = true;
+
+  SimulatedDisk(SplittableRandom random) {
+    this.random = random;
+  }
+
+  public void setInterceptor(@Nullable Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Makes each operation fail with {@code probability}. */
+  public void setErrorProbability(double probability) {
+    errorProbability = probability;
+  }
+
+  /** Makes writes fail that would grow the files beyond {@code bytes} in total. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** Delays each background task by about {@code latency}, and again for each of its syncs. */
+  public void setExtraLatency(Duration latency) {
+    extraLatencyNanos = latency.toNanos();
+  }
+
+  /** Sets whether a power loss keeps random parts of the unsynced data (the default) or none. */
+  public void setTearing(boolean isTearing) {
+    this.isTearing = isTearing;
+  }
+
+  public long getOperationCount(Operation operation) {
+    return operationCounts[operation.ordinal()];
+  }
+
+  public long getUsedBytes() {
+    return directory.getUsedBytes();
+  }
+
+  public List<String> listFiles() {
+    return List.copyOf(directory.getFiles().keySet());
+  }
+
+  public boolean hasFile(String name) {
+    return directory.getFiles().containsKey(name);
+  }
+
+  public byte[] readFile(String name) {
+    Inode inode = getFile(name);
+    byte[] content = new byte[Math.toIntExact(inode.getLength())];
+    inode.read(0, ByteBuffer.wrap(content));
+    return content;
+  }
+
+  /** Inverts one random bit of the byte at {@code offset}. */
+  public void flipBit(String name, long offset) {
+    Inode inode = getFile(name);
+    checkArgument(offset < inode.getLength(), "offset=%s is beyond the end of %s", offset, name);
+    inode.flipBit(offset, random.nextInt(Byte.SIZE));
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(Directory.copyFiles(directory.getFiles()));
+  }
+
+  /** Replaces the content. Call it while no process runs. */
+  public void restore(Snapshot snapshot) {
+    directory = new Directory(snapshot.files);
+  }
+
+  /** Deletes the content. Call it while no process runs. */
+  public void erase() {
+    directory = new Directory(new TreeMap<>());
+  }
+
+  Directory getDirectory() {
+    return directory;
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  void losePower() {
+    directory.losePower(random, isTearing);
+  }
+
+  boolean shouldFail(Operation operation, String fileName) {
+    operationCounts[operation.ordinal()]++;
+    return (interceptor != null && interceptor.shouldFail(operation, fileName))
+        || (errorProbability > 0 && random.nextDouble() < errorProbability);
+  }
+
+  long drawStallNanos() {
+    return extraLatencyNanos == 0
+        ? 0
+        : random.nextLong(extraLatencyNanos / 2, extraLatencyNanos + 1);
+  }
+
+  long drawLatencyNanos(Operation operation) {
+    return operation == Operation.SYNC || operation == Operation.SYNC_DIRECTORY
+        ? random.nextLong(100_000, 600_000) + drawStallNanos()
+        : 20_000;
+  }
+
+  private Inode getFile(String name) {
+    Inode inode = directory.getFiles().get(name);
+    if (inode == null) {
+      throw new IllegalArgumentException("file " + name + " does not exist");
+    }
+    return inode;
+  }
+}

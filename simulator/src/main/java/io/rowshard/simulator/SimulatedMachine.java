@@ -1,0 +1,105 @@
+package io.rowshard.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.rowshard.runtime.Address;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A host with one disk, a wall clock and at most one running process. */
+public final class SimulatedMachine {
+  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+
+  final Simulation simulation;
+  final int index;
+  private final String host;
+  private final SplittableRandom random;
+  private final SimulatedDisk disk;
+  private final Traffic traffic = new Traffic();
+  private @Nullable SimulatedProcess process;
+  private boolean isPowered = true;
+  private long wallClockOffsetMillis;
+  private long sendDelayNanos;
+
+  SimulatedMachine(Simulation simulation, String host, int index, SplittableRandom random) {
+    this.simulation = simulation;
+    this.host = host;
+    this.index = index;
+    this.random = random;
+    this.disk = new SimulatedDisk(random.split());
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public Address getAddress(int port) {
+    return new Address(host, port);
+  }
+
+  /** Returns the disk's fault controls. Code under test uses {@link SimulatedProcess#getDisk}. */
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the totals of all processes that have run on this machine. */
+  public Traffic getTraffic() {
+    return traffic;
+  }
+
+  /** Returns the running or paused process, if there is one. */
+  public @Nullable SimulatedProcess findProcess() {
+    return process != null && process.isAlive() ? process : null;
+  }
+
+  /** Restores the power if necessary and starts a process that has no task yet. */
+  public SimulatedProcess startProcess() {
+    checkState(findProcess() == null, "host %s already runs a process", host);
+    if (!isPowered) {
+      isPowered = true;
+      simulation.getNetwork().retryBlockedStreams();
+    }
+    process = new SimulatedProcess(this, random.split());
+    return process;
+  }
+
+  /**
+   * Ends the process without closing its connections, and drops or tears unsynced data. The host
+   * answers no packet until {@link #startProcess}.
+   */
+  public void cutPower() {
+    isPowered = false;
+    if (process != null) {
+      process.kill();
+    }
+    disk.losePower();
+  }
+
+  public boolean isPowered() {
+    return isPowered;
+  }
+
+  /** Moves the wall clock by {@code offset}, which may be negative. */
+  public void jumpWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
+  }
+
+  /** Adds {@code delay} to everything that this machine sends from now on. */
+  public void setSendDelay(Duration delay) {
+    sendDelayNanos = delay.toNanos();
+  }
+
+  long getSendDelayNanos() {
+    return sendDelayNanos;
+  }
+
+  long getWallClockMillis() {
+    return START_EPOCH_MILLIS + simulation.getNowNanos() / 1_000_000 + wallClockOffsetMillis;
+  }
+
+  @Override
+  public String toString() {
+    return host;
+  }
+}

@@ -1,0 +1,169 @@
+package io.rowshard.simulator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between all machines, and their faults. As with TCP, a connection never reorders,
+ * repeats or skips a frame: a partition holds frames until it heals, even if their sender has
+ * closed the connection by then.
+ */
+public final class SimulatedNetwork {
+  private static final long MAX_RETRANSMIT_DELAY_NANOS = 200_000_000;
+
+  /** What happens to a frame and to the rest of its stream. */
+  public enum Verdict {
+    DELIVER,
+    /** Silently discards this frame and all later ones in its direction. */
+    DISCARD_REST,
+    /** Discards this frame and closes both ends with an error. */
+    RESET
+  }
+
+  /** Inspects each frame just before its delivery. */
+  public interface FrameFilter {
+    /** {@code content} is read-only, excludes the length, and is valid only during the call. */
+    Verdict inspect(SimulatedMachine source, SimulatedMachine target, ByteBuffer content);
+  }
+
+  private record Link(int sourceIndex, int targetIndex) {
+    Link(SimulatedMachine source, SimulatedMachine target) {
+      this(source.index, target.index);
+    }
+  }
+
+  final Simulation simulation;
+  final SplittableRandom random;
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Link, Long> linkDelayNanos = new HashMap<>();
+  private final CRC32C checksum = new CRC32C();
+  private List<Stream> blockedStreams = new ArrayList<>();
+  private @Nullable FrameFilter frameFilter;
+  private long minLatencyNanos = 50_000;
+  private long maxLatencyNanos = 300_000;
+  private int socketBufferBytes = 256 << 10;
+
+  SimulatedNetwork(Simulation simulation, SplittableRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  /** Sets the bounds of every link's one-way latency. The default is 50 to 300 microseconds. */
+  public void setLatency(Duration min, Duration max) {
+    checkArgument(min.compareTo(max) <= 0, "min=%s exceeds max=%s", min, max);
+    minLatencyNanos = min.toNanos();
+    maxLatencyNanos = max.toNanos();
+  }
+
+  /** Sets how many undelivered bytes a connection holds before it reports pending bytes. */
+  public void setSocketBufferBytes(int bytes) {
+    socketBufferBytes = bytes;
+  }
+
+  public void setFrameFilter(@Nullable FrameFilter filter) {
+    frameFilter = filter;
+  }
+
+  /** Adds {@code delay} to frames sent from now on, in one direction. */
+  public void setLinkDelay(SimulatedMachine source, SimulatedMachine target, Duration delay) {
+    linkDelayNanos.put(new Link(source, target), delay.toNanos());
+  }
+
+  /** Blocks one direction. */
+  public void block(SimulatedMachine source, SimulatedMachine target) {
+    blockedLinks.add(new Link(source, target));
+  }
+
+  public void unblock(SimulatedMachine source, SimulatedMachine target) {
+    if (blockedLinks.remove(new Link(source, target))) {
+      retryBlockedStreams();
+    }
+  }
+
+  /** Blocks both directions between {@code side} and every other machine that exists now. */
+  public void partition(Collection<SimulatedMachine> side) {
+    for (SimulatedMachine outside : simulation.getMachines()) {
+      if (!side.contains(outside)) {
+        for (SimulatedMachine inside : side) {
+          block(inside, outside);
+          block(outside, inside);
+        }
+      }
+    }
+  }
+
+  public void isolate(SimulatedMachine machine) {
+    partition(List.of(machine));
+  }
+
+  /** Removes every block and link delay. Held frames arrive after a retransmission delay. */
+  public void heal() {
+    blockedLinks.clear();
+    linkDelayNanos.clear();
+    retryBlockedStreams();
+  }
+
+  /** Returns whether a packet from {@code source} reaches {@code target} now. */
+  public boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
+    return target.isPowered()
+        && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, target)));
+  }
+
+  /** Resets every connection of {@code machine}'s process, dropping the frames in flight. */
+  public void resetConnections(SimulatedMachine machine) {
+    SimulatedProcess process = machine.findProcess();
+    if (process != null) {
+      process.getProcessNetwork().getEndpoints().forEach(Endpoint::reset);
+    }
+  }
+
+  long drawLatencyNanos(SimulatedMachine source, SimulatedMachine target) {
+    long extraNanos =
+        linkDelayNanos.isEmpty() ? 0 : linkDelayNanos.getOrDefault(new Link(source, target), 0L);
+    return random.nextLong(minLatencyNanos, maxLatencyNanos + 1)
+        + source.getSendDelayNanos()
+        + extraNanos;
+  }
+
+  int getSocketBufferBytes() {
+    return socketBufferBytes;
+  }
+
+  Verdict inspectFrame(SimulatedMachine source, SimulatedMachine target, byte[] content) {
+    checksum.reset();
+    checksum.update(content);
+    simulation.addToTrace(checksum.getValue());
+    return frameFilter == null
+        ? Verdict.DELIVER
+        : frameFilter.inspect(source, target, ByteBuffer.wrap(content).asReadOnlyBuffer());
+  }
+
+  void addBlockedStream(Stream stream) {
+    blockedStreams.add(stream);
+  }
+
+  void retryBlockedStreams() {
+    List<Stream> streams = blockedStreams;
+    blockedStreams = new ArrayList<>();
+    for (Stream stream : streams) {
+      if (stream.isReachable()) {
+        stream.scheduleArrival(
+            simulation.getNowNanos() + random.nextLong(MAX_RETRANSMIT_DELAY_NANOS));
+      } else {
+        blockedStreams.add(stream);
+      }
+    }
+  }
+}
