@@ -146,7 +146,7 @@ final class Endpoint implements Connection {
   }
 
   private void deliverConnectRequest(SimulatedMachine target, int portNumber) {
-    Stream input = new Stream(network, target, process.getMachine());
+    Stream input = requireNonNull(output).createReverseStream();
     SimulatedProcess acceptor = target.findProcess();
     Port port = acceptor == null ? null : acceptor.getProcessNetwork().findPort(portNumber);
     if (acceptor == null || port == null) {
@@ -189,7 +189,7 @@ final class Endpoint implements Connection {
     byte[] content = ByteBufUtil.getBytes(frame.skipBytes(LENGTH_BYTES));
     frame.release();
     if (receiver.isClosed) {
-      new Stream(network, stream.target, stream.source).add(null, this::resetThisEnd);
+      stream.createReverseStream().add(null, this::resetThisEnd);
       return;
     }
     switch (network.inspectFrame(stream.source, stream.target, content)) {

@@ -33,6 +33,10 @@ final class Stream {
     this.target = target;
   }
 
+  Stream createReverseStream() {
+    return new Stream(network, /* source= */ target, /* target= */ source);
+  }
+
   /** Queues a packet. The stream releases {@code frame} only if it drops the packet. */
   void add(@Nullable ByteBuf frame, Runnable onArrival) {
     long arrivalNanos = network.simulation.getNowNanos() + network.drawLatencyNanos(source, target);
