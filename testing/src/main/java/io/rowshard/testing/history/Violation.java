@@ -1,0 +1,47 @@
+package io.rowshard.testing.history;
+
+/** Evidence that a promise was broken. {@code description} lists the operations involved. */
+public record Violation(Kind kind, String description) {
+  /** What went wrong, with the promise of {@code docs/guarantees.md} that forbids it. */
+  public enum Kind {
+    /** A saved write is missing from a read that started later. */
+    LOST_WRITE("P1"),
+    /** A read returned an older state than a read that had already completed. */
+    STALE_READ("P1"),
+    /** The observed states and the real-time order admit no single order of a row's writes. */
+    NOT_LINEARIZABLE("P1"),
+    /** A row holds bytes that no client wrote, or only part of a mutation. */
+    CORRUPT_ROW("P1"),
+    /** A scan returned rows out of order, out of bounds or beyond its limit. */
+    MALFORMED_SCAN("P1"),
+    /** A write has no outcome although its client is still open. */
+    MISSING_OUTCOME("P2"),
+    /** A write has two outcomes, or an operation failed in a way that the API does not allow. */
+    INVALID_OUTCOME("P2"),
+    /** A write that failed as, or was resolved to, {@code NOT_APPLIED} is visible. */
+    NOT_APPLIED_VISIBLE("P2"),
+    /** An increment or append took effect more than once. */
+    DUPLICATE_EFFECT("P3"),
+    /** An increment returned a value that its own application did not produce. */
+    WRONG_RESULT("P3"),
+    /** Two writes of one client to one row were applied in the opposite order. */
+    CLIENT_ORDER("P4"),
+    /** A write's outcome arrived after its delivery timeout. */
+    LATE_OUTCOME("P5");
+
+    private final String promise;
+
+    Kind(String promise) {
+      this.promise = promise;
+    }
+
+    public String getPromise() {
+      return promise;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return kind.getPromise() + " " + kind + ": " + description;
+  }
+}
