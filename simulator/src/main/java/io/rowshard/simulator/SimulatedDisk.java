@@ -2,6 +2,8 @@ package io.rowshard.simulator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +49,7 @@ public final class SimulatedDisk {
   }
 
   final SplittableRandom random;
-  private final long[] operationCounts = new long[Operation.values().length];
+  private final Multiset<Operation> operationCounts = EnumMultiset.create(Operation.class);
   private Directory directory = new Directory(new TreeMap<>());
   private @Nullable Interceptor interceptor;
   private double errorProbability;
@@ -84,7 +86,7 @@ public final class SimulatedDisk {
   }
 
   public long getOperationCount(Operation operation) {
-    return operationCounts[operation.ordinal()];
+    return operationCounts.count(operation);
   }
 
   public long getUsedBytes() {
@@ -140,7 +142,7 @@ public final class SimulatedDisk {
   }
 
   boolean shouldFail(Operation operation, String fileName) {
-    operationCounts[operation.ordinal()]++;
+    operationCounts.add(operation);
     return (interceptor != null && interceptor.shouldFail(operation, fileName))
         || (errorProbability > 0 && random.nextDouble() < errorProbability);
   }
