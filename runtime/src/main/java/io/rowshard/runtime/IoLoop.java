@@ -1,0 +1,65 @@
+package io.rowshard.runtime;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/**
+ * A Netty loop that polls its sockets between one generation of tasks and the next. Netty's own
+ * queue runs newly added tasks at once, so work that resubmits itself in slices would starve I/O.
+ */
+final class IoLoop extends SingleThreadIoEventLoop {
+  private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> currentTasks = new ArrayDeque<>();
+  private final Consumer<Throwable> failureHandler;
+
+  IoLoop(String threadName, Consumer<Throwable> failureHandler) {
+    super(null, new DefaultThreadFactory(threadName, true), Transport.createHandlerFactory());
+    this.failureHandler = failureHandler;
+  }
+
+  /** Starts the thread, which Netty otherwise defers until its own first task. */
+  void start() {
+    execute(() -> {});
+  }
+
+  /** Runs {@code task} after the next poll of the sockets. Thread-safe. */
+  void executeAfterIo(Runnable task) {
+    if (isShuttingDown()) {
+      return;
+    }
+    submittedTasks.add(task);
+    if (!inEventLoop()) {
+      wakeup(false);
+    }
+  }
+
+  /** Runs {@code task} now and reports any exception to the failure handler. */
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      failureHandler.accept(failure);
+    }
+  }
+
+  @Override
+  protected boolean hasTasks() {
+    return !submittedTasks.isEmpty() || super.hasTasks();
+  }
+
+  @Override
+  protected int runIo() {
+    int eventCount = super.runIo();
+    for (Runnable task; (task = submittedTasks.poll()) != null; ) {
+      currentTasks.add(task);
+    }
+    for (Runnable task; (task = currentTasks.poll()) != null; ) {
+      runGuarded(task);
+    }
+    return eventCount;
+  }
+}

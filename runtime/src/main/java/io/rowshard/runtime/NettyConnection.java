@@ -1,0 +1,250 @@
+package io.rowshard.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link Connection}, and the last handler of its channel's pipeline. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through exceptionCaught.
+final class NettyConnection extends ChannelInboundHandlerAdapter
+    implements Connection, FrameReader.Sink {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+
+  private enum State {
+    OPENING,
+    OPEN,
+    CLOSED
+  }
+
+  private final EventLoop eventLoop;
+  private final FrameReader reader;
+  private final List<ByteBuf> queuedFrames = new ArrayList<>(0);
+  private long queuedBytes;
+  private State state = State.OPENING;
+  private PeerIdentity peerIdentity = PeerIdentity.UNAUTHENTICATED;
+  private @Nullable Channel channel;
+
+  /** Creates the handler of an accepted connection when it opens; null for an outbound one. */
+  private final @Nullable Function<Connection, Handler> acceptor;
+
+  /** Null when no event may be delivered. */
+  private @Nullable Handler handler;
+
+  /** Creates an outbound connection. */
+  NettyConnection(
+      EventLoop eventLoop,
+      int maxFrameBytes,
+      FrameReader.Budget budget,
+      ByteBufAllocator allocator,
+      Handler handler) {
+    this.eventLoop = eventLoop;
+    this.reader = new FrameReader(maxFrameBytes, budget, allocator, this);
+    this.acceptor = null;
+    this.handler = handler;
+  }
+
+  /** Creates an accepted connection. */
+  NettyConnection(
+      EventLoop eventLoop,
+      int maxFrameBytes,
+      FrameReader.Budget budget,
+      ByteBufAllocator allocator,
+      Function<Connection, Handler> acceptor) {
+    this.eventLoop = eventLoop;
+    this.reader = new FrameReader(maxFrameBytes, budget, allocator, this);
+    this.acceptor = acceptor;
+  }
+
+  void attach(Channel newChannel) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(this);
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    switch (state) {
+      case OPEN -> requireNonNull(channel).writeAndFlush(frame, channel.voidPromise());
+      case OPENING -> {
+        queuedFrames.add(frame);
+        queuedBytes += frame.readableBytes();
+      }
+      case CLOSED -> frame.release();
+    }
+  }
+
+  @Override
+  public long getPendingBytes() {
+    ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
+    return queuedBytes + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
+  }
+
+  @Override
+  public PeerIdentity getPeerIdentity() {
+    return peerIdentity;
+  }
+
+  @Override
+  public void close() {
+    handler = null;
+    releaseResources();
+  }
+
+  /** Closes the connection now, and tells the handler in a later task. */
+  @Override
+  public void fail(IOException cause) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (acceptor != null && cause instanceof SSLException) {
+      LOG.warn("Refusing {}: {}", requireNonNull(channel).remoteAddress(), cause.getMessage());
+    }
+    releaseResources();
+    eventLoop.execute(
+        () -> {
+          Handler lastHandler = handler;
+          handler = null;
+          if (lastHandler != null) {
+            lastHandler.onClose(cause);
+          }
+        });
+  }
+
+  private void releaseResources() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    reader.close();
+    queuedFrames.forEach(ByteBuf::release);
+    queuedFrames.clear();
+    queuedBytes = 0;
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) != null) {
+      return;
+    }
+    if (acceptor == null) {
+      // A connect can complete within Network.connect, where the handler must not be called.
+      eventLoop.execute(this::open);
+    } else {
+      open();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+      return;
+    }
+    if (!handshake.isSuccess()) {
+      // Deferred, because the TLS handler still has to flush the alert that tells the peer why.
+      eventLoop.execute(() -> fail(NetworkErrors.convertHandshakeFailure(handshake.cause())));
+      return;
+    }
+    try {
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      peerIdentity = TlsCredentials.getPeerIdentity(tls.engine().getSession());
+    } catch (SSLException e) {
+      fail(e);
+      return;
+    }
+    open();
+  }
+
+  private void open() {
+    if (state != State.OPENING) {
+      return;
+    }
+    state = State.OPEN;
+    try {
+      if (acceptor != null) {
+        Handler accepted = acceptor.apply(this);
+        handler = state == State.OPEN ? accepted : null;
+        return;
+      }
+      List<ByteBuf> frames = List.copyOf(queuedFrames);
+      queuedFrames.clear();
+      queuedBytes = 0;
+      // The handler hears of the opening before any byte can reach the peer.
+      Channel socket = requireNonNull(channel);
+      frames.forEach(frame -> socket.write(frame, socket.voidPromise()));
+      requireNonNull(handler).onOpen();
+      socket.flush();
+    } catch (Throwable unexpected) {
+      abort(unexpected);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (state == State.OPENING && context.pipeline().get(SslHandler.class) == null) {
+        open(); // The peer sent a frame before the deferred opening ran.
+      }
+      if (state == State.OPEN) {
+        reader.read(input);
+      } else {
+        fail(new IOException("data arrived before the peer was authenticated"));
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void deliver(ByteBuf frame) {
+    try {
+      requireNonNull(handler).onFrame(frame);
+    } catch (Throwable unexpected) {
+      abort(unexpected);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (state != State.CLOSED) {
+      eventLoop.execute(() -> fail(new EOFException("the peer closed the connection")));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    IOException expected = NetworkErrors.findIoFailure(failure);
+    if (expected != null) {
+      fail(expected);
+    } else {
+      abort(failure);
+    }
+  }
+
+  private void abort(Throwable cause) {
+    eventLoop.abort(cause);
+    fail(new IOException("internal error: " + cause, cause));
+  }
+}

@@ -1,0 +1,133 @@
+package io.rowshard.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The production {@link EventLoop}: one Netty thread, the system clocks and four thread pools. */
+final class NettyEventLoop implements EventLoop {
+  /** Shared by all loops, so their readings compare. A time of zero lies well in the past. */
+  private static final long ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final IoLoop ioLoop;
+  private final Consumer<Throwable> abortHandler;
+  private final Map<Pool, WorkerPool> pools = new EnumMap<>(Pool.class);
+  private final WorkerPool resolverPool;
+  private final RandomGenerator random = createRandom();
+
+  NettyEventLoop(String threadName, Consumer<Throwable> abortHandler) {
+    this.abortHandler = abortHandler;
+    for (Pool pool : Pool.values()) {
+      String poolName = threadName + "-" + pool.name().toLowerCase(Locale.ROOT);
+      pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool)));
+    }
+    resolverPool = new WorkerPool(threadName + "-resolver", 8);
+    ioLoop = new IoLoop(threadName, abortHandler);
+    ioLoop.start();
+  }
+
+  private static int getMaxThreadCount(Pool pool) {
+    return switch (pool) {
+      case LOG -> 32; // Blocked on the device; one write in flight for each replicated log.
+      case READ -> 16;
+      case FLUSH -> 8;
+      case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    };
+  }
+
+  /** Session IDs come from this source, so it needs 128 bits of seed; one generator takes 64. */
+  private static RandomGenerator createRandom() {
+    SecureRandom seeds = new SecureRandom();
+    SplittableRandom first = new SplittableRandom(seeds.nextLong());
+    SplittableRandom second = new SplittableRandom(seeds.nextLong());
+    return () -> first.nextLong() ^ second.nextLong();
+  }
+
+  IoLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    ioLoop.executeAfterIo(task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Future<?> future =
+        ioLoop.schedule(() -> ioLoop.runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submit(Pool pool, Callable<T> task) {
+    return submit(requireNonNull(pools.get(pool)), task);
+  }
+
+  private <T> CompletableFuture<T> submit(WorkerPool pool, Callable<T> task) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    pool.execute(
+        () -> {
+          try {
+            T result = task.call();
+            return () -> execute(() -> future.complete(result));
+          } catch (Throwable failure) {
+            return () -> execute(() -> future.completeExceptionally(failure));
+          }
+        });
+    return future;
+  }
+
+  /** Runs a blocking name lookup where it delays neither the loop nor disk work. */
+  <T> CompletableFuture<T> submitLookup(Callable<T> lookup) {
+    return submit(resolverPool, lookup);
+  }
+
+  @Override
+  public void abort(Throwable cause) {
+    abortHandler.accept(cause);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Termination is awaited through the executor.
+  void close() {
+    execute(
+        () -> {
+          pools.values().forEach(WorkerPool::close);
+          resolverPool.close();
+          ioLoop.shutdownGracefully(0, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        });
+    if (!ioLoop.inEventLoop()) {
+      Uninterruptibles.awaitTerminationUninterruptibly(ioLoop, CLOSE_TIMEOUT);
+      pools.values().forEach(pool -> pool.awaitTermination(CLOSE_TIMEOUT));
+    }
+  }
+}

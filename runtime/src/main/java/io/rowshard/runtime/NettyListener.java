@@ -1,0 +1,93 @@
+package io.rowshard.runtime;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A listening socket and the connections that it accepted. Confined to the event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure to close a socket leaves nothing to do.
+final class NettyListener extends ChannelInboundHandlerAdapter implements Network.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyListener.class);
+  private static final long ACCEPT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop eventLoop;
+  private final ServerSocketChannel channel;
+  private final Function<SocketChannel, NettyConnection> connectionFactory;
+  private final Set<NettyConnection> connections = new HashSet<>();
+
+  private NettyListener(
+      EventLoop eventLoop,
+      ServerSocketChannel channel,
+      Function<SocketChannel, NettyConnection> connectionFactory) {
+    this.eventLoop = eventLoop;
+    this.channel = channel;
+    this.connectionFactory = connectionFactory;
+  }
+
+  static NettyListener bind(
+      NettyEventLoop eventLoop,
+      Address address,
+      Function<SocketChannel, NettyConnection> connectionFactory)
+      throws IOException {
+    checkState(eventLoop.getIoLoop().inEventLoop(), "listen() must be called on the event loop");
+    InetAddress host = InetAddress.getByName(address.host());
+    ServerSocketChannel channel = Transport.createServerSocket(host);
+    NettyListener listener = new NettyListener(eventLoop, channel, connectionFactory);
+    channel.config().setReuseAddress(true);
+    channel.pipeline().addLast(listener);
+    // On the loop's own thread, both operations complete before they return.
+    ChannelFuture result = eventLoop.getIoLoop().register(channel);
+    if (result.isSuccess()) {
+      result = channel.bind(new InetSocketAddress(host, address.port()));
+    }
+    checkState(result.isDone(), "binding %s did not complete synchronously", address);
+    if (!result.isSuccess()) {
+      channel.close();
+      throw new BindException("cannot listen on " + address + ": " + result.cause().getMessage());
+    }
+    return listener;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    SocketChannel socket = (SocketChannel) message;
+    NettyConnection connection = connectionFactory.apply(socket);
+    connections.add(connection);
+    socket.closeFuture().addListener(unused -> connections.remove(connection));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      eventLoop.abort(failure);
+    } else if (channel.config().isAutoRead()) {
+      // Typically the descriptor limit. The socket stays readable, so retrying now would spin.
+      LOG.warn("Cannot accept on {}: {}", channel.localAddress(), failure.getMessage());
+      channel.config().setAutoRead(false);
+      eventLoop.schedule(ACCEPT_RETRY_NANOS, () -> channel.config().setAutoRead(true));
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+    for (NettyConnection connection : List.copyOf(connections)) {
+      connection.fail(new IOException("the listener was closed"));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.rowshard.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelException;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link Network}: TCP through Netty, with or without mutual TLS. */
+final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  /** Netty's default of two arenas per core would reserve a 4 MiB chunk for nearly every thread. */
+  private static final int ARENA_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ true,
+          ARENA_COUNT,
+          ARENA_COUNT,
+          PooledByteBufAllocator.defaultPageSize(),
+          PooledByteBufAllocator.defaultMaxOrder(),
+          PooledByteBufAllocator.defaultSmallCacheSize(),
+          PooledByteBufAllocator.defaultNormalCacheSize(),
+          /* useCacheForAllThreads= */ false);
+
+  /**
+   * A read that does not fill its buffer has drained the socket, so a typical request takes one
+   * system call. The buffer returns to the pool as soon as its frames are delivered.
+   */
+  private static final RecvByteBufAllocator RECEIVE_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 512 << 10).maxMessagesPerRead(4);
+
+  private final NettyEventLoop eventLoop;
+  private final @Nullable TlsCredentials credentials;
+
+  NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsCredentials credentials) {
+    this.eventLoop = eventLoop;
+    this.credentials = credentials;
+  }
+
+  @Override
+  public Connection connect(Address address, Connection.Handler handler) {
+    // Responses are bounded by the requests in flight, so each connection has its own budget.
+    FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
+    NettyConnection connection =
+        new NettyConnection(eventLoop, MAX_FRAME_BYTES, budget, ALLOCATOR, handler);
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    if (literal != null) {
+      openSocket(connection, new InetSocketAddress(literal, address.port()));
+    } else {
+      eventLoop.observe(
+          eventLoop.submitLookup(() -> InetAddress.getByName(address.host())),
+          host -> openSocket(connection, new InetSocketAddress(host, address.port())),
+          connection::fail);
+    }
+    return connection;
+  }
+
+  private void openSocket(NettyConnection connection, InetSocketAddress target) {
+    if (connection.isClosed()) {
+      return;
+    }
+    SocketChannel channel;
+    try {
+      channel = Transport.createSocket(target.getAddress());
+    } catch (RuntimeException e) {
+      connection.fail(new IOException("cannot create a socket for " + target + ": " + e, e));
+      return;
+    }
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    if (credentials != null) {
+      channel.pipeline().addLast(credentials.createClientHandler(ALLOCATOR));
+    }
+    register(channel, connection);
+    if (!connection.isClosed()) {
+      channel
+          .connect(target)
+          .addListener(
+              result -> {
+                if (!result.isSuccess()) {
+                  connection.fail(NetworkErrors.convertConnectFailure(result.cause()));
+                }
+              });
+    }
+  }
+
+  @Override
+  public Listener listen(
+      Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    FrameReader.Budget budget = new FrameReader.Budget(Math.max(16 << 20, 4L * maxFrameBytes));
+    return NettyListener.bind(
+        eventLoop,
+        address,
+        channel -> {
+          NettyConnection connection =
+              new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor);
+          if (credentials != null) {
+            channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
+          }
+          register(channel, connection);
+          return connection;
+        });
+  }
+
+  private void register(SocketChannel channel, NettyConnection connection) {
+    connection.attach(channel);
+    try {
+      channel
+          .config()
+          .setAllocator(ALLOCATOR)
+          .setRecvByteBufAllocator(RECEIVE_BUFFERS)
+          .setTcpNoDelay(true)
+          .setKeepAlive(true);
+    } catch (ChannelException e) {
+      // The socket is already broken; its first read reports that.
+      LOG.debug("Cannot configure {}", channel, e);
+    }
+    eventLoop
+        .getIoLoop()
+        .register(channel)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.fail(new IOException("cannot register a socket", result.cause()));
+              }
+            });
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return ALLOCATOR;
+  }
+}

@@ -1,0 +1,59 @@
+package io.rowshard.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads certificates and private keys in PEM format. */
+public final class PemFiles {
+  private static final Pattern PRIVATE_KEY =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+
+  private PemFiles() {}
+
+  /** Returns the file's certificates, of which there is at least one. */
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new IOException(file + " holds no certificate");
+      }
+      return certificates;
+    } catch (CertificateException e) {
+      throw new IOException(file + " is not a PEM certificate file: " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads the unencrypted PKCS #8 key that belongs to {@code certificate}. */
+  public static PrivateKey readPrivateKey(Path file, X509Certificate certificate)
+      throws IOException {
+    Matcher matcher = PRIVATE_KEY.matcher(Files.readString(file, ISO_8859_1));
+    if (!matcher.find()) {
+      throw new IOException(file + " holds no unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
+    }
+    String algorithm = certificate.getPublicKey().getAlgorithm();
+    try {
+      byte[] encoded = Base64.getMimeDecoder().decode(matcher.group(1));
+      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException(file + " holds no valid " + algorithm + " key", e);
+    }
+  }
+}

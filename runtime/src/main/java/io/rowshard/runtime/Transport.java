@@ -1,0 +1,38 @@
+package io.rowshard.runtime;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+
+/** Selects native epoll where its library loads, and the JDK's selector elsewhere. */
+final class Transport {
+  private Transport() {}
+
+  static IoHandlerFactory createHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static SocketChannel createSocket(InetAddress host) {
+    return Epoll.isAvailable() ? new EpollSocketChannel(getFamily(host)) : new NioSocketChannel();
+  }
+
+  static ServerSocketChannel createServerSocket(InetAddress host) {
+    return Epoll.isAvailable()
+        ? new EpollServerSocketChannel(getFamily(host))
+        : new NioServerSocketChannel();
+  }
+
+  private static SocketProtocolFamily getFamily(InetAddress host) {
+    return host instanceof Inet4Address ? SocketProtocolFamily.INET : SocketProtocolFamily.INET6;
+  }
+}

@@ -1,0 +1,181 @@
+package io.rowshard.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class NettyNetworkTest {
+  private static final int MAX_FRAME_BYTES = 8 << 20;
+  private static final byte[] FAILING_REQUEST = {42};
+
+  private final BlockingQueue<Throwable> aborts = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+  private final NettyRuntime runtime = NettyRuntime.create("test", aborts::add);
+  private final Network network = runtime.createNetwork();
+  private Address address;
+  private Network.Listener listener;
+
+  @BeforeEach
+  void startEchoServer() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    listener = runtime.call(() -> network.listen(address, MAX_FRAME_BYTES, EchoHandler::new));
+  }
+
+  @AfterEach
+  void closeRuntime() {
+    runtime.close();
+    assertThat(aborts).isEmpty();
+  }
+
+  @Test
+  void framesSentBeforeOpeningArriveInOrder() throws Exception {
+    Random random = new Random(1);
+    List<byte[]> expected = new ArrayList<>();
+    for (int size : new int[] {0, 2, 1400, 16 << 10, MAX_FRAME_BYTES, 3, 700_001}) {
+      byte[] content = new byte[size];
+      random.nextBytes(content);
+      expected.add(content);
+    }
+    RecordingHandler handler = connect(address, expected.toArray(byte[][]::new));
+    for (byte[] content : expected) {
+      assertThat(handler.frames.take()).isEqualTo(content);
+    }
+    assertThat(handler.opened).isDone();
+  }
+
+  @Test
+  void hostNameIsResolved() throws Exception {
+    RecordingHandler handler = connect(new Address("localhost", address.port()), new byte[] {1});
+    assertThat(handler.frames.take()).containsExactly(1);
+  }
+
+  @Test
+  void oversizedFrameClosesOnlyItsConnection() throws Exception {
+    RecordingHandler healthy = connect(address, new byte[] {1});
+    assertThat(healthy.frames.take()).containsExactly(1);
+    assertThat(connect(address, new byte[MAX_FRAME_BYTES + 1]).closed.get()).isNotNull();
+    Connection firstPeer = accepted.take();
+    runtime.getEventLoop().execute(() -> firstPeer.send(encodeFrame(new byte[] {2})));
+    assertThat(healthy.frames.take()).containsExactly(2);
+  }
+
+  @Test
+  void closedListenerEndsItsConnectionsAndRefusesNewOnes() throws Exception {
+    RecordingHandler earlier = connect(address, new byte[] {1});
+    earlier.frames.take();
+    runtime.getEventLoop().execute(listener::close);
+    assertThat(earlier.closed.get()).isNotInstanceOf(ConnectException.class);
+
+    RecordingHandler later = connect(address, new byte[] {1});
+    assertThat(later.closed.get()).isInstanceOf(ConnectException.class);
+    assertThat(later.opened).isNotDone();
+  }
+
+  @Test
+  void usedPortIsReportedWithItsAddress() {
+    assertThatThrownBy(() -> runtime.call(() -> network.listen(address, 1, EchoHandler::new)))
+        .isInstanceOf(BindException.class)
+        .hasMessageContaining(address.toString());
+  }
+
+  @Test
+  void handlerExceptionAbortsAndClosesTheConnection() throws Exception {
+    assertThat(connect(address, FAILING_REQUEST).closed.get()).isNotNull();
+    assertThat(aborts.take()).hasMessage("handler failure");
+  }
+
+  @Test
+  void locallyClosedConnectionReportsNoEvent() throws Exception {
+    RecordingHandler handler = new RecordingHandler();
+    ByteBuf frame = encodeFrame(new byte[] {1});
+    runtime.call(
+        () -> {
+          Connection connection = network.connect(address, handler);
+          connection.send(frame);
+          connection.close();
+          return null;
+        });
+    connect(address, new byte[] {1}).frames.take();
+    assertThat(frame.refCnt()).isZero();
+    assertThat(handler.opened).isNotDone();
+    assertThat(handler.closed).isNotDone();
+  }
+
+  @Test
+  void pendingBytesGrowWhileThePeerDoesNotRead() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      Connection peer = accepted.take();
+      long pendingBytes =
+          runtime.call(
+              () -> {
+                for (int i = 0; i < 64; i++) {
+                  peer.send(encodeFrame(new byte[1 << 20]));
+                }
+                return peer.getPendingBytes();
+              });
+      assertThat(pendingBytes).isGreaterThan(32 << 20);
+      socket.getInputStream().skipNBytes(64L * ((1 << 20) + Connection.LENGTH_BYTES));
+      assertThat(runtime.call(peer::getPendingBytes)).isZero();
+    }
+  }
+
+  private RecordingHandler connect(Address target, byte[]... contents) throws IOException {
+    return runtime.call(
+        () -> {
+          RecordingHandler handler = new RecordingHandler();
+          Connection connection = network.connect(target, handler);
+          for (byte[] content : contents) {
+            connection.send(encodeFrame(content));
+          }
+          assertThat(handler.opened).isNotDone();
+          assertThat(handler.closed).isNotDone();
+          return handler;
+        });
+  }
+
+  private ByteBuf encodeFrame(byte[] content) {
+    return network.getAllocator().buffer().writeInt(content.length).writeBytes(content);
+  }
+
+  private final class EchoHandler implements Connection.Handler {
+    private final Connection connection;
+
+    EchoHandler(Connection connection) {
+      this.connection = connection;
+      accepted.add(connection);
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      byte[] content = ByteBufUtil.getBytes(frame);
+      if (Arrays.equals(content, FAILING_REQUEST)) {
+        throw new IllegalStateException("handler failure");
+      }
+      connection.send(encodeFrame(content));
+    }
+
+    @Override
+    public void onClose(IOException cause) {}
+  }
+}
