@@ -1,0 +1,81 @@
+package io.rowshard.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.TableInfo;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+final class ClusterMapTest {
+  private final ClusterMap source = new ClusterMap();
+
+  private void putTable(int tableId, boolean dropped) {
+    long version = source.getVersion() + 1;
+    source.apply(
+        MapUpdate.newBuilder()
+            .setVersion(version)
+            .addTables(
+                TableInfo.newBuilder()
+                    .setTableId(tableId)
+                    .setDropped(dropped)
+                    .setMapVersion(version))
+            .build());
+  }
+
+  private void putRoute(int tableId, int keyIndex, int keyLength) {
+    long version = source.getVersion() + 1;
+    ByteString key = ByteString.copyFrom(Arrays.copyOf(Ints.toByteArray(keyIndex), keyLength));
+    source.apply(
+        MapUpdate.newBuilder()
+            .setVersion(version)
+            .addRoutes(
+                RangeRoute.newBuilder().setTableId(tableId).setStartKey(key).setMapVersion(version))
+            .build());
+  }
+
+  @Test
+  void deltaHoldsOnlyLatestEntriesOfSelectedTables() {
+    putTable(1, false);
+    putTable(2, false);
+    putRoute(1, 0, 4);
+    long since = source.getVersion();
+    putRoute(1, 1, 4);
+    putRoute(2, 0, 4);
+    putRoute(1, 1, 4);
+    MapUpdate delta = source.getUpdate(since, table -> table.getTableId() == 1);
+    assertThat(delta.getRoutesList()).map(RangeRoute::getMapVersion).containsExactly(6L);
+    assertThat(delta.getComplete()).isTrue();
+
+    putTable(1, true);
+    assertThat(source.getUpdate(0, table -> true).getRoutesList())
+        .map(RangeRoute::getTableId)
+        .containsExactly(2);
+  }
+
+  @Test
+  void pagesReproduceMapThatChangesBetweenThem() {
+    putTable(1, false);
+    for (int i = 0; i < 3_000; i++) {
+      putRoute(1, i, 4096);
+    }
+    MapUpdate.Builder pages = MapUpdate.newBuilder();
+    int pageCount = 0;
+    while (!pages.getComplete()) {
+      putRoute(1, 1_000 * pageCount++ % 3_000, 4096);
+      pages.mergeFrom(source.getUpdate(pages.getVersion(), table -> true));
+    }
+    ClusterMap copy = new ClusterMap();
+    copy.apply(pages.build());
+
+    assertThat(pageCount).isGreaterThan(2);
+    for (long since = 0; since < source.getVersion(); since += 500) {
+      assertThat(
+              copy.getUpdate(since, table -> true).equals(source.getUpdate(since, table -> true)))
+          .isTrue();
+    }
+  }
+}
