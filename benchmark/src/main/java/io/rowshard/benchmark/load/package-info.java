@@ -1,0 +1,5 @@
+/** Load generation and measurement. */
+@NullMarked
+package io.rowshard.benchmark.load;
+
+import org.jspecify.annotations.NullMarked;

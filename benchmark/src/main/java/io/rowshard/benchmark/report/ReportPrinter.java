@@ -1,0 +1,154 @@
+package io.rowshard.benchmark.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.rowshard.benchmark.workload.Watch;
+import io.rowshard.benchmark.workload.Workload;
+import java.io.PrintWriter;
+import java.util.Locale;
+
+/** Prints results as text. */
+public final class ReportPrinter {
+  private final PrintWriter output;
+
+  public ReportPrinter(PrintWriter output) {
+    this.output = output;
+  }
+
+  public void printReport(Report report) {
+    RunResult result = report.result();
+    Workload workload = result.workload();
+    Summary summary = report.summary();
+    output.println();
+    printLine(
+        "run",
+        "%s, %s shape, run ID %d, %d servers, %,d of %,d clients, linger %d ms, %d s measured",
+        result.backend(),
+        workload.shape(),
+        workload.runId(),
+        workload.tables().serverCount(),
+        result.getClientCount(),
+        workload.traffic().clientCount(),
+        workload.client().lingerMillis(),
+        workload.phases().measuredSeconds());
+    printLine(
+        "saved",
+        "%,.0f rows/s; %,d rows in the whole run",
+        summary.rowsPerSecond(),
+        summary.savedCount());
+    printLine(
+        "errors", "%,d writes, %,d reads", summary.writeErrorCount(), summary.readErrorCount());
+    result.measurements().getErrorMessages().forEach(message -> printLine("", "%s", message));
+    if (summary.unissuedCount() > 0) {
+      printLine(
+          "not issued", "%,d rows: the generator was behind its schedule", summary.unissuedCount());
+    }
+    printLine("latency beyond linger", "%s", formatLatency(summary.writeLatency()));
+    printLine("longest stall", "%,.0f ms", summary.longestStallMillis());
+    printLine("get latency", "%s", formatLatency(summary.getLatency()));
+    printLine("scan latency", "%s", formatLatency(summary.scanLatency()));
+    printLine(
+        "requests",
+        "%.2f rows per write request; %.2f location requests per client",
+        summary.rowsPerRequest(),
+        summary.locationRequestsPerClient());
+    printLine(
+        "client per row",
+        "%.1f us of CPU, %,.0f bytes allocated (generator included)",
+        summary.clientCpuMicrosPerRow(),
+        summary.clientAllocatedBytesPerRow());
+    if (summary.server() != null) {
+      printServer(summary.server());
+    }
+    summary.watches().forEach(this::printWatch);
+    printVerification(summary.verification());
+  }
+
+  public void printVerification(Verification verification) {
+    printLine(
+        "verified",
+        "%,d puts, %,d counters, %,d appends, %,d answers under load; %,d writes of unknown outcome",
+        verification.putCount(),
+        verification.counterCount(),
+        verification.appendCount(),
+        verification.readCount(),
+        verification.unknownCount());
+    printLine(
+        "result",
+        "%,d wrong answers, %,d incomplete checks",
+        verification.wrongCount(),
+        verification.incompleteCount());
+    verification.messages().forEach(message -> printLine("", "%s", message));
+  }
+
+  private void printServer(Summary.Server server) {
+    if (server.syncsPerSecond() > 0) {
+      printLine(
+          "syncs",
+          "%,.0f log groups/s, %,.0f disk syncs/s; per request on any server at most %.3f and %.3f",
+          server.groupsPerSecond(),
+          server.syncsPerSecond(),
+          server.maxGroupsPerRequest(),
+          server.maxSyncsPerRequest());
+    }
+    printLine(
+        "server CPU",
+        "%.2f cores in %d processes (%d restarts); final flush %.1f CPU seconds",
+        server.cores(),
+        server.nodeCount(),
+        server.restartCount(),
+        server.flushCpuSeconds());
+    printLine(
+        "rows per CPU second",
+        "%,.0f (%,.0f without the final flush)",
+        server.rowsPerCpuSecond(),
+        server.rowsPerCpuSecondBeforeFlush());
+  }
+
+  private void printWatch(Summary.WatchSummary summary) {
+    Watch watch = summary.watch();
+    Double share = summary.busiestLocationShare();
+    printLine(
+        "watch",
+        "%s, seconds %d-%d: %.2f location requests per client%s",
+        watch.serverAddress(),
+        watch.fromSecond(),
+        watch.toSecond(),
+        summary.locationRequestsPerClient(),
+        share == null
+            ? ""
+            : String.format(Locale.ROOT, ", at most %.1f%% on one node", share * 100));
+    printGroup("  its ranges", summary.watched());
+    printGroup("  other ranges", summary.others());
+  }
+
+  private void printGroup(String label, Summary.Group group) {
+    printLine(
+        label,
+        "longest stall %,.0f ms, p99 %,.1f ms, max %,.0f ms, %,d saved, %,d errors",
+        group.longestStallMillis(),
+        group.latency().p99Millis(),
+        group.latency().maxMillis(),
+        group.latency().count(),
+        group.errorCount());
+  }
+
+  private static String formatLatency(Summary.Latency latency) {
+    return latency.count() == 0
+        ? "none"
+        : String.format(
+            Locale.ROOT,
+            "p50 %.2f, p90 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms (%,d samples)",
+            latency.p50Millis(),
+            latency.p90Millis(),
+            latency.p99Millis(),
+            latency.p999Millis(),
+            latency.maxMillis(),
+            latency.count());
+  }
+
+  @FormatMethod
+  private void printLine(String label, String format, Object... arguments) {
+    output.printf("%-23s%s%n", label, String.format(Locale.ROOT, format, arguments));
+    output.flush();
+  }
+}

@@ -1,0 +1,68 @@
+package io.rowshard.benchmark.report;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.rowshard.benchmark.workload.Slice;
+import io.rowshard.benchmark.workload.Workload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that some of a run's processes measured. Mergeable.
+ *
+ * @param clientSlices the clients of those processes
+ */
+public record RunResult(
+    String backend,
+    Workload workload,
+    long startEpochMillis,
+    List<Slice> clientSlices,
+    Measurements measurements,
+    @Nullable ServerUsage serverUsage,
+    Verification verification) {
+
+  public long getClientCount() {
+    return clientSlices.stream().mapToLong(Slice::getLength).sum();
+  }
+
+  public boolean isComplete() {
+    return getClientCount() == workload.traffic().clientCount();
+  }
+
+  /** Merges results of one run that have no client in common. */
+  public static RunResult merge(List<RunResult> results) {
+    RunResult first = results.get(0);
+    Measurements measurements = new Measurements();
+    List<Slice> slices = new ArrayList<>();
+    ServerUsage usage = null;
+    for (RunResult result : results) {
+      checkArgument(
+          result.workload.equals(first.workload),
+          "results are of different runs: %s and %s",
+          first.workload,
+          result.workload);
+      measurements.add(result.measurements);
+      slices.addAll(result.clientSlices);
+      usage = result.serverUsage != null ? result.serverUsage : usage;
+    }
+    slices.sort(Comparator.comparingLong(Slice::start));
+    for (int index = 1; index < slices.size(); index++) {
+      checkArgument(
+          slices.get(index - 1).end() <= slices.get(index).start(),
+          "two results contain client %s",
+          slices.get(index).start());
+    }
+    Verification verification =
+        results.stream().map(RunResult::verification).reduce(Verification::plus).orElseThrow();
+    return new RunResult(
+        first.backend,
+        first.workload,
+        first.startEpochMillis,
+        slices,
+        measurements,
+        usage,
+        verification);
+  }
+}

@@ -1,0 +1,169 @@
+package io.rowshard.benchmark.report;
+
+import io.rowshard.benchmark.backend.NodeCounters;
+import io.rowshard.benchmark.workload.Phases;
+import io.rowshard.benchmark.workload.Watch;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of a run. Rates and latencies cover the measured phase, and error counts the whole
+ * run. Write latencies are beyond the linger.
+ *
+ * @param server null unless the result covers every process of the run
+ */
+public record Summary(
+    double rowsPerSecond,
+    long savedCount,
+    long writeErrorCount,
+    long readErrorCount,
+    long unissuedCount,
+    Latency writeLatency,
+    double longestStallMillis,
+    Latency getLatency,
+    Latency scanLatency,
+    double rowsPerRequest,
+    double locationRequestsPerClient,
+    double clientCpuMicrosPerRow,
+    double clientAllocatedBytesPerRow,
+    @Nullable Server server,
+    List<WatchSummary> watches,
+    Verification verification) {
+
+  public record Latency(
+      long count,
+      double p50Millis,
+      double p90Millis,
+      double p99Millis,
+      double p999Millis,
+      double maxMillis) {
+    static Latency from(LatencyHistogram histogram) {
+      return new Latency(
+          histogram.getCount(),
+          histogram.getPercentileMillis(50),
+          histogram.getPercentileMillis(90),
+          histogram.getPercentileMillis(99),
+          histogram.getPercentileMillis(99.9),
+          histogram.getPercentileMillis(100));
+    }
+  }
+
+  /**
+   * @param rowsPerCpuSecond includes the measured rows' share of the final flush
+   * @param cores CPU seconds per second, summed over all server-side processes
+   * @param maxGroupsPerRequest on the server where that ratio is highest
+   */
+  public record Server(
+      double rowsPerCpuSecond,
+      double rowsPerCpuSecondBeforeFlush,
+      double cores,
+      double flushCpuSeconds,
+      double groupsPerSecond,
+      double syncsPerSecond,
+      double maxGroupsPerRequest,
+      double maxSyncsPerRequest,
+      int nodeCount,
+      int restartCount) {}
+
+  /** Outcomes of the writes to one group of ranges. */
+  public record Group(long errorCount, double longestStallMillis, Latency latency) {
+    static Group from(WriteStatistics writes) {
+      return new Group(
+          writes.getErrorCount(),
+          writes.getLongestStallMillis(),
+          Latency.from(writes.getLatency()));
+    }
+  }
+
+  /** The writes scheduled in a watch's window. {@code others} excludes every watched server. */
+  public record WatchSummary(
+      Watch watch,
+      Group watched,
+      Group others,
+      double locationRequestsPerClient,
+      @Nullable Double busiestLocationShare) {}
+
+  public static Summary from(RunResult result) {
+    Measurements measurements = result.measurements();
+    Phases phases = result.workload().phases();
+    ClientCounters measured =
+        measurements.sumCounters(phases.getMeasurementStartSecond(), phases.getEndSecond());
+    WriteStatistics all = measurements.sumWrites(0, Integer.MAX_VALUE);
+    long savedCount = all.getLatency().getCount();
+    ServerUsage usage = result.isComplete() ? result.serverUsage() : null;
+    return new Summary(
+        divide(measured.savedCount(), phases.measuredSeconds()),
+        savedCount,
+        all.getErrorCount(),
+        measurements.getReadErrorCount(),
+        measurements.getUnissuedCount(),
+        Latency.from(measurements.getWriteLatency()),
+        measurements
+            .sumWrites(phases.getMeasurementStartSecond(), phases.getEndSecond())
+            .getLongestStallMillis(),
+        Latency.from(measurements.getGetLatency()),
+        Latency.from(measurements.getScanLatency()),
+        divide(measured.savedCount(), measured.writeRequestCount()),
+        divide(measured.locationRequestCount(), result.getClientCount()),
+        divide(measured.cpuMillis() * 1_000, measured.savedCount()),
+        divide(measured.allocatedKibibytes() * 1_024, measured.savedCount()),
+        usage == null
+            ? null
+            : summarizeServers(usage, phases.measuredSeconds(), measured.savedCount(), savedCount),
+        IntStream.range(0, result.workload().checks().watches().size())
+            .mapToObj(index -> summarizeWatch(result, index))
+            .toList(),
+        result.verification());
+  }
+
+  private static Server summarizeServers(
+      ServerUsage usage, int seconds, long measuredCount, long savedCount) {
+    Collection<NodeCounters> nodes = usage.nodes().values();
+    NodeCounters total = nodes.stream().reduce(NodeCounters.ZERO, NodeCounters::plus);
+    // The final flush also writes the rows of the ramp and warm-up, which are not counted.
+    long flushShareMillis = Math.round(usage.flushCpuMillis() * divide(measuredCount, savedCount));
+    return new Server(
+        divide(measuredCount * 1_000, total.cpuMillis() + flushShareMillis),
+        divide(measuredCount * 1_000, total.cpuMillis()),
+        divide(total.cpuMillis(), seconds * 1_000L),
+        divide(usage.flushCpuMillis(), 1_000),
+        divide(total.groupCount(), seconds),
+        divide(total.syncCount(), seconds),
+        getMaxPerRequest(nodes, NodeCounters::groupCount),
+        getMaxPerRequest(nodes, NodeCounters::syncCount),
+        nodes.size(),
+        usage.restartCount());
+  }
+
+  private static double getMaxPerRequest(
+      Collection<NodeCounters> nodes, ToLongFunction<NodeCounters> counter) {
+    return nodes.stream()
+        .mapToDouble(node -> divide(counter.applyAsLong(node), node.writeRequestCount()))
+        .max()
+        .orElse(0);
+  }
+
+  private static WatchSummary summarizeWatch(RunResult result, int index) {
+    Watch watch = result.workload().checks().watches().get(index);
+    Measurements measurements = result.measurements();
+    ServerUsage usage = result.serverUsage();
+    int fromSecond = watch.fromSecond();
+    int toSecond = watch.toSecond();
+    return new WatchSummary(
+        watch,
+        Group.from(measurements.sumWrites(index + 1, index + 2, fromSecond, toSecond)),
+        Group.from(measurements.sumWrites(0, 1, fromSecond, toSecond)),
+        divide(
+            measurements.sumCounters(fromSecond, toSecond).locationRequestCount(),
+            result.getClientCount()),
+        usage == null ? null : usage.busiestLocationShares().get(index));
+  }
+
+  /** Returns the quotient, or zero if {@code divisor} is zero. */
+  public static double divide(long dividend, long divisor) {
+    return divisor == 0 ? 0 : (double) dividend / divisor;
+  }
+}

@@ -1,0 +1,20 @@
+package io.rowshard.benchmark.verify;
+
+import io.rowshard.benchmark.backend.BackendClient;
+import io.rowshard.benchmark.workload.Slice;
+import io.rowshard.benchmark.workload.Workload;
+
+/** The verification state that one process updates during the load. */
+public record Verifiers(
+    History history, AnswerChecker answers, DelayedPutVerifier delayedPuts, Findings findings) {
+  public static Verifiers create(
+      Workload workload, Slice clientSlice, BackendClient controlClient) {
+    Findings findings = new Findings();
+    AnswerChecker answers = new AnswerChecker(workload, findings);
+    return new Verifiers(
+        new History(clientSlice),
+        answers,
+        new DelayedPutVerifier(workload, controlClient, answers, findings),
+        findings);
+  }
+}
