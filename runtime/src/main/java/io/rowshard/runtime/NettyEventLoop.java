@@ -15,12 +15,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The production {@link EventLoop}: one Netty thread, the system clocks and four thread pools. */
 final class NettyEventLoop implements EventLoop {
   /** Shared by all loops, so their readings compare. A time of zero lies well in the past. */
   private static final long ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
+  private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final IoLoop ioLoop;
@@ -126,7 +129,9 @@ final class NettyEventLoop implements EventLoop {
           ioLoop.shutdownGracefully(0, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         });
     if (!ioLoop.inEventLoop()) {
-      Uninterruptibles.awaitTerminationUninterruptibly(ioLoop, CLOSE_TIMEOUT);
+      if (!Uninterruptibles.awaitTerminationUninterruptibly(ioLoop, CLOSE_TIMEOUT)) {
+        LOG.warn("The event loop did not stop within {}", CLOSE_TIMEOUT);
+      }
       pools.values().forEach(pool -> pool.awaitTermination(CLOSE_TIMEOUT));
     }
   }

@@ -75,6 +75,7 @@ public final class NettyRuntime implements AutoCloseable {
    *
    * @throws IllegalStateException if called on the loop, or if the runtime is closed
    */
+  @SuppressWarnings("NullAway") // The result is null only if the task returns null.
   public <T> T call(Callable<T> task) throws IOException {
     checkState(!isInEventLoop(), "call() would deadlock on the event loop thread");
     FutureTask<T> result = new FutureTask<>(task);

@@ -80,19 +80,28 @@ public final class TlsCredentials {
 
   /** Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} of a directory. */
   public static TlsCredentials load(Path directory) throws IOException {
-    for (String name : List.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)) {
-      if (!Files.isReadable(directory.resolve(name))) {
-        throw new IOException("TLS directory " + directory + " has no readable " + name);
+    return load(
+        directory.resolve(AUTHORITY_FILE),
+        directory.resolve(CERTIFICATE_FILE),
+        directory.resolve(KEY_FILE));
+  }
+
+  /** Reads three PEM files; the key is unencrypted PKCS #8. */
+  public static TlsCredentials load(Path authorityFile, Path certificateFile, Path keyFile)
+      throws IOException {
+    for (Path file : List.of(authorityFile, certificateFile, keyFile)) {
+      if (!Files.isReadable(file)) {
+        throw new IOException("TLS file " + file + " is missing or not readable");
       }
     }
-    List<X509Certificate> chain = PemFiles.readCertificates(directory.resolve(CERTIFICATE_FILE));
+    List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
     try {
       return new TlsCredentials(
-          PemFiles.readCertificates(directory.resolve(AUTHORITY_FILE)),
+          PemFiles.readCertificates(authorityFile),
           chain,
-          PemFiles.readPrivateKey(directory.resolve(KEY_FILE), chain.get(0)));
+          PemFiles.readPrivateKey(keyFile, chain.get(0)));
     } catch (GeneralSecurityException e) {
-      throw new IOException("invalid TLS credentials in " + directory + ": " + e.getMessage(), e);
+      throw new IOException("cannot use " + certificateFile + ": " + e.getMessage(), e);
     }
   }
 
