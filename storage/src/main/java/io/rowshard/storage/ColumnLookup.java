@@ -1,0 +1,146 @@
+package io.rowshard.storage;
+
+import io.rowshard.protocol.MutationView;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the current cell of each column that an increment or append names, from the row's versions
+ * as they are offered, newest first. Reusable.
+ */
+final class ColumnLookup {
+  /** One column of the mutation, and what is known of its current cell. */
+  static final class Column {
+    final Slice name = new Slice();
+
+    /** The mutation's delta or suffix. */
+    final Slice operand = new Slice();
+
+    /** The current value, unless the cell is in the active memtable. */
+    final Slice storedValue = new Slice();
+
+    boolean exists;
+    boolean isInActiveMemtable;
+    int valueLength;
+
+    /** The current value, if it has 8 bytes. */
+    long counterValue;
+
+    private boolean isResolved;
+
+    private void reset() {
+      storedValue.wrap(name.getArray(), 0, 0);
+      exists = false;
+      isInActiveMemtable = false;
+      valueLength = 0;
+      counterValue = 0;
+      isResolved = false;
+    }
+  }
+
+  private static final int MAX_RETAINED_COLUMNS = 1024;
+
+  private final ByteBuilder mutationCopy = new ByteBuilder();
+  private final Slice view = new Slice();
+  private final VersionCursor cell = new VersionCursor();
+  private final List<Column> columns = new ArrayList<>();
+  private int columnCount;
+  private int unresolvedCount;
+  private long cutoffMillis;
+  private boolean hasLiveVersion;
+
+  /** Starts a lookup, in which cells older than {@code cutoffMillis} are absent. */
+  void start(MutationView mutation, long cutoffMillis) {
+    this.cutoffMillis = cutoffMillis;
+    hasLiveVersion = false;
+    Version.appendHeader(mutationCopy.clear(), 0, 0);
+    mutationCopy.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
+    if (columns.size() > MAX_RETAINED_COLUMNS) {
+      columns.clear();
+    }
+    columnCount = 0;
+    for (cell.wrap(mutationCopy.slice(0, view)); cell.next(); columnCount++) {
+      if (columnCount == columns.size()) {
+        columns.add(new Column());
+      }
+      Column column = columns.get(columnCount);
+      column.name.wrap(cell.getName());
+      column.operand.wrap(cell.getValue());
+      column.reset();
+    }
+    unresolvedCount = columnCount;
+  }
+
+  /** Returns whether any version offered was unexpired, whatever its columns. */
+  boolean hasLiveVersion() {
+    return hasLiveVersion;
+  }
+
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  Column getColumn(int index) {
+    return columns.get(index);
+  }
+
+  /** Takes a version of the active memtable, and returns whether older ones are irrelevant. */
+  boolean offerActive(Slice version) {
+    return offer(version, true);
+  }
+
+  /** As {@link #offerActive}, for a version from elsewhere. An empty array is no version. */
+  boolean offerStored(byte[] version) {
+    return version.length > 0 && offer(view.wrap(version, 0, version.length), false);
+  }
+
+  private boolean offer(Slice version, boolean isActive) {
+    hasLiveVersion |= Version.getTimestampMillis(version) >= cutoffMillis;
+    cell.wrap(version);
+    boolean hasCell = cell.next();
+    for (int index = 0; hasCell && unresolvedCount > 0 && index < columnCount; ) {
+      Column column = columns.get(index);
+      int order = cell.getName().compare(column.name);
+      if (order == 0 && !column.isResolved) {
+        takeCell(column, isActive);
+      }
+      if (order < 0) {
+        hasCell = cell.next();
+      } else {
+        index++;
+      }
+    }
+    return unresolvedCount == 0 || Version.hasFlag(version, Version.HIDES_OLDER);
+  }
+
+  private void takeCell(Column column, boolean isActive) {
+    // A suffix renews the cells that it extends, so only the newest timestamp counts.
+    boolean isLive =
+        column.exists
+            || (!cell.hasFlag(Version.CELL_TOMBSTONE) && cell.getTimestampMillis() >= cutoffMillis);
+    if (isLive) {
+      Slice value = cell.getValue();
+      if (column.valueLength + cell.getValueLength() <= Long.BYTES) {
+        long prefix = 0;
+        for (int offset = value.getOffset(); offset < value.getEndOffset(); offset++) {
+          prefix = (prefix << Byte.SIZE) | Byte.toUnsignedLong(value.getArray()[offset]);
+        }
+        column.counterValue |= prefix << (Byte.SIZE * column.valueLength);
+      }
+      column.exists = true;
+      column.isInActiveMemtable = isActive;
+      column.valueLength += cell.getValueLength();
+      if (!isActive) {
+        column.storedValue.wrap(value);
+      }
+    }
+    if (!isLive || !cell.hasFlag(Version.CELL_SUFFIX)) {
+      column.isResolved = true;
+      unresolvedCount--;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.rowshard.storage;
+
+import com.google.common.primitives.Doubles;
+import io.rowshard.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares threads and I/O budgets among the compactions and repairs of all ranges, and has the one
+ * timer for their periodic checks. The range with the most runs goes first.
+ */
+final class CompactionScheduler {
+  private static final int REPAIR_CONCURRENCY = 2;
+
+  private final StorageConfig config;
+  private final EventLoop loop;
+  private final RateLimiter compactionBudget;
+  private final RateLimiter repairBudget;
+  private final List<RangeCompactor> ranges = new ArrayList<>();
+
+  private EventLoop.@Nullable Timer timer;
+  private int compactionCount;
+  private int repairCount;
+  private double pressure;
+
+  CompactionScheduler(StorageConfig config, EventLoop loop) {
+    this.config = config;
+    this.loop = loop;
+    compactionBudget = new RateLimiter(loop, config.compactionBytesPerSecond());
+    repairBudget = new RateLimiter(loop, config.repairBytesPerSecond());
+  }
+
+  void add(RangeCompactor range) {
+    ranges.add(range);
+    scheduleMaintenance();
+  }
+
+  void remove(RangeCompactor range) {
+    ranges.remove(range);
+    updatePressure();
+  }
+
+  private void scheduleMaintenance() {
+    if (timer == null && !ranges.isEmpty()) {
+      timer = loop.schedule(config.maintenanceIntervalNanos(), this::maintain);
+    }
+  }
+
+  private void maintain() {
+    timer = null;
+    List.copyOf(ranges).forEach(RangeCompactor::maintain); // A callback may close a range.
+    startDueJobs();
+    scheduleMaintenance();
+  }
+
+  void startDueJobs() {
+    updatePressure();
+    while (compactionCount < config.compactionConcurrency() && startCompaction()) {}
+    while (repairCount < REPAIR_CONCURRENCY && startRepair()) {}
+  }
+
+  private boolean startCompaction() {
+    RangeCompactor chosen = null;
+    for (RangeCompactor range : ranges) {
+      if (range.hasDueCompaction()
+          && (chosen == null || range.getRunCount() > chosen.getRunCount())) {
+        chosen = range;
+      }
+    }
+    if (chosen == null) {
+      return false;
+    }
+    compactionCount++;
+    chosen.startCompaction(
+        byteCount -> pressure > 0 ? 0 : compactionBudget.reserve(byteCount),
+        () -> {
+          compactionCount--;
+          loop.execute(this::startDueJobs);
+        });
+    return true;
+  }
+
+  private boolean startRepair() {
+    for (RangeCompactor range : ranges) {
+      if (range.hasDueRepair()) {
+        repairCount++;
+        range.startRepair(
+            repairBudget::reserve,
+            () -> {
+              repairCount--;
+              loop.execute(this::startDueJobs);
+            });
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A range whose compactions fail is left out: it must not stop the writes of the others. */
+  private void updatePressure() {
+    int mostRuns = 0;
+    for (RangeCompactor range : ranges) {
+      if (!range.isFailing()) {
+        mostRuns = Math.max(mostRuns, range.getRunCount());
+      }
+    }
+    pressure =
+        Doubles.constrainToRange(
+            (mostRuns - config.maxRunCount()) / (2.0 * config.maxRunCount()), 0, 1);
+  }
+
+  double getPressure() {
+    return pressure;
+  }
+
+  long getBacklogBytes() {
+    return ranges.stream().mapToLong(RangeCompactor::getBacklogBytes).sum();
+  }
+
+  int getRepairBacklogRunCount() {
+    return ranges.stream().mapToInt(RangeCompactor::getDamagedRunCount).sum();
+  }
+}

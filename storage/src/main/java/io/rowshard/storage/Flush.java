@@ -1,0 +1,107 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.VersionMerger;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.memtable.MemtableSource;
+import io.rowshard.storage.run.Run;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a frozen memtable as a run, retrying until it succeeds or is cancelled, and frees it. */
+final class Flush implements RunWriteJob.Plan {
+  private static final Logger LOG = LoggerFactory.getLogger(Flush.class);
+
+  private final RangeState state;
+  private final Memtable memtable;
+  private final byte[] checkpoint;
+  private final Consumer<Run> onSuccess;
+
+  /** The attempt in progress, or null between attempts. */
+  private @Nullable RunWriteJob job;
+
+  private int failureCount;
+  private long retryNanos;
+  private boolean isCancelled;
+
+  Flush(RangeState state, Memtable memtable, byte[] checkpoint, Consumer<Run> onSuccess) {
+    this.state = state;
+    this.memtable = memtable;
+    this.checkpoint = checkpoint;
+    this.onSuccess = onSuccess;
+    retryNanos = state.engine.config().flushRetryNanos();
+  }
+
+  void startAttempt() {
+    if (isCancelled) {
+      return;
+    }
+    job =
+        new RunWriteJob(
+            state,
+            this,
+            EventLoop.Pool.FLUSH,
+            VersionMerger.Mode.PARTIAL,
+            state.engine.metrics().flush,
+            run -> {
+              memtable.release();
+              onSuccess.accept(run);
+            },
+            this::handleFailure);
+    job.start(completedFuture(checkpoint));
+  }
+
+  private void handleFailure(IOException failure) {
+    job = null;
+    if (isCancelled) {
+      memtable.release();
+      return;
+    }
+    if (Integer.bitCount(++failureCount) == 1) {
+      LOG.info("Flush {} of range {} failed: {}", failureCount, state.rangeId, failure.toString());
+    }
+    EventLoop loop = state.engine.loop();
+    loop.schedule(retryNanos / 2 + loop.getRandom().nextLong(retryNanos), this::startAttempt);
+    retryNanos = Math.min(2 * retryNanos, state.engine.config().maintenanceIntervalNanos());
+  }
+
+  void cancel() {
+    isCancelled = true;
+    if (job == null) {
+      memtable.release();
+    } else {
+      job.cancel();
+    }
+  }
+
+  @Override
+  public List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs) {
+    return List.of(
+        new MemtableSource(
+            memtable,
+            namespace.getLowerBound(Bytes.EMPTY),
+            namespace.getUpperBound(Bytes.EMPTY),
+            new Memtable.Workspace()));
+  }
+
+  @Override
+  public boolean shouldCache(EntryKey key) {
+    return true;
+  }
+
+  @Override
+  public long getDelayNanos(long byteCount) {
+    return 0;
+  }
+}

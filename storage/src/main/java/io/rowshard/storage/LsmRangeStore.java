@@ -1,0 +1,184 @@
+package io.rowshard.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.Run;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One range's log-structured merge tree. It owns the lifecycle, and delegates each operation. */
+final class LsmRangeStore implements RangeStore {
+  private final RangeState state;
+  private final MutationEvaluator evaluator;
+  private final CompactionScheduler scheduler;
+  private final Runnable onRunsChanged;
+  private final RowReader reader;
+  private final RangeCompactor compactor;
+
+  private byte[] openingCheckpoint;
+  private @Nullable Flush flush;
+  private boolean isClosed;
+
+  LsmRangeStore(
+      RangeState state,
+      MutationEvaluator evaluator,
+      CompactionScheduler scheduler,
+      byte[] openingCheckpoint,
+      Runnable onRunsChanged) {
+    this.state = state;
+    this.evaluator = evaluator;
+    this.scheduler = scheduler;
+    this.openingCheckpoint = openingCheckpoint;
+    this.onRunsChanged = onRunsChanged;
+    reader = new RowReader(state);
+    compactor = new RangeCompactor(state, scheduler, onRunsChanged);
+    scheduler.add(compactor);
+    compactor.measureInheritedRuns();
+  }
+
+  @Override
+  public Result apply(MutationView mutation, ByteBuf redo) {
+    checkState(!isClosed, "range %s is closed", state.rangeId);
+    return evaluator.apply(state, reader, mutation, redo);
+  }
+
+  @Override
+  public CompletableFuture<Void> load(MutationView mutation) {
+    return readIfOpen(() -> reader.load(mutation));
+  }
+
+  @Override
+  public CompletableFuture<Void> replay(List<ByteBuf> redoRecords) {
+    // The background thread has the memtable to itself, so closing the store cannot free it.
+    Memtable memtable = state.active;
+    state.active = new Memtable(state.engine.chunks());
+    EventLoop loop = state.engine.loop();
+    CompletableFuture<Void> replayed = new CompletableFuture<>();
+    loop.observe(
+        loop.submit(EventLoop.Pool.FLUSH, () -> replayInto(memtable, redoRecords)),
+        recordCount -> {
+          state.engine.metrics().replayedRecords.increment(recordCount);
+          if (isClosed) {
+            memtable.release();
+          } else {
+            state.active = memtable;
+            state.clock.advanceTo(memtable.getNewestTimestampMillis());
+          }
+          replayed.complete(null);
+        },
+        failure -> {
+          memtable.release();
+          replayed.completeExceptionally(failure);
+        });
+    return replayed;
+  }
+
+  private static int replayInto(Memtable memtable, List<ByteBuf> redoRecords) throws IOException {
+    RedoRecord record = new RedoRecord();
+    Memtable.Workspace workspace = new Memtable.Workspace();
+    for (ByteBuf bytes : redoRecords) {
+      record.readFrom(bytes);
+      record.applyTo(memtable, workspace);
+    }
+    return redoRecords.size();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> get(byte[] rowKey) {
+    return readIfOpen(() -> reader.get(rowKey));
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> scan(
+      byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+    return readIfOpen(() -> PageScan.start(state, startKey, endKey, rowLimit, byteLimit));
+  }
+
+  @Override
+  public CompletableFuture<byte @Nullable []> findSplitKey() {
+    return readIfOpen(() -> KeyDistribution.findSplitKey(state));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> readIfOpen(
+      Supplier<CompletableFuture<T>> read) {
+    return isClosed
+        ? CompletableFuture.failedFuture(new IOException("range " + state.rangeId + " is closed"))
+        : read.get();
+  }
+
+  @Override
+  public CompletableFuture<Void> flush(byte[] checkpoint) {
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    if (isClosed) {
+      return flushed;
+    }
+    checkState(flush == null, "range %s is already flushing", state.rangeId);
+    flush = new Flush(state, state.active, checkpoint, run -> installFlush(run, flushed));
+    state.frozen = state.active;
+    state.active = new Memtable(state.engine.chunks());
+    flush.startAttempt();
+    return flushed;
+  }
+
+  private void installFlush(Run run, CompletableFuture<Void> flushed) {
+    flush = null;
+    state.frozen = null;
+    state.addRun(run);
+    // The caller learns of the flush first, so no manifest pairs this run with an older LSN.
+    flushed.complete(null);
+    onRunsChanged.run();
+    compactor.updateDueInputs();
+    scheduler.startDueJobs();
+  }
+
+  @Override
+  public byte[] takeCheckpoint() {
+    byte[] checkpoint = openingCheckpoint;
+    openingCheckpoint = Bytes.EMPTY;
+    return checkpoint;
+  }
+
+  @Override
+  public List<RunInfo> getRuns() {
+    return state.getRuns().stream().map(Run::getInfo).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCompactions() {
+    return compactor.awaitIdle();
+  }
+
+  @Override
+  public long getActiveMemtableBytes() {
+    return state.active.getMemoryBytes();
+  }
+
+  @Override
+  public long getStoredBytes() {
+    return state.getStoredBytes(state.getRuns());
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    state.active.release();
+    if (flush != null) {
+      flush.cancel();
+    }
+    state.getRuns().forEach(Run::evict);
+    scheduler.remove(compactor);
+    compactor.close();
+  }
+}

@@ -1,0 +1,90 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.memtable.ChunkPool;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.RunCache;
+import io.rowshard.storage.run.RunContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Gives each range a log-structured merge tree, and owns what the trees share. */
+final class LsmStorageEngine implements StorageEngine {
+  private final EngineContext context;
+  private final RunCache cache;
+  private final MutationEvaluator evaluator;
+  private final CompactionScheduler scheduler;
+
+  LsmStorageEngine(
+      StorageConfig config, EventLoop loop, ByteBufAllocator allocator, MeterRegistry registry) {
+    context =
+        new EngineContext(
+            config,
+            loop,
+            allocator,
+            new StorageMetrics(registry),
+            new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
+            new Memtable.Workspace());
+    cache = new RunCache(config.cacheBytes());
+    evaluator = new MutationEvaluator(context.workspace());
+    scheduler = new CompactionScheduler(config, loop);
+  }
+
+  @Override
+  public CompletableFuture<RangeStore> open(
+      RangeRecord range, Supplier<TableInfo> table, RunFiles files, Runnable onRunsChanged) {
+    StorageMetrics metrics = context.metrics();
+    RunContext runContext =
+        new RunContext(context.loop(), files, cache, metrics.reads, metrics.readBytes);
+    List<Run> runs = new ArrayList<>();
+    try {
+      for (RunInfo info : range.getManifest().getRunsList()) {
+        runs.add(Run.open(runContext, info));
+      }
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    CompletableFuture<byte[]> checkpoint =
+        runs.isEmpty()
+            ? completedFuture(Bytes.EMPTY)
+            : runs.get(runs.size() - 1).readCheckpoint(RunFiles.Priority.FOREGROUND);
+    return checkpoint.thenApply(
+        bytes -> {
+          RangeState state = new RangeState(context, runContext, range, table, runs);
+          return new LsmRangeStore(state, evaluator, scheduler, bytes, onRunsChanged);
+        });
+  }
+
+  @Override
+  public long getMemtableBytes() {
+    return context.chunks().getUsedBytes();
+  }
+
+  @Override
+  public double getCompactionPressure() {
+    return scheduler.getPressure();
+  }
+
+  @Override
+  public long getCompactionBacklogBytes() {
+    return scheduler.getBacklogBytes();
+  }
+
+  @Override
+  public int getRepairBacklogRunCount() {
+    return scheduler.getRepairBacklogRunCount();
+  }
+}

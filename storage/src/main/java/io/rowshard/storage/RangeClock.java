@@ -1,0 +1,63 @@
+package io.rowshard.storage;
+
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.run.RunSummary;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The time that one range writes and expires cells by. Neither it nor the row cutoff ever goes
+ * back, and runs carry both to the next owner. So a newer cell never expires before an older one,
+ * and dropping an expired cell or tombstone cannot reveal what it hid.
+ */
+final class RangeClock {
+  /** For a table whose options name no retention. */
+  private static final long DEFAULT_KEY_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
+
+  private final EventLoop loop;
+  private final Supplier<TableInfo> table;
+  private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
+  private long rowCutoffMillis;
+
+  RangeClock(EventLoop loop, Supplier<TableInfo> table) {
+    this.loop = loop;
+    this.table = table;
+  }
+
+  void advanceTo(long timestampMillis) {
+    nowMillis = Math.max(nowMillis, timestampMillis);
+  }
+
+  void advanceTo(RunSummary summary) {
+    advanceTo(summary.clockMillis());
+    rowCutoffMillis = Math.max(rowCutoffMillis, summary.rowCutoffMillis());
+  }
+
+  /** Returns the timestamp for a write, which is never already expired. */
+  long readMillis() {
+    advanceTo(Math.max(loop.getWallClockMillis(), table.get().getExpiredBeforeMillis()));
+    return nowMillis;
+  }
+
+  /** Returns the table's time to live, or 0 for none. */
+  long getTimeToLiveMillis() {
+    return table.get().getOptions().getTimeToLiveMillis();
+  }
+
+  Cutoffs readCutoffs() {
+    readMillis();
+    TableInfo info = table.get();
+    long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
+    rowCutoffMillis = Math.max(rowCutoffMillis, info.getExpiredBeforeMillis());
+    if (timeToLiveMillis > 0) {
+      rowCutoffMillis = Math.max(rowCutoffMillis, nowMillis - timeToLiveMillis);
+    }
+    long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
+    return new Cutoffs(
+        nowMillis,
+        rowCutoffMillis,
+        nowMillis - (retentionMillis > 0 ? retentionMillis : DEFAULT_KEY_RETENTION_MILLIS));
+  }
+}

@@ -1,0 +1,326 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.VersionMerger;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.RunSummary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one range's runs few, unexpired and fully replicated. It works out what is due, and the
+ * {@link CompactionScheduler} decides when it starts. A repair is a compaction of one run, which
+ * also verifies it and trims it to the range's bounds.
+ */
+final class RangeCompactor {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
+  private static final int MAX_BACKOFF_SHIFT = 5;
+
+  private final RangeState state;
+  private final CompactionScheduler scheduler;
+  private final Runnable onRunsChanged;
+  private final List<Compaction> running = new ArrayList<>();
+
+  /** The inputs of the next compaction, or none. */
+  private List<Run> dueInputs = List.of();
+
+  private List<Run> damagedRuns = List.of();
+  private @Nullable CompletableFuture<Void> idle;
+  private int measurementCount;
+  private int failureCount;
+  private long retryAtNanos;
+  private boolean isClosed;
+
+  RangeCompactor(RangeState state, CompactionScheduler scheduler, Runnable onRunsChanged) {
+    this.state = state;
+    this.scheduler = scheduler;
+    this.onRunsChanged = onRunsChanged;
+  }
+
+  /** Does the periodic checks, which depend on time or on other servers. */
+  void maintain() {
+    dropExpiredRuns();
+    if (isClosed) {
+      return;
+    }
+    RunFiles files = state.runContext.files();
+    damagedRuns =
+        state.getRuns().stream().filter(run -> files.needsRepair(run.getInfo().getFile())).toList();
+    measureInheritedRuns();
+    updateDueInputs();
+  }
+
+  /**
+   * Drops each expired run that hides nothing, except the newest, which holds the checkpoint. An
+   * older run that stays must have no rows, or else it needs this one's record of the cutoff.
+   */
+  private void dropExpiredRuns() {
+    Cutoffs cutoffs = state.clock.readCutoffs();
+    List<Run> runs = state.getRuns();
+    for (int index = 0; index < runs.size() - 1; index++) {
+      Run run = runs.get(index);
+      RunSummary summary = run.getSummary();
+      if (!isBusy(run)
+          && !summary.hasLiveEntries(Namespace.ROW, cutoffs)
+          && !summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)) {
+        state.replaceRuns(List.of(run), List.of());
+        state.engine.metrics().expiredRuns.increment();
+      } else if (summary.hasRows()) {
+        break;
+      }
+    }
+    if (state.getRuns().size() < runs.size()) {
+      dueInputs = List.of();
+      onRunsChanged.run();
+    }
+  }
+
+  void measureInheritedRuns() {
+    if (measurementCount > 0) {
+      return;
+    }
+    List<Run> unmeasured = state.getRuns().stream().filter(run -> !state.isMeasured(run)).toList();
+    measurementCount = unmeasured.size();
+    for (Run run : unmeasured) {
+      state
+          .engine
+          .loop()
+          .observe(
+              KeyDistribution.measureBytes(state, run),
+              byteCount -> {
+                measurementCount--;
+                state.setInheritedBytes(run, byteCount);
+              },
+              failure -> measurementCount--); // The next maintenance tries again.
+    }
+  }
+
+  void updateDueInputs() {
+    dueInputs = isClosed ? List.of() : findDueInputs();
+    if (idle != null && (isClosed || (running.isEmpty() && dueInputs.isEmpty()))) {
+      CompletableFuture<Void> completed = idle;
+      idle = null;
+      completed.complete(null);
+    }
+  }
+
+  private List<Run> findDueInputs() {
+    Cutoffs cutoffs = state.clock.readCutoffs();
+    long halfTimeToLiveMillis = state.clock.getTimeToLiveMillis() / 2;
+    List<Run> runs = state.getRuns();
+    List<TieringPolicy.Candidate> candidates = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      RunSummary summary = run.getSummary();
+      if (!isBusy(run) && holdsOnlyExpiredRows(run, cutoffs)) {
+        return List.of(run);
+      }
+      boolean expiresSoon =
+          halfTimeToLiveMillis > 0
+              && summary.hasRows()
+              && summary.newestRowMillis() < cutoffs.nowMillis() - halfTimeToLiveMillis;
+      long byteCount =
+          state.isMeasured(run) ? state.getStoredBytes(run) : run.getInfo().getFile().getLength();
+      candidates.add(new TieringPolicy.Candidate(byteCount, isBusy(run), expiresSoon));
+    }
+    TieringPolicy.Window window = TieringPolicy.chooseWindow(candidates, state.engine.config());
+    return window == null ? List.of() : runs.subList(window.startIndex(), window.endIndex());
+  }
+
+  /**
+   * Returns whether expired entries waste space in a run that cannot be dropped, because it has the
+   * checkpoint or idempotency keys. Rewriting it reads only those.
+   */
+  private boolean holdsOnlyExpiredRows(Run run, Cutoffs cutoffs) {
+    RunSummary summary = run.getSummary();
+    if (summary.hasLiveEntries(Namespace.ROW, cutoffs)) {
+      return false;
+    }
+    return summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)
+        ? summary.hasRows()
+        : isNewest(run) && summary.entryCount() > 0;
+  }
+
+  private boolean isNewest(Run run) {
+    return state.getRuns().reverse().get(0).equals(run);
+  }
+
+  private boolean isBusy(Run run) {
+    for (Compaction compaction : running) {
+      if (compaction.inputs.contains(run)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean canStart() {
+    return !isClosed
+        && state.engine.loop().getMonotonicNanos() >= retryAtNanos
+        && !state.runContext.files().isClusterFull();
+  }
+
+  boolean hasDueCompaction() {
+    return !dueInputs.isEmpty() && canStart();
+  }
+
+  boolean hasDueRepair() {
+    return !damagedRuns.isEmpty() && !findRepairableRuns().isEmpty() && canStart();
+  }
+
+  private List<Run> findRepairableRuns() {
+    return damagedRuns.stream()
+        .filter(run -> !isBusy(run) && state.getRuns().contains(run))
+        .toList();
+  }
+
+  int getRunCount() {
+    return state.getRuns().size();
+  }
+
+  /** Returns whether the last job failed, so that slowing writes would not help. */
+  boolean isFailing() {
+    return failureCount > 0;
+  }
+
+  int getDamagedRunCount() {
+    return (int) damagedRuns.stream().filter(state.getRuns()::contains).count();
+  }
+
+  long getBacklogBytes() {
+    long byteCount = state.getStoredBytes(dueInputs);
+    for (Compaction compaction : running) {
+      byteCount += state.getStoredBytes(compaction.inputs);
+    }
+    return byteCount;
+  }
+
+  void startCompaction(LongUnaryOperator throttle, Runnable onEnd) {
+    start(new Compaction(dueInputs, state.engine.metrics().compaction, throttle, onEnd));
+  }
+
+  void startRepair(LongUnaryOperator throttle, Runnable onEnd) {
+    // Rotating after a failure keeps one unreadable run from blocking the repair of the others.
+    List<Run> repairable = findRepairableRuns();
+    Run run = repairable.get(failureCount % repairable.size());
+    start(new Compaction(List.of(run), state.engine.metrics().repair, throttle, onEnd));
+  }
+
+  private void start(Compaction compaction) {
+    running.add(compaction);
+    updateDueInputs();
+    Run newestInput = compaction.inputs.get(compaction.inputs.size() - 1);
+    compaction.job.start(
+        isNewest(newestInput)
+            ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
+            : completedFuture(Bytes.EMPTY));
+  }
+
+  CompletableFuture<Void> awaitIdle() {
+    if (idle == null) {
+      idle = new CompletableFuture<>();
+    }
+    CompletableFuture<Void> result = idle.copy();
+    if (!isClosed) {
+      dropExpiredRuns();
+    }
+    updateDueInputs();
+    scheduler.startDueJobs();
+    return result;
+  }
+
+  void close() {
+    isClosed = true;
+    running.forEach(compaction -> compaction.job.cancel());
+    updateDueInputs();
+  }
+
+  /** One job that replaces consecutive runs with one. */
+  private final class Compaction implements RunWriteJob.Plan {
+    private final List<Run> inputs;
+    private final LongUnaryOperator throttle;
+    private final Runnable onEnd;
+    private final RunWriteJob job;
+
+    Compaction(
+        List<Run> inputs,
+        StorageMetrics.JobCounters counters,
+        LongUnaryOperator throttle,
+        Runnable onEnd) {
+      this.inputs = inputs;
+      this.throttle = throttle;
+      this.onEnd = onEnd;
+      boolean includesOldest = inputs.get(0).equals(state.getRuns().get(0));
+      job =
+          new RunWriteJob(
+              state,
+              this,
+              EventLoop.Pool.COMPACTION,
+              includesOldest ? VersionMerger.Mode.COMPLETE : VersionMerger.Mode.PARTIAL,
+              counters,
+              this::install,
+              this::handleFailure);
+    }
+
+    private void install(Run output) {
+      failureCount = 0;
+      state.replaceRuns(inputs, List.of(output));
+      running.remove(this);
+      dueInputs = List.of();
+      onRunsChanged.run();
+      end();
+    }
+
+    private void handleFailure(IOException failure) {
+      if (!isClosed) {
+        LOG.info("Rewriting runs of range {} failed: {}", state.rangeId, failure.toString());
+        long backoffNanos =
+            (state.engine.config().maintenanceIntervalNanos() / 2)
+                << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
+        retryAtNanos = state.engine.loop().getMonotonicNanos() + backoffNanos;
+      }
+      running.remove(this);
+      end();
+    }
+
+    private void end() {
+      updateDueInputs();
+      onEnd.run();
+    }
+
+    @Override
+    public List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs) {
+      byte[] start = namespace.getLowerBound(state.startKey);
+      byte[] end = namespace.getUpperBound(namespace == Namespace.ROW ? state.endKey : Bytes.EMPTY);
+      int fetchBytes = state.engine.config().ioBytes() / 2;
+      return RangeState.selectLiveRuns(inputs, namespace, cutoffs).stream()
+          .map(
+              run ->
+                  run.openSource(start, end, fetchBytes, fetchBytes, RunFiles.Priority.BACKGROUND))
+          .toList();
+    }
+
+    @Override
+    public boolean shouldCache(EntryKey key) {
+      return inputs.stream().anyMatch(run -> run.isCached(key));
+    }
+
+    @Override
+    public long getDelayNanos(long byteCount) {
+      return throttle.applyAsLong(byteCount);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.rowshard.storage;
+
+import com.google.common.collect.ImmutableList;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.RunContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layers of one range, from new to old: the active memtable, the one being flushed, and the
+ * runs. Confined to the event loop.
+ */
+final class RangeState {
+  final EngineContext engine;
+  final RunContext runContext;
+  final RangeClock clock;
+  final long rangeId;
+  final byte[] startKey;
+
+  /** Empty means unbounded. */
+  final byte[] endKey;
+
+  Memtable active;
+  @Nullable Memtable frozen;
+
+  /** Oldest first. */
+  private ImmutableList<Run> runs;
+
+  /** For runs inherited in a split: their bytes within the bounds, once measured. Not iterated. */
+  private final Map<Run, Long> inheritedBytes = new HashMap<>();
+
+  RangeState(
+      EngineContext engine,
+      RunContext runContext,
+      RangeRecord range,
+      Supplier<TableInfo> table,
+      List<Run> runs) {
+    this.engine = engine;
+    this.runContext = runContext;
+    this.runs = ImmutableList.copyOf(runs);
+    rangeId = range.getRangeId();
+    startKey = range.getStartKey().toByteArray();
+    endKey = range.getEndKey().toByteArray();
+    active = new Memtable(engine.chunks());
+    clock = new RangeClock(engine.loop(), table);
+    runs.forEach(run -> clock.advanceTo(run.getSummary()));
+  }
+
+  /** Returns whether {@code rowKey} is within the range's bounds. Thread-safe. */
+  boolean containsRow(Slice rowKey) {
+    return rowKey.compare(startKey) >= 0 && (endKey.length == 0 || rowKey.compare(endKey) < 0);
+  }
+
+  /** Returns the memtables, newest first. */
+  List<Memtable> getMemtables() {
+    return frozen == null ? List.of(active) : List.of(active, frozen);
+  }
+
+  /** Returns the runs, oldest first. The list never changes. */
+  ImmutableList<Run> getRuns() {
+    return runs;
+  }
+
+  /** Returns those of {@code runs} with an unexpired entry in {@code namespace}, newest first. */
+  static List<Run> selectLiveRuns(List<Run> runs, Namespace namespace, Cutoffs cutoffs) {
+    List<Run> liveRuns = new ArrayList<>(runs.size());
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      if (runs.get(index).getSummary().hasLiveEntries(namespace, cutoffs)) {
+        liveRuns.add(runs.get(index));
+      }
+    }
+    return liveRuns;
+  }
+
+  void addRun(Run run) {
+    runs = ImmutableList.<Run>builder().addAll(runs).add(run).build();
+  }
+
+  /** Replaces consecutive runs. */
+  void replaceRuns(List<Run> inputs, List<Run> outputs) {
+    int index = runs.indexOf(inputs.get(0));
+    runs =
+        ImmutableList.<Run>builder()
+            .addAll(runs.subList(0, index))
+            .addAll(outputs)
+            .addAll(runs.subList(index + inputs.size(), runs.size()))
+            .build();
+    for (Run input : inputs) {
+      inheritedBytes.remove(input);
+      input.evict();
+    }
+  }
+
+  boolean isMeasured(Run run) {
+    return run.getSummary().rangeId() == rangeId || inheritedBytes.containsKey(run);
+  }
+
+  void setInheritedBytes(Run run, long byteCount) {
+    if (runs.contains(run)) {
+      inheritedBytes.put(run, byteCount);
+    }
+  }
+
+  /**
+   * Returns the bytes of {@code run} within the range's bounds. An inherited run counts as empty
+   * until it is measured, so that its whole size cannot cause another split.
+   */
+  long getStoredBytes(Run run) {
+    return run.getSummary().rangeId() == rangeId
+        ? run.getInfo().getFile().getLength()
+        : inheritedBytes.getOrDefault(run, 0L);
+  }
+
+  long getStoredBytes(List<Run> someRuns) {
+    long byteCount = 0;
+    for (Run run : someRuns) {
+      byteCount += getStoredBytes(run);
+    }
+    return byteCount;
+  }
+}

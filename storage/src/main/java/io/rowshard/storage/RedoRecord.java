@@ -1,0 +1,73 @@
+package io.rowshard.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.memtable.Memtable;
+import java.io.IOException;
+
+/**
+ * The effect of one mutation: {@code formatVersion:u8 entry*}. A live write and a replay both
+ * change the memtable only through {@link #applyTo}, so they cannot differ. Reusable.
+ */
+final class RedoRecord {
+  private static final int FORMAT_VERSION = 1;
+
+  private final ByteBuilder bytes = new ByteBuilder();
+  private final EntryCursor entries = new EntryCursor();
+  private int entryOffset;
+  private int keyLength;
+
+  void clear() {
+    bytes.clear().appendByte(FORMAT_VERSION);
+  }
+
+  /** Starts an entry for {@code mutation}. Append its cells, then call {@link #endEntry}. */
+  void beginEntry(
+      EntryKey.Namespace namespace, MutationView mutation, int flags, long timestampMillis) {
+    entryOffset = bytes.extend(EntryCursor.HEADER_BYTES);
+    EntryKey.append(bytes, namespace, mutation);
+    keyLength = bytes.getLength() - entryOffset - EntryCursor.HEADER_BYTES;
+    Version.appendHeader(bytes, flags, timestampMillis);
+  }
+
+  /** Appends a cell up to its value, and returns the target for the value's bytes. */
+  ByteBuilder beginCell(int cellFlags, Slice name, int valueLength) {
+    if (cellFlags != 0) {
+      bytes.getArray()[entryOffset + EntryCursor.HEADER_BYTES + keyLength] |=
+          Version.HAS_CELL_FLAGS;
+    }
+    return bytes.appendShort(cellFlags | name.getLength()).appendInt(valueLength).append(name);
+  }
+
+  void appendCells(MutationView mutation) {
+    bytes.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
+  }
+
+  void endEntry() {
+    EntryCursor.setHeader(bytes, entryOffset, keyLength);
+  }
+
+  void writeTo(ByteBuf target) {
+    target.writeBytes(bytes.getArray(), 0, bytes.getLength());
+  }
+
+  void readFrom(ByteBuf source) throws IOException {
+    int formatVersion = source.getByte(source.readerIndex());
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "redo record has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    bytes.clear().append(source, source.readerIndex(), source.readableBytes());
+  }
+
+  void applyTo(Memtable memtable, Memtable.Workspace workspace) {
+    for (entries.wrap(bytes.getArray(), 1, bytes.getLength()); entries.next(); ) {
+      memtable.add(entries.getKey(), entries.getValue(), workspace);
+    }
+  }
+}

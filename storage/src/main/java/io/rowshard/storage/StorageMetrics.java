@@ -1,0 +1,44 @@
+package io.rowshard.storage;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The counters of the storage engine. File bytes are those of one replica. */
+final class StorageMetrics {
+  /** The counters of one kind of job that writes a run. */
+  record JobCounters(Counter completions, Counter failures, Counter writtenBytes) {}
+
+  final JobCounters flush;
+  final JobCounters compaction;
+  final JobCounters repair;
+  final Counter expiredRuns;
+  final Counter loads;
+  final Counter replayedRecords;
+  final Counter reads;
+  final Counter readBytes;
+
+  private final MeterRegistry registry;
+
+  StorageMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    flush = registerJob("flush");
+    compaction = registerJob("compaction");
+    repair = registerJob("repair");
+    expiredRuns = register("expired.runs", "Runs dropped whole because they had expired");
+    loads = register("loads", "Increments and appends that waited for a read of runs");
+    replayedRecords = register("replayed.records", "Redo records repeated in recovery");
+    reads = register("run.reads", "Reads of run files");
+    readBytes = register("run.read.bytes", "Bytes read from run files");
+  }
+
+  private JobCounters registerJob(String job) {
+    return new JobCounters(
+        register(job + ".runs", "Runs written by " + job),
+        register(job + ".failures", "Failed attempts of " + job),
+        register(job + ".bytes", "Bytes of runs written by " + job));
+  }
+
+  private Counter register(String name, String description) {
+    return Counter.builder("rowshard.storage." + name).description(description).register(registry);
+  }
+}

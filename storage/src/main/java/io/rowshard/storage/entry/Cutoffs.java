@@ -1,0 +1,14 @@
+package io.rowshard.storage.entry;
+
+import io.rowshard.storage.entry.EntryKey.Namespace;
+
+/**
+ * A range's clock at one moment, and the timestamps below which its entries are then expired.
+ *
+ * @param nowMillis the timestamp of a write at that moment
+ */
+public record Cutoffs(long nowMillis, long rowMillis, long idempotencyKeyMillis) {
+  public long getCutoffMillis(Namespace namespace) {
+    return namespace == Namespace.ROW ? rowMillis : idempotencyKeyMillis;
+  }
+}

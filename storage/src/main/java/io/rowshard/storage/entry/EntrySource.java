@@ -1,0 +1,28 @@
+package io.rowshard.storage.entry;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Entries in key order. {@link #next} does no I/O and may run on any thread, and {@link #fetch}
+ * runs on the event loop. The two never overlap.
+ */
+public interface EntrySource {
+  /** The result of advancing. */
+  enum Status {
+    READY,
+    /** Call {@code fetch}, and advance again when it completes. */
+    NEEDS_FETCH,
+    EXHAUSTED
+  }
+
+  Status next() throws IOException;
+
+  /** Returns the current entry, after {@link Status#READY}. */
+  EntryCursor getEntry();
+
+  /** Reads more input, and returns the number of bytes read. */
+  default CompletableFuture<Integer> fetch() {
+    return CompletableFuture.completedFuture(0);
+  }
+}

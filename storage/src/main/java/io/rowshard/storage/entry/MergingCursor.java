@@ -1,0 +1,79 @@
+package io.rowshard.storage.entry;
+
+import io.rowshard.storage.entry.EntrySource.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Visits each key of several sources once, with all its versions. It has the threading rules of
+ * {@link EntrySource}.
+ */
+public final class MergingCursor {
+  /** A source, with its age: 0 is the newest. */
+  private record Input(EntrySource source, Slice key, int age) implements Comparable<Input> {
+    @Override
+    public int compareTo(Input other) {
+      int order = key.compare(other.key);
+      return order != 0 ? order : Integer.compare(age, other.age);
+    }
+  }
+
+  private final PriorityQueue<Input> ready = new PriorityQueue<>();
+
+  /** The inputs that must advance before the next key is known. */
+  private final List<Input> consumed = new ArrayList<>();
+
+  private final List<Slice> versions = new ArrayList<>();
+
+  /** Merges {@code sources}, which are newest first. */
+  public MergingCursor(List<EntrySource> sources) {
+    for (EntrySource source : sources) {
+      consumed.add(new Input(source, source.getEntry().getKey(), consumed.size()));
+    }
+  }
+
+  public Status next() throws IOException {
+    for (int index = consumed.size() - 1; index >= 0; index--) {
+      Status status = consumed.get(index).source.next();
+      if (status == Status.READY) {
+        ready.add(consumed.remove(index));
+      } else if (status == Status.EXHAUSTED) {
+        consumed.remove(index);
+      }
+    }
+    if (!consumed.isEmpty()) {
+      return Status.NEEDS_FETCH;
+    }
+    if (ready.isEmpty()) {
+      return Status.EXHAUSTED;
+    }
+    versions.clear();
+    do {
+      Input input = ready.remove();
+      consumed.add(input);
+      versions.add(input.source.getEntry().getValue());
+    } while (!ready.isEmpty() && ready.element().key.compare(getKey()) == 0);
+    return Status.READY;
+  }
+
+  public Slice getKey() {
+    return consumed.get(0).key;
+  }
+
+  /** Returns the versions of the current key, newest first. */
+  public List<Slice> getVersions() {
+    return versions;
+  }
+
+  /** Fetches, in parallel, for every source that needs it. Returns the number of bytes read. */
+  public CompletableFuture<Integer> fetch() {
+    CompletableFuture<Integer> byteCount = CompletableFuture.completedFuture(0);
+    for (Input input : consumed) {
+      byteCount = byteCount.thenCombine(input.source.fetch(), Integer::sum);
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,85 @@
+package io.rowshard.storage.entry;
+
+/**
+ * The encoding of one or more consecutive writes to a row.
+ *
+ * <pre>
+ * version: flags:u8  timestampMillis:u64  cell*
+ * cell:    (cellFlags | nameLength):u16  valueLength:u32  [timestampMillis:u64]  name  value
+ * </pre>
+ *
+ * Cells ascend by name. A cell with no flag is encoded as in a mutation and in a read's response,
+ * so a put's cell block is copied verbatim from the request to the run and back to a reader.
+ * Timestamps never decrease within a range, and a version has that of its newest write.
+ */
+public final class Version {
+  public static final int HEADER_BYTES = 9;
+
+  /** The version hides all older versions of its row. */
+  public static final int HIDES_OLDER = 1;
+
+  /** Some cell has a flag. */
+  public static final int HAS_CELL_FLAGS = 2;
+
+  /** An increment or append wrote the row, so it is likely to be read again. */
+  public static final int EVALUATED = 4;
+
+  /** The cell has its own timestamp, which is older than the version's. */
+  public static final int CELL_TIMESTAMP = 0x8000;
+
+  /** The cell deletes its column. */
+  public static final int CELL_TOMBSTONE = 0x4000;
+
+  /** The value extends the column's previous value, which is in the same memtable. */
+  public static final int CELL_SUFFIX = 0x2000;
+
+  /** The value's bytes were left out of a temporary copy. Such a cell is never stored. */
+  public static final int CELL_VALUE_OMITTED = 0x1000;
+
+  public static final int CELL_HEADER_BYTES = 6;
+  static final int NAME_LENGTH_MASK = 0x0fff;
+
+  private Version() {}
+
+  public static void appendHeader(ByteBuilder target, int flags, long timestampMillis) {
+    target.appendByte(flags).appendLong(timestampMillis);
+  }
+
+  public static int getFlags(Slice version) {
+    return version.getArray()[version.getOffset()];
+  }
+
+  public static boolean hasFlag(Slice version, int flag) {
+    return (getFlags(version) & flag) != 0;
+  }
+
+  public static long getTimestampMillis(Slice version) {
+    return Bytes.getLong(version.getArray(), version.getOffset() + 1);
+  }
+
+  /** Returns the bytes between a cell's header and its value, given the header's first field. */
+  public static int getBytesBeforeValue(int flagsAndNameLength) {
+    return (flagsAndNameLength & NAME_LENGTH_MASK)
+        + ((flagsAndNameLength & CELL_TIMESTAMP) == 0 ? 0 : Long.BYTES);
+  }
+
+  /** Returns whether {@code version} is well framed, with only the cell flags that runs hold. */
+  static boolean isValid(Slice version) {
+    if (version.getLength() < HEADER_BYTES) {
+      return false;
+    }
+    int allowedBits =
+        NAME_LENGTH_MASK | (hasFlag(version, HAS_CELL_FLAGS) ? CELL_TIMESTAMP | CELL_TOMBSTONE : 0);
+    byte[] array = version.getArray();
+    long offset = (long) version.getOffset() + HEADER_BYTES;
+    while (offset + CELL_HEADER_BYTES <= version.getEndOffset()) {
+      int flagsAndNameLength = Bytes.getUnsignedShort(array, (int) offset);
+      if ((flagsAndNameLength & ~allowedBits) != 0) {
+        return false;
+      }
+      long valueLength = Integer.toUnsignedLong(Bytes.getInt(array, (int) offset + Short.BYTES));
+      offset += valueLength + CELL_HEADER_BYTES + getBytesBeforeValue(flagsAndNameLength);
+    }
+    return offset == version.getEndOffset();
+  }
+}

@@ -1,0 +1,64 @@
+package io.rowshard.storage.entry;
+
+/** A reusable cursor over the cells of a {@link Version}. */
+public final class VersionCursor {
+  private final Slice name = new Slice();
+  private final Slice value = new Slice();
+  private byte[] array = Bytes.EMPTY;
+  private int nextOffset;
+  private int endOffset;
+  private long versionTimestampMillis;
+  private long timestampMillis;
+  private int flagsAndNameLength;
+  private int valueLength;
+
+  /** Positions the cursor before the first cell. */
+  public VersionCursor wrap(Slice version) {
+    array = version.getArray();
+    nextOffset = version.getOffset() + Version.HEADER_BYTES;
+    endOffset = version.getEndOffset();
+    versionTimestampMillis = Version.getTimestampMillis(version);
+    return this;
+  }
+
+  /** Advances to the next cell, and returns false at the end. */
+  public boolean next() {
+    if (nextOffset == endOffset) {
+      return false;
+    }
+    flagsAndNameLength = Bytes.getUnsignedShort(array, nextOffset);
+    valueLength = Bytes.getInt(array, nextOffset + Short.BYTES);
+    int offset = nextOffset + Version.CELL_HEADER_BYTES;
+    timestampMillis = versionTimestampMillis;
+    if (hasFlag(Version.CELL_TIMESTAMP)) {
+      timestampMillis = Bytes.getLong(array, offset);
+      offset += Long.BYTES;
+    }
+    name.wrap(array, offset, flagsAndNameLength & Version.NAME_LENGTH_MASK);
+    value.wrap(array, name.getEndOffset(), hasFlag(Version.CELL_VALUE_OMITTED) ? 0 : valueLength);
+    nextOffset = value.getEndOffset();
+    return true;
+  }
+
+  public boolean hasFlag(int cellFlag) {
+    return (flagsAndNameLength & cellFlag) != 0;
+  }
+
+  public long getTimestampMillis() {
+    return timestampMillis;
+  }
+
+  public Slice getName() {
+    return name;
+  }
+
+  /** Returns the value, which is empty if it was omitted. */
+  public Slice getValue() {
+    return value;
+  }
+
+  /** Returns the value's length, even if it was omitted. */
+  public int getValueLength() {
+    return valueLength;
+  }
+}

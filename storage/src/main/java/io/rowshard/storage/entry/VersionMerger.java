@@ -1,0 +1,133 @@
+package io.rowshard.storage.entry;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Combines consecutive versions of one row into one. Reusable, and not thread-safe. */
+public final class VersionMerger {
+  /** What the result is for. */
+  public enum Mode {
+    /** Older versions may exist, so tombstones are kept. */
+    PARTIAL,
+    /** No older version exists, so tombstones are dropped. */
+    COMPLETE,
+    /** As {@link #COMPLETE}, and without cell timestamps, so the cells are a plain cell block. */
+    READ
+  }
+
+  private final List<VersionCursor> cursorPool = new ArrayList<>();
+
+  /** The cursors that have a cell, newest first. */
+  private final List<VersionCursor> cursors = new ArrayList<>();
+
+  /** The cursors at the least column name, newest first. */
+  private final List<VersionCursor> column = new ArrayList<>();
+
+  private final ByteBuilder output = new ByteBuilder();
+  private final Slice result = new Slice();
+
+  /**
+   * Returns the merged version, which is valid until the next call and may be one of the inputs, or
+   * null if nothing remains.
+   *
+   * @param versions newest first
+   * @param cutoffMillis cells with an older timestamp are dropped
+   */
+  public @Nullable Slice merge(List<Slice> versions, Mode mode, long cutoffMillis) {
+    if (versions.isEmpty()) {
+      return null;
+    }
+    Slice newest = versions.get(0);
+    long timestampMillis = Version.getTimestampMillis(newest);
+    if (timestampMillis < cutoffMillis) {
+      return null;
+    }
+    boolean needsNoMerge =
+        (versions.size() == 1 || Version.hasFlag(newest, Version.HIDES_OLDER))
+            && !Version.hasFlag(newest, Version.HAS_CELL_FLAGS);
+    Slice merged = needsNoMerge ? newest : mergeCells(versions, mode, cutoffMillis);
+    boolean isNeeded =
+        merged.getLength() > Version.HEADER_BYTES
+            || (mode == Mode.PARTIAL && Version.hasFlag(merged, Version.HIDES_OLDER));
+    return isNeeded ? merged : null;
+  }
+
+  private Slice mergeCells(List<Slice> versions, Mode mode, long cutoffMillis) {
+    long timestampMillis = Version.getTimestampMillis(versions.get(0));
+    int flags = openCursors(versions) & ~Version.HAS_CELL_FLAGS;
+    Version.appendHeader(output.clear(), 0, timestampMillis);
+    while (!cursors.isEmpty()) {
+      findLeastColumn();
+      VersionCursor cell = column.get(0);
+      boolean isDropped =
+          cell.getTimestampMillis() < cutoffMillis
+              || (mode != Mode.PARTIAL && cell.hasFlag(Version.CELL_TOMBSTONE));
+      if (!isDropped
+          && appendColumn(mode != Mode.READ && cell.getTimestampMillis() != timestampMillis) != 0) {
+        flags |= Version.HAS_CELL_FLAGS;
+      }
+      for (int index = 0; index < column.size(); index++) {
+        if (!column.get(index).next()) {
+          cursors.remove(column.get(index));
+        }
+      }
+    }
+    output.getArray()[0] = (byte) flags;
+    return output.slice(0, result);
+  }
+
+  /** Opens the versions that no newer one hides, and returns the union of their flags. */
+  private int openCursors(List<Slice> versions) {
+    int flags = 0;
+    for (int index = 0; index < versions.size() && (flags & Version.HIDES_OLDER) == 0; index++) {
+      if (index == cursorPool.size()) {
+        cursorPool.add(new VersionCursor());
+      }
+      flags |= Version.getFlags(versions.get(index));
+      VersionCursor cursor = cursorPool.get(index).wrap(versions.get(index));
+      if (cursor.next()) {
+        cursors.add(cursor);
+      }
+    }
+    return flags;
+  }
+
+  private void findLeastColumn() {
+    column.clear();
+    column.add(cursors.get(0));
+    for (int index = 1; index < cursors.size(); index++) {
+      VersionCursor cursor = cursors.get(index);
+      int order = cursor.getName().compare(column.get(0).getName());
+      if (order < 0) {
+        column.clear();
+      }
+      if (order <= 0) {
+        column.add(cursor);
+      }
+    }
+  }
+
+  /** Appends the column's newest cell, joined to the cells that it extends. Returns its flags. */
+  private int appendColumn(boolean withTimestamp) {
+    VersionCursor newest = column.get(0);
+    int baseIndex = 0;
+    int valueLength = newest.getValueLength();
+    while (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) && baseIndex + 1 < column.size()) {
+      valueLength += column.get(++baseIndex).getValueLength();
+    }
+    int cellFlags =
+        (withTimestamp ? Version.CELL_TIMESTAMP : 0)
+            | (newest.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0)
+            | (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) ? Version.CELL_SUFFIX : 0);
+    output.appendShort(cellFlags | newest.getName().getLength()).appendInt(valueLength);
+    if (withTimestamp) {
+      output.appendLong(newest.getTimestampMillis());
+    }
+    output.append(newest.getName());
+    for (int index = baseIndex; index >= 0; index--) {
+      output.append(column.get(index).getValue());
+    }
+    return cellFlags;
+  }
+}

@@ -1,0 +1,219 @@
+package io.rowshard.storage.memtable;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionMerger;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps each key to a chain of versions, newest first. An arena record is {@code previousAddress:u64
+ * length:u32 version}.
+ *
+ * <p>A write appends its version and reads nothing. After every few writes to one key, their
+ * versions are merged, along with older ones of similar size. A chain's length and the copying per
+ * byte are therefore logarithmic in the size of the row, however often it is written.
+ *
+ * <p>One thread writes. Once writes have ended, any threads may read, each with its own {@link
+ * Workspace}.
+ */
+public final class Memtable {
+  /** Scratch space that one thread reuses for all memtables. */
+  public static final class Workspace {
+    private final ByteBuilder header = new ByteBuilder();
+    private final ByteBuilder copies = new ByteBuilder();
+    private final Slice view = new Slice();
+    private final List<Slice> slicePool = new ArrayList<>();
+    private final List<Slice> versions = new ArrayList<>();
+    private final VersionMerger merger = new VersionMerger();
+
+    /** Both from the last record header that was read. */
+    private long previousAddress;
+
+    private int versionLength;
+  }
+
+  private static final int RECORD_HEADER_BYTES = 12;
+  private static final long NO_ADDRESS = -1;
+  private static final int WRITES_PER_MERGE = 8;
+
+  /** Up to this size, copying a whole version is faster than skipping its values. */
+  private static final int MAX_WHOLE_COPY_BYTES = 4 << 10;
+
+  private final ChunkPool pool;
+  private final Arena arena;
+  private final KeyTable keys = new KeyTable();
+
+  /** Both indexed by key ID. */
+  private final LongArrayList headAddresses = new LongArrayList();
+
+  private final IntArrayList writeCounts = new IntArrayList();
+
+  private long memoryBytes;
+  private long newestTimestampMillis;
+
+  public Memtable(ChunkPool pool) {
+    this.pool = pool;
+    arena = new Arena(pool);
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  public long getNewestTimestampMillis() {
+    return newestTimestampMillis;
+  }
+
+  KeyTable getKeys() {
+    return keys;
+  }
+
+  public void add(Slice key, Slice version, Workspace workspace) {
+    int id = keys.findOrAdd(key, key.computeHash());
+    if (id == headAddresses.size()) {
+      headAddresses.add(NO_ADDRESS);
+      writeCounts.add(0);
+    }
+    setHead(id, version, headAddresses.getLong(id), workspace);
+    int writeCount = writeCounts.getInt(id) + 1;
+    writeCounts.set(id, writeCount % WRITES_PER_MERGE);
+    if (writeCount == WRITES_PER_MERGE) {
+      Slice merged = mergeChain(headAddresses.getLong(id), WRITES_PER_MERGE, workspace);
+      setHead(id, merged, workspace.previousAddress, workspace);
+    }
+    newestTimestampMillis = Version.getTimestampMillis(version);
+    setMemoryBytes(
+        arena.getCapacity()
+            + keys.getHeapBytes()
+            + (long) (Long.BYTES + Integer.BYTES) * headAddresses.elements().length);
+  }
+
+  private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {
+    headAddresses.set(id, arena.getLength());
+    workspace
+        .header
+        .clear()
+        .appendLong(Version.hasFlag(version, Version.HIDES_OLDER) ? NO_ADDRESS : previousAddress)
+        .appendInt(version.getLength());
+    arena.append(workspace.header.slice(0, workspace.view));
+    arena.append(version);
+  }
+
+  /** Returns all of the key's versions as one, or null if it has none. */
+  public byte @Nullable [] read(EntryKey key, Workspace workspace) {
+    int id = keys.find(key.getBytes(), key.getHash());
+    return id == KeyTable.NOT_FOUND ? null : read(id, workspace).toByteArray();
+  }
+
+  /** Returns all of a key's versions as one, valid until {@code workspace} is used again. */
+  Slice read(int id, Workspace workspace) {
+    return mergeChain(headAddresses.getLong(id), Integer.MAX_VALUE, workspace);
+  }
+
+  /**
+   * Merges the first {@code versionCount} versions at {@code address}, and each next one that is at
+   * most twice as large as those before it. Leaves the address of the rest in the workspace.
+   */
+  private Slice mergeChain(long address, int versionCount, Workspace workspace) {
+    ByteBuilder copies = workspace.copies.clear();
+    List<Slice> versions = workspace.versions;
+    versions.clear();
+    while (address != NO_ADDRESS) {
+      readHeader(address, workspace);
+      if (versions.size() >= versionCount && workspace.versionLength > 2L * copies.getLength()) {
+        break;
+      }
+      if (versions.size() == workspace.slicePool.size()) {
+        workspace.slicePool.add(new Slice());
+      }
+      int offset = arena.copy(address + RECORD_HEADER_BYTES, workspace.versionLength, copies);
+      versions.add(copies.slice(offset, workspace.slicePool.get(versions.size())));
+      address = workspace.previousAddress;
+    }
+    workspace.previousAddress = address;
+    // Nothing is expired here, because a later suffix may extend a cell and so renew it.
+    return requireNonNull(
+        workspace.merger.merge(versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE));
+  }
+
+  /**
+   * Passes the key's versions, newest first, until {@code visitor} returns true, and returns
+   * whether it did. Values longer than a counter may be omitted, so the cost does not grow with
+   * them.
+   */
+  public boolean visitVersions(EntryKey key, Workspace workspace, Predicate<Slice> visitor) {
+    int id = keys.find(key.getBytes(), key.getHash());
+    long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
+    for (; address != NO_ADDRESS; address = workspace.previousAddress) {
+      readHeader(address, workspace);
+      ByteBuilder copy = workspace.copies.clear();
+      if (workspace.versionLength <= MAX_WHOLE_COPY_BYTES) {
+        arena.copy(address + RECORD_HEADER_BYTES, workspace.versionLength, copy);
+      } else {
+        copyWithoutLongValues(address + RECORD_HEADER_BYTES, workspace.versionLength, copy);
+      }
+      if (visitor.test(copy.slice(0, workspace.view))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void copyWithoutLongValues(long address, int versionLength, ByteBuilder target) {
+    long endAddress = address + versionLength;
+    arena.copy(address, Version.HEADER_BYTES, target);
+    for (address += Version.HEADER_BYTES; address < endAddress; ) {
+      int offset = arena.copy(address, Version.CELL_HEADER_BYTES, target);
+      int flagsAndNameLength = Bytes.getUnsignedShort(target.getArray(), offset);
+      int valueLength = Bytes.getInt(target.getArray(), offset + Short.BYTES);
+      int bytesBeforeValue = Version.getBytesBeforeValue(flagsAndNameLength);
+      boolean isOmitted = valueLength > Long.BYTES;
+      if (isOmitted) {
+        Bytes.setShort(target.getArray(), offset, flagsAndNameLength | Version.CELL_VALUE_OMITTED);
+      }
+      address += Version.CELL_HEADER_BYTES;
+      arena.copy(address, bytesBeforeValue + (isOmitted ? 0 : valueLength), target);
+      address += bytesBeforeValue + valueLength;
+    }
+  }
+
+  private void readHeader(long address, Workspace workspace) {
+    arena.copy(address, RECORD_HEADER_BYTES, workspace.header.clear());
+    workspace.previousAddress = Bytes.getLong(workspace.header.getArray(), 0);
+    workspace.versionLength = Bytes.getInt(workspace.header.getArray(), Long.BYTES);
+  }
+
+  /** Returns up to {@code maxCount} keys, evenly spaced in the order of their first write. */
+  public List<byte[]> sampleKeys(int maxCount) {
+    int sampleCount = Math.min(maxCount, keys.getKeyCount());
+    List<byte[]> samples = new ArrayList<>(sampleCount);
+    for (long index = 0; index < sampleCount; index++) {
+      int id = (int) (index * keys.getKeyCount() / sampleCount);
+      samples.add(keys.sliceKey(id, new Slice()).toByteArray());
+    }
+    return samples;
+  }
+
+  /** Returns the memory to the pool. No thread may use the memtable afterwards. */
+  public void release() {
+    arena.release();
+    setMemoryBytes(0);
+  }
+
+  private void setMemoryBytes(long newMemoryBytes) {
+    if (newMemoryBytes != memoryBytes) {
+      pool.addUsedBytes(newMemoryBytes - memoryBytes);
+      memoryBytes = newMemoryBytes;
+    }
+  }
+}

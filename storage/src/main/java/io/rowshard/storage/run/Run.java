@@ -1,0 +1,204 @@
+package io.rowshard.storage.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.Slice;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open run. Opening reads nothing, so a failover's duration does not depend on the stored data.
+ * A lookup returns the key's version, or an empty array if the run has none. Confined to the event
+ * loop, except for {@link #isCached}.
+ */
+public final class Run {
+  /** An entry key, with the approximate number of file bytes between the previous sample and it. */
+  public record KeySample(Slice key, long byteCount) {}
+
+  /** With fewer partitions than this in an interval, their blocks are sampled instead. */
+  private static final int MIN_SAMPLED_PARTITIONS = 32;
+
+  private final RunInfo info;
+  private final RunSummary summary;
+  private final RunCache cache;
+  private final long runId;
+  private final RunReader reader;
+
+  Run(RunContext context, RunInfo info, long runId, @Nullable SectionIndex directory)
+      throws IOException {
+    this.info = info;
+    this.runId = runId;
+    summary = RunSummary.parse(info.getSummary());
+    cache = context.cache();
+    reader = new RunReader(context, info.getFile(), summary, runId, directory);
+  }
+
+  /** Opens a run of a manifest. It fails if the run has an unknown format version. */
+  public static Run open(RunContext context, RunInfo info) throws IOException {
+    return new Run(context, info, context.cache().allocateRunId(), null);
+  }
+
+  public RunInfo getInfo() {
+    return info;
+  }
+
+  public RunSummary getSummary() {
+    return summary;
+  }
+
+  public CompletableFuture<byte[]> readCheckpoint(Priority priority) {
+    return reader.readCheckpoint(priority);
+  }
+
+  /** Looks {@code key} up in memory only, and returns null if the answer needs a read. */
+  public byte @Nullable [] peek(EntryKey key) {
+    SectionIndex directory = reader.peekDirectory();
+    if (directory == null) {
+      return null;
+    }
+    int index = findPartition(directory, key);
+    if (index < 0) {
+      return Bytes.EMPTY;
+    }
+    SectionIndex partition = reader.peekPartition(directory, index);
+    if (partition != null && !BloomFilter.mightContain(partition.getHeader(), key.getHash())) {
+      return Bytes.EMPTY;
+    }
+    return cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
+  }
+
+  /** Returns whether the cache holds this run's entry for {@code key}. Thread-safe. */
+  public boolean isCached(EntryKey key) {
+    return cache.entries.asMap().containsKey(new RunCache.EntryId(runId, key));
+  }
+
+  /** Returns what the Bloom filter says about {@code key}. This reads no data block. */
+  public CompletableFuture<Boolean> mightContain(EntryKey key) {
+    return loadCandidatePartition(key).thenApply(partition -> partition != null);
+  }
+
+  public CompletableFuture<byte[]> lookUp(EntryKey key) {
+    byte[] known = peek(key);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    return loadCandidatePartition(key)
+        .thenCompose(
+            partition -> {
+              int index = partition == null ? 0 : partition.find(key.getBytes());
+              return partition == null || index == partition.getCount()
+                  ? completedFuture(Bytes.EMPTY)
+                  : reader.loadBlock(partition, index).thenApply(block -> findVersion(block, key));
+            });
+  }
+
+  /** Returns the partition that may hold {@code key}, or null if none does. */
+  private CompletableFuture<@Nullable SectionIndex> loadCandidatePartition(EntryKey key) {
+    return reader
+        .loadDirectory(Priority.FOREGROUND)
+        .thenCompose(
+            directory -> {
+              int index = findPartition(directory, key);
+              return index < 0
+                  ? completedFuture(null)
+                  : reader
+                      .loadPartition(directory, index, Priority.FOREGROUND)
+                      .thenApply(
+                          partition ->
+                              BloomFilter.mightContain(partition.getHeader(), key.getHash())
+                                  ? partition
+                                  : null);
+            });
+  }
+
+  /** Returns the partition whose interval covers {@code key}, or -1. */
+  private static int findPartition(SectionIndex directory, EntryKey key) {
+    int index = directory.find(key.getBytes());
+    return index == directory.getCount() || key.getBytes().compare(directory.getHeader()) < 0
+        ? -1
+        : index;
+  }
+
+  private byte[] findVersion(byte[] block, EntryKey key) {
+    byte[] version = Bytes.EMPTY;
+    for (EntryCursor entry = new EntryCursor().wrap(block, 0, block.length); entry.next(); ) {
+      if (entry.getKey().compare(key.getBytes()) == 0) {
+        version = entry.getValue().toByteArray();
+        break;
+      }
+    }
+    if (cache.isCacheable(version.length)) {
+      cache.entries.put(new RunCache.EntryId(runId, key), version);
+    }
+    return version;
+  }
+
+  /**
+   * Returns the entries in {@code [startKey, endKey)}.
+   *
+   * @param firstFetchBytes the size of the first read; each later one doubles
+   */
+  public EntrySource openSource(
+      byte[] startKey, byte[] endKey, int firstFetchBytes, int maxFetchBytes, Priority priority) {
+    return new RunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes, priority);
+  }
+
+  /** Returns ascending samples of the keys in {@code [startKey, endKey)}, from the index alone. */
+  public CompletableFuture<List<KeySample>> sampleKeys(byte[] startKey, byte[] endKey) {
+    return reader
+        .loadDirectory(Priority.BACKGROUND)
+        .thenCompose(
+            directory -> {
+              int first = directory.find(Slice.of(startKey));
+              int last = Math.min(directory.find(Slice.of(endKey)), directory.getCount() - 1);
+              List<CompletableFuture<List<KeySample>>> parts = new ArrayList<>();
+              parts.add(completedFuture(List.of(new KeySample(directory.getHeader(), 0))));
+              for (int index = first; index <= last; index++) {
+                boolean isCoarse =
+                    last - first >= MIN_SAMPLED_PARTITIONS && index > first && index < last;
+                parts.add(
+                    isCoarse
+                        ? completedFuture(samplePartition(directory, index))
+                        : reader
+                            .loadPartition(directory, index, Priority.BACKGROUND)
+                            .thenApply(Run::sampleBlocks));
+              }
+              return Futures.collectAll(parts);
+            })
+        .thenApply(
+            parts ->
+                parts.stream()
+                    .flatMap(List::stream)
+                    .filter(
+                        sample ->
+                            sample.key.compare(startKey) >= 0 && sample.key.compare(endKey) < 0)
+                    .toList());
+  }
+
+  private static List<KeySample> samplePartition(SectionIndex directory, int index) {
+    long byteCount = directory.getOffset(index) - directory.getOffset(index - 1);
+    return List.of(new KeySample(directory.getLastKey(index), byteCount));
+  }
+
+  private static List<KeySample> sampleBlocks(SectionIndex partition) {
+    List<KeySample> samples = new ArrayList<>();
+    for (int index = 0; index < partition.getCount(); index++) {
+      samples.add(new KeySample(partition.getLastKey(index), partition.getLength(index)));
+    }
+    return samples;
+  }
+
+  /** Frees the run's share of the cache. Reads in progress are unaffected. */
+  public void evict() {
+    reader.evictPartitions();
+  }
+}

@@ -1,0 +1,60 @@
+package io.rowshard.storage.run;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Weigher;
+import io.rowshard.storage.entry.EntryKey;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What one server keeps of its runs, on the heap. Runs are immutable, so nothing is ever stale.
+ * Partitions, single entries and data blocks have separate budgets, so that a scan evicts neither a
+ * Bloom filter nor a counter. Thread-safe, because a run's writer adds to it.
+ *
+ * <p>Each cache is a strict LRU: it is deterministic in the simulator, and the entries of a new run
+ * are always admitted in favor of the once popular entries of the runs that it replaces.
+ */
+public final class RunCache {
+  record SectionId(long runId, long offset) {}
+
+  record EntryId(long runId, EntryKey key) {}
+
+  /** The heap that a cache node, its key and the array headers take. */
+  private static final int NODE_OVERHEAD_BYTES = 200;
+
+  final Cache<SectionId, SectionIndex> partitions;
+  final Cache<SectionId, byte[]> blocks;
+
+  /** A key's version in one run; an empty array records a false positive of the Bloom filter. */
+  final Cache<EntryId, byte[]> entries;
+
+  private final long maxValueBytes;
+  private final AtomicLong lastRunId = new AtomicLong();
+
+  public RunCache(long capacityBytes) {
+    partitions = createCache(capacityBytes / 2, (id, partition) -> partition.getMemoryBytes());
+    blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
+    entries =
+        createCache(
+            capacityBytes / 8 * 3, (id, version) -> id.key.getBytes().getLength() + version.length);
+    maxValueBytes = capacityBytes / 64;
+  }
+
+  private static <K, V> Cache<K, V> createCache(long capacityBytes, Weigher<K, V> weigher) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(capacityBytes)
+        .<K, V>weigher((key, value) -> NODE_OVERHEAD_BYTES + weigher.weigh(key, value))
+        .build();
+  }
+
+  /** Returns a run's identity in this cache. Its file ID is unknown while it is being written. */
+  long allocateRunId() {
+    return lastRunId.incrementAndGet();
+  }
+
+  /** Returns whether a block or version is small enough not to evict much else. */
+  boolean isCacheable(int byteCount) {
+    return byteCount <= maxValueBytes;
+  }
+}

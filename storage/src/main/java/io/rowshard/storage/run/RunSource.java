@@ -1,0 +1,153 @@
+package io.rowshard.storage.run;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.Slice;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a run in {@code [startKey, endKey)}. Each fetch reads consecutive blocks of one
+ * partition, which are decompressed one at a time. Only a foreground fetch of a single block uses
+ * the block cache, so long scans and compactions leave it alone.
+ */
+final class RunSource implements EntrySource {
+  private final RunReader reader;
+  private final Slice startKey;
+  private final Slice endKey;
+  private final int maxFetchBytes;
+  private final Priority priority;
+  private final ByteBuilder fetched = new ByteBuilder();
+  private final ByteBuilder block = new ByteBuilder();
+  private final EntryCursor entry = new EntryCursor();
+
+  private int fetchBytes;
+  private @Nullable SectionIndex partition;
+  private int partitionIndex;
+
+  /** Blocks from {@link #nextBlockIndex} up to {@link #fetchedEndIndex} await decoding. */
+  private int nextBlockIndex;
+
+  private int fetchedEndIndex;
+  private int nextBlockOffset;
+
+  /** Whether entries of the current block must be compared with the bounds. */
+  private boolean isBoundaryBlock;
+
+  private boolean isPastStart;
+  private boolean isFullyFetched;
+
+  RunSource(
+      RunReader reader,
+      byte[] startKey,
+      byte[] endKey,
+      int firstFetchBytes,
+      int maxFetchBytes,
+      Priority priority) {
+    this.reader = reader;
+    this.startKey = Slice.of(startKey);
+    this.endKey = Slice.of(endKey);
+    this.fetchBytes = Math.min(firstFetchBytes, maxFetchBytes);
+    this.maxFetchBytes = maxFetchBytes;
+    this.priority = priority;
+  }
+
+  @Override
+  public EntryCursor getEntry() {
+    return entry;
+  }
+
+  @Override
+  public Status next() throws IOException {
+    while (true) {
+      while (entry.next()) {
+        isPastStart = isPastStart || entry.getKey().compare(startKey) >= 0;
+        if (isBoundaryBlock && entry.getKey().compare(endKey) >= 0) {
+          return Status.EXHAUSTED;
+        }
+        if (isPastStart) {
+          return Status.READY;
+        }
+      }
+      if (nextBlockIndex == fetchedEndIndex) {
+        return isFullyFetched ? Status.EXHAUSTED : Status.NEEDS_FETCH;
+      }
+      decodeNextBlock(requireNonNull(partition));
+    }
+  }
+
+  private void decodeNextBlock(SectionIndex blocks) throws IOException {
+    int length = blocks.getLength(nextBlockIndex);
+    try {
+      block.clear().extend(Sections.verify(fetched.getArray(), nextBlockOffset, length));
+      Sections.decode(fetched.getArray(), nextBlockOffset, length, block.getArray());
+      EntryCursor.checkBlock(block.getArray(), block.getLength());
+    } catch (IOException e) {
+      throw reader.describeCorruption(blocks.getOffset(nextBlockIndex), e);
+    }
+    nextBlockOffset += length;
+    openNextBlock(blocks, block.getArray(), block.getLength());
+  }
+
+  private void openNextBlock(SectionIndex blocks, byte[] array, int length) {
+    entry.wrap(array, 0, length);
+    isBoundaryBlock = blocks.getLastKey(nextBlockIndex++).compare(endKey) >= 0;
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetch() {
+    if (partition != null && nextBlockIndex < partition.getCount()) {
+      return fetchBlocks(partition);
+    }
+    return reader.loadDirectory(priority).thenCompose(this::fetchPartition);
+  }
+
+  private CompletableFuture<Integer> fetchPartition(SectionIndex directory) {
+    partitionIndex = partition == null ? directory.find(startKey) : partitionIndex + 1;
+    if (partitionIndex == directory.getCount() || directory.getHeader().compare(endKey) >= 0) {
+      isFullyFetched = true;
+      return completedFuture(0);
+    }
+    return reader
+        .loadPartition(directory, partitionIndex, priority)
+        .thenCompose(
+            blocks -> {
+              partition = blocks;
+              nextBlockIndex = blocks.find(startKey);
+              fetchedEndIndex = nextBlockIndex;
+              return nextBlockIndex < blocks.getCount() ? fetchBlocks(blocks) : completedFuture(0);
+            });
+  }
+
+  private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
+    long length = 0;
+    do {
+      length += Integer.toUnsignedLong(blocks.getLength(fetchedEndIndex));
+      isFullyFetched = blocks.getLastKey(fetchedEndIndex++).compare(endKey) >= 0;
+    } while (!isFullyFetched && fetchedEndIndex < blocks.getCount() && length < fetchBytes);
+    isFullyFetched |=
+        fetchedEndIndex == blocks.getCount()
+            && partitionIndex + 1 == requireNonNull(reader.peekDirectory()).getCount();
+    int byteCount = (int) length;
+    fetchBytes = (int) Math.min(maxFetchBytes, Math.max(fetchBytes, 2 * length));
+    if (priority == Priority.FOREGROUND && fetchedEndIndex == nextBlockIndex + 1) {
+      return reader
+          .loadBlock(blocks, nextBlockIndex)
+          .thenApply(
+              cached -> {
+                openNextBlock(blocks, cached, cached.length);
+                return byteCount;
+              });
+    }
+    nextBlockOffset = 0;
+    return reader
+        .read(blocks.getOffset(nextBlockIndex), length, priority, fetched.clear())
+        .thenApply(unused -> byteCount);
+  }
+}

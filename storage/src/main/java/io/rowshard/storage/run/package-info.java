@@ -1,0 +1,5 @@
+/** Immutable sorted files. The format is described in docs/formats/run.md. */
+@NullMarked
+package io.rowshard.storage.run;
+
+import org.jspecify.annotations.NullMarked;
