@@ -1,0 +1,161 @@
+package io.rowshard.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MetricsSnapshot;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FlushRangesRequest;
+import io.rowshard.protocol.proto.FlushRangesResponse;
+import io.rowshard.protocol.proto.GetMetricsRequest;
+import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.proto.PingResponse;
+import io.rowshard.protocol.proto.ProbeRequest;
+import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the administrative calls of clients, and the coordinator's liveness checks. */
+final class AdminService {
+  private static final long ADMIN_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long METRICS_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private final ServerContext context;
+  private final Network network;
+  private final MeterRegistry registry;
+  private final long incarnation;
+
+  AdminService(ServerContext context, Network network, MeterRegistry registry, long incarnation) {
+    this.context = context;
+    this.network = network;
+    this.registry = registry;
+    this.incarnation = incarnation;
+  }
+
+  void forwardCommand(AdminRequest request, Responder<AdminResponse> responder) {
+    context
+        .coordinator()
+        .call(
+            Methods.ADMIN,
+            request,
+            ADMIN_TIMEOUT_NANOS,
+            responder::respond,
+            failure -> {
+              if (RpcException.getCode(failure) == Code.NOT_ACTIVE) {
+                responder.fail(Code.UNAVAILABLE, "no coordinator is active");
+              } else {
+                responder.fail(failure);
+              }
+            });
+  }
+
+  /** Flushes the requested ranges of {@code host}, and answers when they are done or time is up. */
+  void flushRanges(
+      @Nullable RangeHost host,
+      FlushRangesRequest request,
+      Responder<FlushRangesResponse> responder) {
+    FlushRangesResponse.Builder response = FlushRangesResponse.newBuilder();
+    List<CompletableFuture<Void>> flushes = new ArrayList<>();
+    for (long rangeId : request.getRangeIdsList()) {
+      Range range = host == null ? null : host.getRanges().find(rangeId);
+      if (range != null && range.getState() == Range.State.OPEN) {
+        CompletableFuture<Void> flushed = new CompletableFuture<>();
+        flushes.add(
+            flushed
+                .thenCompose(unused -> range.getStore().awaitCompactions())
+                .thenRun(() -> response.addFlushedRangeIds(rangeId)));
+        requireNonNull(host).getFlusher().flush(range, () -> flushed.complete(null));
+      }
+    }
+    CompletableFuture<Void> finished =
+        CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new));
+    EventLoop.Timer timeout =
+        context
+            .loop()
+            .schedule(
+                MILLISECONDS.toNanos(Math.max(0, request.getWaitMillis())),
+                () -> finished.complete(null));
+    context
+        .loop()
+        .observe(
+            finished,
+            unused -> {
+              timeout.cancel();
+              responder.respond(response.build());
+            });
+  }
+
+  void getMetrics(GetMetricsRequest request, Responder<GetMetricsResponse> responder) {
+    GetMetricsResponse.Builder response =
+        GetMetricsResponse.newBuilder()
+            .addNodes(
+                MetricsSnapshot.capture(
+                    "server", context.config().clientAddress(), incarnation, registry));
+    List<RpcChannel> coordinators =
+        request.getIncludeCoordinators() ? context.coordinator().getChannels() : List.of();
+    CompletableFuture<?>[] calls =
+        coordinators.stream()
+            .map(
+                channel ->
+                    channel
+                        .call(
+                            Methods.GET_METRICS,
+                            GetMetricsRequest.getDefaultInstance(),
+                            METRICS_TIMEOUT_NANOS)
+                        .thenAccept(response::mergeFrom))
+            .toArray(CompletableFuture[]::new);
+    Runnable respond = () -> responder.respond(response.build());
+    context
+        .loop()
+        .observe(
+            CompletableFuture.allOf(calls), unused -> respond.run(), unreachable -> respond.run());
+  }
+
+  void ping(Empty unused, Responder<PingResponse> responder) {
+    responder.respond(
+        PingResponse.newBuilder()
+            .setIncarnation(incarnation)
+            .setHighestMetadataVersion(context.identity().getMetadataVersion())
+            .build());
+  }
+
+  /** Pings another server, as the second witness of its silence. */
+  void probe(ProbeRequest request, Responder<ProbeResponse> responder) {
+    RpcChannel channel;
+    try {
+      channel = new RpcChannel(context.loop(), network, Address.parse(request.getPeerAddress()));
+    } catch (IllegalArgumentException e) {
+      responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      return;
+    }
+    Consumer<Boolean> respond =
+        reachable -> {
+          channel.disconnect();
+          responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
+        };
+    context
+        .loop()
+        .observe(
+            channel.call(
+                Methods.PING,
+                Empty.getDefaultInstance(),
+                MILLISECONDS.toNanos(request.getTimeoutMillis())),
+            response -> respond.accept(true),
+            failure -> respond.accept(false));
+  }
+}

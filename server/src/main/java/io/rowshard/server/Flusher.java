@@ -1,0 +1,170 @@
+package io.rowshard.server;
+
+import io.rowshard.segment.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each range is flushed, which bounds memtable memory and the log that a recovery
+ * replays.
+ *
+ * <p>Ranges are flushed in the order of their oldest record, one for each equal share of {@code
+ * maxLogBytes} that the log grows. Flushes are thus spread evenly in time, and memtables are on
+ * average half full.
+ */
+final class Flusher {
+  private static final int MAX_CONCURRENT_FLUSHES = 8;
+
+  private final ServerContext context;
+  private final GroupCommitter groups;
+  private final ReplicatedLog log;
+
+  /** The ranges with records in their active memtable, in the order of their first such record. */
+  private final Set<Range> dirtyRanges = new LinkedHashSet<>();
+
+  /** The ranges to flush out of turn, with the callers that wait for that flush. */
+  private final Map<Range, List<Runnable>> requests = new LinkedHashMap<>();
+
+  private final Map<Range, List<Runnable>> runningFlushes = new LinkedHashMap<>();
+
+  /** The log offset up to which growth has been paid for with flushes. */
+  private long pacedLogOffset;
+
+  private boolean polling;
+
+  Flusher(ServerContext context, GroupCommitter groups, ReplicatedLog log) {
+    this.context = context;
+    this.groups = groups;
+    this.log = log;
+  }
+
+  /** Notes a record that has just been added to the open group. */
+  void addRecord(Range range, int length, long rowMask) {
+    RangeLogPosition position = range.getLogPosition();
+    if (position.getMemtableLogBytes() == 0) {
+      dirtyRanges.add(range);
+    }
+    position.addRecord(groups.getOpenLsn(), groups.getLogBytes(), length, rowMask);
+    if (getActiveBytes(range) >= context.config().getRangeFlushBytes()) {
+      requests.putIfAbsent(range, new ArrayList<>());
+    }
+  }
+
+  /**
+   * Runs {@code onFlushed} once the range's runs hold all its records so far, unless it is dropped.
+   */
+  void flush(Range range, Runnable onFlushed) {
+    if (dirtyRanges.contains(range)) {
+      requests.computeIfAbsent(range, unused -> new ArrayList<>()).add(onFlushed);
+      poll();
+    } else if (runningFlushes.containsKey(range)) {
+      runningFlushes.get(range).add(onFlushed);
+    } else {
+      onFlushed.run();
+    }
+  }
+
+  /** Returns whether writes to {@code range} must wait for flushes. */
+  boolean isBehind(Range range) {
+    ServerConfig config = context.config();
+    return getActiveBytes(range) >= 2 * config.getRangeFlushBytes()
+        || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
+        || getUnflushedLogBytes() >= 2 * config.maxLogBytes();
+  }
+
+  /** Returns how far the log has grown since the oldest record in an active memtable. */
+  long getUnflushedLogBytes() {
+    return dirtyRanges.isEmpty()
+        ? 0
+        : groups.getLogBytes()
+            - dirtyRanges.iterator().next().getLogPosition().getMemtableLogOffset();
+  }
+
+  /** Forgets a dropped range, whose flush never completes. */
+  void remove(Range range) {
+    dirtyRanges.remove(range);
+    requests.remove(range);
+    runningFlushes.remove(range);
+  }
+
+  /** Starts the flushes that are due. */
+  void poll() {
+    if (polling) {
+      return; // Starting a flush may append a group, which polls again.
+    }
+    polling = true;
+    for (Range range = selectRange(); range != null; range = selectRange()) {
+      startFlush(range);
+    }
+    polling = false;
+  }
+
+  private @Nullable Range selectRange() {
+    // A closing range takes no writes until its flush ends, so it does not queue behind the others.
+    boolean saturated = runningFlushes.size() >= MAX_CONCURRENT_FLUSHES;
+    for (Range range : requests.keySet()) {
+      if (!runningFlushes.containsKey(range)
+          && (!saturated || range.getState() == Range.State.CLOSING)) {
+        return range;
+      }
+    }
+    if (saturated) {
+      return null;
+    }
+    for (Range range : dirtyRanges) {
+      if (!runningFlushes.containsKey(range)) {
+        return isDue(range) ? range : null;
+      }
+    }
+    return null;
+  }
+
+  private boolean isDue(Range oldest) {
+    ServerConfig config = context.config();
+    RangeLogPosition position = oldest.getLogPosition();
+    long logBytes = groups.getLogBytes();
+    long shareBytes = Math.max(1, config.maxLogBytes() / dirtyRanges.size());
+    if (logBytes - pacedLogOffset >= shareBytes) {
+      pacedLogOffset =
+          Math.max(pacedLogOffset + shareBytes, logBytes - MAX_CONCURRENT_FLUSHES * shareBytes);
+      return true;
+    }
+    return logBytes - position.getMemtableLogOffset() >= config.maxLogBytes() * 5 / 4
+        || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes() * 3 / 4
+        || position.getMemtableFirstLsn() <= log.getUnderReplicatedLsn();
+  }
+
+  private void startFlush(Range range) {
+    RangeLogPosition position = range.getLogPosition();
+    if (position.getLastLsn() == groups.getOpenLsn()) {
+      groups.appendGroup(); // A manifest can only say that it holds whole groups.
+    }
+    long flushedLsn = position.getLastLsn();
+    List<Runnable> waiters = Objects.requireNonNullElseGet(requests.remove(range), ArrayList::new);
+    dirtyRanges.remove(range);
+    runningFlushes.put(range, waiters);
+    position.onFreeze();
+    context
+        .loop()
+        .observe(
+            range.getStore().flush(range.getSessions().createCheckpoint()),
+            flushed -> {
+              context.metrics().flushes.increment();
+              position.onFlush(flushedLsn);
+              runningFlushes.remove(range);
+              waiters.forEach(Runnable::run);
+              poll();
+            });
+  }
+
+  private static long getActiveBytes(Range range) {
+    return Math.max(
+        range.getLogPosition().getMemtableLogBytes(), range.getStore().getActiveMemtableBytes());
+  }
+}

@@ -1,0 +1,170 @@
+package io.rowshard.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the server in the cluster. It registers a log, follows the map and that log's assignments,
+ * and starts again with a new log whenever the current one is closed.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int WATCH_WAIT_MILLIS = 10_000;
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final ServerContext context;
+  private final long incarnation;
+  private final Runnable onMapChanged;
+  private @Nullable Registration registration;
+  private volatile @Nullable RangeHost host;
+
+  Membership(ServerContext context, long incarnation, Runnable onMapChanged) {
+    this.context = context;
+    this.incarnation = incarnation;
+    this.onMapChanged = onMapChanged;
+  }
+
+  /** Returns the ranges of the current log, or null between logs. */
+  @Nullable RangeHost getHost() {
+    return host;
+  }
+
+  void register() {
+    ServerConfig config = context.config();
+    IdentityFile identity = context.identity();
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(
+                ServerInfo.newBuilder()
+                    .setClientAddress(config.clientAddress().toString())
+                    .setPeerAddress(config.peerAddress().toString())
+                    .setMachine(config.machine())
+                    .setRack(config.rack())
+                    .setIncarnation(incarnation))
+            .setToken(context.loop().getRandom().nextLong())
+            .setClusterId(identity.getClusterId())
+            .setHighestMetadataVersion(identity.getMetadataVersion())
+            .build();
+    context
+        .coordinator()
+        .callUntilAnswered(
+            Methods.REGISTER,
+            request,
+            TIMEOUT_NANOS,
+            () -> true,
+            response -> {
+              identity.setClusterId(response.getClusterId());
+              identity.storeVersion(
+                  response.getMetadataVersion(),
+                  () -> {
+                    registration = new Registration(response.getServerId(), response.getLogId());
+                    registration.watch();
+                  });
+            });
+  }
+
+  /** The period during which one log is open. */
+  private final class Registration {
+    private final int serverId;
+    private final int logId;
+    private final MapUpdate.Builder mapPages = MapUpdate.newBuilder();
+    private long assignmentTag;
+
+    Registration(int serverId, int logId) {
+      this.serverId = serverId;
+      this.logId = logId;
+    }
+
+    private boolean isCurrent() {
+      return registration == this;
+    }
+
+    void watch() {
+      // A coordinator below highest_metadata_version does not answer, so responses never go back in
+      // time, and pages from different coordinators may be merged.
+      WatchRequest request =
+          WatchRequest.newBuilder()
+              .setLogId(logId)
+              .setMapVersion(Math.max(context.map().getVersion(), mapPages.getVersion()))
+              .setAssignmentTag(assignmentTag)
+              .setWaitMillis(host == null ? 0 : WATCH_WAIT_MILLIS)
+              .setHighestMetadataVersion(context.identity().getMetadataVersion())
+              .build();
+      long timeoutNanos = MILLISECONDS.toNanos(request.getWaitMillis()) + TIMEOUT_NANOS;
+      context
+          .coordinator()
+          .callUntilAnswered(
+              Methods.WATCH,
+              request,
+              timeoutNanos,
+              this::isCurrent,
+              response ->
+                  context
+                      .identity()
+                      .storeVersion(response.getMetadataVersion(), () -> apply(response)));
+    }
+
+    private void apply(WatchResponse response) {
+      if (!isCurrent()) {
+        return;
+      }
+      mapPages.mergeFrom(response.getMap());
+      if (mapPages.getComplete()) {
+        applyMap(mapPages.build());
+        mapPages.clear();
+      }
+      if (response.getLogClosed()) {
+        end();
+        return;
+      }
+      if (response.getMap().getComplete()) {
+        RangeHost current = host;
+        if (current == null) {
+          LOG.info("Serving as server {} with log {}", serverId, logId);
+          current = new RangeHost(context, serverId, logId, this::end);
+          host = current;
+        }
+        if (response.hasAssignments()) {
+          assignmentTag = response.getAssignments().getTag();
+          current.applyAssignments(response.getAssignments());
+        }
+      }
+      watch();
+    }
+
+    private void applyMap(MapUpdate update) {
+      if (update.getVersion() > context.map().getVersion()) {
+        context.map().apply(update);
+        if (update.getServersCount() > 0) {
+          context.segments().onServersChanged();
+        }
+        onMapChanged.run();
+      }
+    }
+
+    private void end() {
+      if (!isCurrent()) {
+        return;
+      }
+      LOG.warn("Log {} is closed; dropping every range and registering again", logId);
+      context.metrics().closedLogs.increment();
+      registration = null;
+      RangeHost closedHost = host;
+      host = null;
+      if (closedHost != null) {
+        closedHost.close();
+      }
+      register();
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package io.rowshard.server;
+
+import io.rowshard.protocol.proto.Assignment;
+import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.SegmentService;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Everything that belongs to one log: its ranges and the components that serve them. When the log
+ * is closed, the whole object is discarded, so no state of a former owner can reach a later one.
+ */
+final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Listener {
+  /** The ticks in one window of load measurement, and between sweeps of one range's sessions. */
+  private static final int WINDOW_TICK_COUNT = 20;
+
+  private final ServerContext context;
+  private final Runnable onLogClosed;
+  private final RangeTable ranges = new RangeTable();
+  private final MetadataCommitter committer;
+  private final SegmentService.Writer files;
+  private final GroupCommitter groups;
+  private final Flusher flusher;
+  private final WriteAdmission admission;
+  private final WriteProcessor writes;
+  private final ReadProcessor reads;
+  private final RangeOpener opener;
+  private final RangeReleaser releaser;
+  private final Heartbeater heartbeater;
+  private final GarbageCollector garbageCollector;
+
+  /** The assignments that ask for a release or a split. */
+  private List<Assignment> directives = List.of();
+
+  private long tickCount;
+  private long windowStartNanos;
+  private long sessionBytes;
+  private long unflushedLogBytes;
+  private boolean closed;
+
+  RangeHost(ServerContext context, int serverId, int logId, Runnable onLogClosed) {
+    this.context = context;
+    this.onLogClosed = onLogClosed;
+    committer =
+        new MetadataCommitter(context, logId, this, this::getCommittedLsn, this::getFileIdFloor);
+    files = context.segments().openWriter(serverId, logId, this);
+    groups = new GroupCommitter(context, files.getLog(), this::pollFlusher);
+    flusher = new Flusher(context, groups, files.getLog());
+    admission = new WriteAdmission(context, groups, flusher);
+    writes = new WriteProcessor(context, ranges, groups, flusher, admission);
+    reads = new ReadProcessor(context, ranges, groups);
+    opener = new RangeOpener(context, files.getRunFiles(), committer);
+    releaser = new RangeReleaser(context, flusher, committer);
+    garbageCollector = new GarbageCollector(context);
+    heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);
+    windowStartNanos = context.loop().getMonotonicNanos();
+    context.loop().execute(this::tick);
+  }
+
+  WriteProcessor getWrites() {
+    return writes;
+  }
+
+  ReadProcessor getReads() {
+    return reads;
+  }
+
+  RangeTable getRanges() {
+    return ranges;
+  }
+
+  Flusher getFlusher() {
+    return flusher;
+  }
+
+  long getSessionBytes() {
+    return sessionBytes;
+  }
+
+  long getUnflushedLogBytes() {
+    return unflushedLogBytes;
+  }
+
+  /** Makes the ranges here match the coordinator's complete list. */
+  void applyAssignments(AssignmentList list) {
+    Map<Long, Integer> epochs = new HashMap<>();
+    list.getAssignmentsList()
+        .forEach(assignment -> epochs.put(assignment.getRangeId(), assignment.getEpoch()));
+    for (Range range : ranges.getAll()) {
+      if (epochs.getOrDefault(range.getId(), -1) != range.getEpoch()) {
+        drop(range);
+      }
+    }
+    Map<Integer, List<Range>> newRangesByDataLog = new LinkedHashMap<>();
+    for (Assignment assignment : list.getAssignmentsList()) {
+      if (assignment.hasRecord() && ranges.find(assignment.getRangeId()) == null) {
+        Range range = new Range(assignment.getRecord(), context.map());
+        ranges.add(range);
+        newRangesByDataLog
+            .computeIfAbsent(range.getRecord().getDataLogId(), unused -> new ArrayList<>())
+            .add(range);
+      }
+    }
+    newRangesByDataLog.forEach(
+        (dataLogId, newRanges) ->
+            opener.open(newRanges, dataLogId == 0 ? null : findClosedLog(list, dataLogId)));
+    directives =
+        list.getAssignmentsList().stream()
+            .filter(assignment -> assignment.getRelease() || assignment.getSplit())
+            .toList();
+    followDirectives();
+  }
+
+  private static LogRecord findClosedLog(AssignmentList list, int logId) {
+    return list.getClosedLogsList().stream()
+        .filter(log -> log.getLogId() == logId && log.getClosed())
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("assignments lack the closed log " + logId));
+  }
+
+  private void followDirectives() {
+    for (Assignment directive : directives) {
+      Range range = ranges.find(directive.getRangeId(), directive.getEpoch());
+      if (range != null && directive.getSplit()) {
+        releaser.split(range, directive.getSplitKey().toByteArray());
+      }
+      if (range != null && directive.getRelease()) {
+        releaser.release(range);
+      }
+    }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    context.loop().schedule(context.config().tickNanos(), this::tick);
+    List<Range> openRanges =
+        ranges.getAll().stream().filter(range -> range.getState() == Range.State.OPEN).toList();
+    int phase = (int) (++tickCount % WINDOW_TICK_COUNT);
+    expireSessions(openRanges, phase);
+    if (phase == 0) {
+      endLoadWindow(openRanges);
+      committer.commitFileIdFloor();
+    }
+    admission.update(files.getRunFiles().isClusterFull(), sessionBytes);
+    followDirectives();
+    flusher.poll();
+    unflushedLogBytes = flusher.getUnflushedLogBytes();
+    garbageCollector.poll();
+    heartbeater.send(phase == 0 ? openRanges : List.of());
+  }
+
+  private void expireSessions(List<Range> openRanges, int phase) {
+    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    long totalBytes = 0;
+    for (Range range : openRanges) {
+      if (range.getId() % WINDOW_TICK_COUNT == phase) {
+        context.metrics().expiredSessions.increment(range.getSessions().expire(now));
+      }
+      totalBytes += range.getSessions().getMemoryBytes();
+    }
+    sessionBytes = totalBytes;
+  }
+
+  private void endLoadWindow(List<Range> openRanges) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    double windowSeconds = (nowNanos - windowStartNanos) / 1e9;
+    windowStartNanos = nowNanos;
+    for (Range range : openRanges) {
+      byte[] loadSplitKey =
+          range.getLoad().endWindow(windowSeconds, context.config().splitRowsPerSecond());
+      if (loadSplitKey != null) {
+        releaser.split(range, loadSplitKey);
+      } else if (range.getStore().getStoredBytes() >= context.config().splitBytes()) {
+        releaser.split(range, new byte[0]);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> registerManifest(LogManifest manifest, boolean urgent) {
+    return committer.commitLog(manifest, urgent);
+  }
+
+  @Override
+  public void onRangeCommit(Range range, RangeUpdate update, boolean stale) {
+    range.getLogPosition().onManifestCommit(update.getManifest().getFlushedLsn());
+    if (update.getKind() == RangeUpdate.Kind.RELEASE) {
+      (update.getSplitKey().isEmpty()
+              ? context.metrics().releasedRanges
+              : context.metrics().splitRanges)
+          .increment();
+      drop(range);
+    } else if (stale) {
+      drop(range);
+    } else if (range.getState() == Range.State.OPENING) {
+      context.metrics().openedRanges.increment();
+      range.enterState(Range.State.OPEN);
+    }
+  }
+
+  @Override
+  public void onRequestCommit() {
+    long releasedLsn = groups.getCommittedLsn();
+    for (Range range : ranges.getAll()) {
+      releasedLsn = Math.min(releasedLsn, range.getLogPosition().getFirstNeededLsn() - 1);
+    }
+    files.getLog().release(releasedLsn);
+  }
+
+  @Override
+  public void onFenced() {
+    onLogClosed();
+  }
+
+  @Override
+  public void onLogClosed() {
+    onLogClosed.run();
+  }
+
+  /** Drops every range, and answers every held request as indeterminate. */
+  void close() {
+    closed = true;
+    committer.close();
+    writes.close();
+    ranges.getAll().forEach(this::drop);
+    files.close();
+    groups.close();
+  }
+
+  private void drop(Range range) {
+    ranges.drop(range);
+    flusher.remove(range);
+    releaser.remove(range);
+  }
+
+  private void pollFlusher() {
+    flusher.poll();
+  }
+
+  private long getCommittedLsn() {
+    return groups.getCommittedLsn();
+  }
+
+  private long getFileIdFloor() {
+    return files.getFileIdFloor();
+  }
+}

@@ -1,0 +1,193 @@
+package io.rowshard.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.storage.RangeStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers newly assigned ranges. It opens each one's runs, replays its records from the previous
+ * owner's fenced log, flushes them, and asks for the open to be committed. A range therefore never
+ * depends on two logs. A failure leaves the range unavailable, with the reason, and is retried.
+ */
+final class RangeOpener {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeOpener.class);
+  private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
+
+  private final ServerContext context;
+  private final RunFiles files;
+  private final MetadataCommitter committer;
+
+  RangeOpener(ServerContext context, RunFiles files, MetadataCommitter committer) {
+    this.context = context;
+    this.files = files;
+    this.committer = committer;
+  }
+
+  /** Opens ranges that all name {@code closedLog} as their data log, or none if it is null. */
+  void open(List<Range> ranges, @Nullable LogRecord closedLog) {
+    if (closedLog == null) {
+      ranges.forEach(range -> openStore(range, List.of(), FIRST_RETRY_NANOS));
+    } else {
+      readLog(ranges, closedLog, FIRST_RETRY_NANOS);
+    }
+  }
+
+  private void readLog(List<Range> candidates, LogRecord closedLog, long retryNanos) {
+    List<Range> ranges = candidates.stream().filter(RangeOpener::isRecovering).toList();
+    if (ranges.isEmpty()) {
+      return;
+    }
+    List<SegmentService.ReplayFilter> filters =
+        ranges.stream()
+            .map(Range::getRecord)
+            .map(
+                record ->
+                    new SegmentService.ReplayFilter(
+                        record.getRangeId(),
+                        record.getDataEpoch(),
+                        record.getManifest().getFlushedLsn()))
+            .toList();
+    long startNanos = context.loop().getMonotonicNanos();
+    context
+        .loop()
+        .observe(
+            context.segments().recover(closedLog, filters),
+            records -> {
+              LOG.info(
+                  "Read {} ranges from log {} in {} ms",
+                  ranges.size(),
+                  closedLog.getLogId(),
+                  NANOSECONDS.toMillis(context.loop().getMonotonicNanos() - startNanos));
+              for (int i = 0; i < ranges.size(); i++) {
+                openStore(ranges.get(i), records.get(i), FIRST_RETRY_NANOS);
+              }
+            },
+            failure ->
+                retry(
+                    ranges,
+                    "cannot be recovered from log " + closedLog.getLogId(),
+                    failure,
+                    retryNanos,
+                    nextNanos -> readLog(ranges, closedLog, nextNanos)));
+  }
+
+  private void openStore(Range range, List<ByteBuf> records, long retryNanos) {
+    if (!isRecovering(range)) {
+      return;
+    }
+    Consumer<IOException> onFailure =
+        failure ->
+            retry(
+                List.of(range),
+                "cannot be opened",
+                failure,
+                retryNanos,
+                nextNanos -> openStore(range, records, nextNanos));
+    context
+        .loop()
+        .observe(
+            context
+                .engine()
+                .open(
+                    range.getRecord(),
+                    range::getTable,
+                    files,
+                    () -> committer.commitRange(range, false)),
+            store -> {
+              if (!isRecovering(range)) {
+                store.close();
+                return;
+              }
+              range.setStore(store);
+              context
+                  .loop()
+                  .observe(
+                      replay(range, store, records),
+                      sessions -> finishRecovery(range, sessions),
+                      failure -> {
+                        range.closeStore();
+                        onFailure.accept(failure);
+                      });
+            },
+            onFailure);
+  }
+
+  private record Replay(RangeSessions sessions, List<ByteBuf> redos) {}
+
+  /** Restores the sessions, applies {@code records} to them and to the store, and flushes both. */
+  private CompletableFuture<RangeSessions> replay(
+      Range range, RangeStore store, List<ByteBuf> records) {
+    byte[] checkpoint = store.takeCheckpoint();
+    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    CompletableFuture<Replay> restored =
+        context
+            .loop()
+            .submit(
+                EventLoop.Pool.FLUSH,
+                () -> {
+                  RangeSessions sessions = new RangeSessions(checkpoint, now);
+                  return new Replay(sessions, MutationRecord.replay(records, sessions, now));
+                });
+    if (records.stream().noneMatch(ByteBuf::isReadable)) {
+      return restored.thenApply(Replay::sessions);
+    }
+    return restored.thenCompose(
+        replay -> {
+          context.metrics().replayedRecords.increment(replay.redos().size());
+          return continueRecovery(range, () -> store.replay(replay.redos()))
+              .thenCompose(
+                  replayed ->
+                      continueRecovery(
+                          range, () -> store.flush(replay.sessions().createCheckpoint())))
+              .thenApply(flushed -> replay.sessions());
+        });
+  }
+
+  /** Skips a step of a range that has been dropped or released, and whose store is thus closed. */
+  private static CompletableFuture<Void> continueRecovery(
+      Range range, Supplier<CompletableFuture<Void>> step) {
+    return isRecovering(range) ? step.get() : CompletableFuture.completedFuture(null);
+  }
+
+  private void finishRecovery(Range range, RangeSessions sessions) {
+    if (isRecovering(range)) {
+      range.finishRecovery(sessions);
+      committer.commitRange(range, true);
+    }
+  }
+
+  private void retry(
+      List<Range> ranges,
+      String problem,
+      IOException failure,
+      long delayNanos,
+      LongConsumer attempt) {
+    String reason = problem + ": " + failure.getMessage();
+    LOG.warn("{} and {} more: {}", ranges.get(0), ranges.size() - 1, reason);
+    ranges.forEach(range -> range.setUnavailableReason(reason));
+    context
+        .loop()
+        .schedule(delayNanos, () -> attempt.accept(Math.min(2 * delayNanos, MAX_RETRY_NANOS)));
+  }
+
+  private static boolean isRecovering(Range range) {
+    return range.getState() == Range.State.RECOVERING;
+  }
+}

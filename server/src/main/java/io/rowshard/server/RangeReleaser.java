@@ -1,0 +1,97 @@
+package io.rowshard.server;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives up ranges for a move or a split. A first flush runs while the range still takes writes, so
+ * that writes stall only for a second, small flush and the commit.
+ */
+final class RangeReleaser {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeReleaser.class);
+
+  private final ServerContext context;
+  private final Flusher flusher;
+  private final MetadataCommitter committer;
+
+  /** The open ranges whose first flush, or search for a split key, is running. */
+  private final Set<Range> preparingRanges = new LinkedHashSet<>();
+
+  RangeReleaser(ServerContext context, Flusher flusher, MetadataCommitter committer) {
+    this.context = context;
+    this.flusher = flusher;
+    this.committer = committer;
+  }
+
+  /** Starts a release, unless one has started or the open is being committed. */
+  void release(Range range) {
+    if (range.getState() == Range.State.RECOVERING) {
+      commitRelease(range);
+    } else {
+      prepare(range, () -> close(range, ByteString.EMPTY));
+    }
+  }
+
+  /**
+   * Starts to split an open range at {@code key} or, if that is empty, in the middle of its data.
+   */
+  void split(Range range, byte[] key) {
+    prepare(
+        range,
+        () -> {
+          if (key.length > 0) {
+            splitAt(range, key);
+          } else {
+            context
+                .loop()
+                .observe(
+                    range.getStore().findSplitKey(),
+                    found -> splitAt(range, found),
+                    failure -> {
+                      LOG.warn("Cannot find a split key for {}: {}", range, failure.getMessage());
+                      splitAt(range, null);
+                    });
+          }
+        });
+  }
+
+  /** Forgets a dropped range. */
+  void remove(Range range) {
+    preparingRanges.remove(range);
+  }
+
+  private void prepare(Range range, Runnable next) {
+    if (range.getState() == Range.State.OPEN && preparingRanges.add(range)) {
+      flusher.flush(range, next);
+    }
+  }
+
+  private void splitAt(Range range, byte @Nullable [] key) {
+    if (key != null
+        && range.containsKey(key)
+        && !ByteString.copyFrom(key).equals(range.getRecord().getStartKey())) {
+      close(range, ByteString.copyFrom(key));
+    } else {
+      preparingRanges.remove(range);
+    }
+  }
+
+  private void close(Range range, ByteString splitKey) {
+    preparingRanges.remove(range);
+    if (range.getState() != Range.State.OPEN) {
+      return;
+    }
+    range.setSplitKey(splitKey);
+    range.enterState(Range.State.CLOSING);
+    flusher.flush(range, () -> commitRelease(range));
+  }
+
+  private void commitRelease(Range range) {
+    range.enterState(Range.State.RELEASING);
+    committer.commitRange(range, true);
+  }
+}

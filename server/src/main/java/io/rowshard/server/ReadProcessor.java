@@ -1,0 +1,151 @@
+package io.rowshard.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves gets and scan pages. A read takes its snapshot at once, and is held until that state is
+ * committed and the log's replicas have confirmed that this server still owns it. No lease or clock
+ * is involved.
+ */
+final class ReadProcessor {
+  private static final int GET_COST_BYTES = 16 << 10;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final long ALL_ROWS = -1L;
+
+  private final ServerContext context;
+  private final RangeTable ranges;
+  private final GroupCommitter groups;
+  private long reservedBytes;
+
+  ReadProcessor(ServerContext context, RangeTable ranges, GroupCommitter groups) {
+    this.context = context;
+    this.ranges = ranges;
+    this.groups = groups;
+  }
+
+  void handleGet(GetRequest request, Responder<ByteBuf> responder) {
+    byte[] key = request.getRowKey().toByteArray();
+    Range range = admit(request.getRangeId(), request.getEpoch(), key, responder);
+    if (range != null) {
+      long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
+      new Read(responder, GET_COST_BYTES, range.getStore().get(key)).hold(range, rowMask);
+    }
+  }
+
+  void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
+    if (request.getRowLimit() <= 0 || request.getByteLimit() <= 0) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "row_limit %d and byte_limit %d must be positive"
+              .formatted(request.getRowLimit(), request.getByteLimit()));
+      return;
+    }
+    byte[] startKey = request.getStartKey().toByteArray();
+    Range range = admit(request.getRangeId(), request.getEpoch(), startKey, responder);
+    if (range != null) {
+      int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
+      int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
+      CompletableFuture<ByteBuf> page =
+          range
+              .getStore()
+              .scan(startKey, request.getEndKey().toByteArray(), request.getRowLimit(), byteLimit);
+      new Read(responder, costBytes, page).hold(range, ALL_ROWS);
+    }
+  }
+
+  /** Returns the range to read, or answers with a failure and returns null. */
+  private @Nullable Range admit(long rangeId, int epoch, byte[] key, Responder<ByteBuf> responder) {
+    context.metrics().reads.increment();
+    Range range = ranges.find(rangeId, epoch);
+    if (range == null) {
+      responder.fail(
+          Code.WRONG_OWNER, "this server does not own range " + rangeId + " in epoch " + epoch);
+      return null;
+    }
+    String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
+    if (denial != null) {
+      responder.fail(Code.PERMISSION_DENIED, denial);
+    } else if (!range.containsKey(key)) {
+      responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
+    } else if (!range.isReadable()) {
+      responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
+    } else if (reservedBytes > context.config().getMaxQueueBytes()) {
+      responder.fail(Code.UNAVAILABLE, "the server is overloaded: reads are behind");
+    } else {
+      return range;
+    }
+    return null;
+  }
+
+  /** One read, whose evaluation and barrier run concurrently. */
+  private final class Read implements GroupCommitter.Waiter {
+    private final Responder<ByteBuf> responder;
+    private final int costBytes;
+    private final CompletableFuture<ByteBuf> result;
+
+    Read(Responder<ByteBuf> responder, int costBytes, CompletableFuture<ByteBuf> result) {
+      this.result = result;
+      this.responder = responder;
+      this.costBytes = costBytes;
+    }
+
+    void hold(Range range, long rowMask) {
+      reservedBytes += costBytes;
+      if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
+        groups.holdForAllRecords(this, true);
+      } else {
+        groups.holdForAppendedGroups(this);
+      }
+    }
+
+    @Override
+    public void onCommit() {
+      finish(this::respond);
+    }
+
+    @Override
+    public void onAbort() {
+      finish(body -> responder.fail(Code.WRONG_OWNER, "the server's log was closed"));
+    }
+
+    private void respond(ByteBuf body) {
+      if (body.readableBytes() > Limits.MAX_ROW_BYTES + MAX_PAGE_BYTES) {
+        responder.fail(
+            Code.INVALID_ARGUMENT,
+            MutationView.describeExcess("row", body.readableBytes(), Limits.MAX_ROW_BYTES));
+      } else {
+        responder.respond(body);
+      }
+    }
+
+    private void finish(Consumer<ByteBuf> onResult) {
+      context
+          .loop()
+          .observe(
+              result,
+              body -> {
+                reservedBytes -= costBytes;
+                onResult.accept(body);
+                body.release();
+              },
+              failure -> {
+                reservedBytes -= costBytes;
+                boolean permanent = RpcException.getCode(failure) == Code.INVALID_ARGUMENT;
+                responder.fail(
+                    permanent ? Code.INVALID_ARGUMENT : Code.UNAVAILABLE,
+                    "the read failed: " + failure.getMessage());
+              });
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.rowshard.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.storage.StorageEngine;
+
+/** The parts of a server that live as long as its process. */
+record ServerContext(
+    ServerConfig config,
+    EventLoop loop,
+    ByteBufAllocator allocator,
+    ClusterMap map,
+    SegmentService segments,
+    StorageEngine engine,
+    CoordinatorClient coordinator,
+    IdentityFile identity,
+    ServerMetrics metrics) {}

@@ -1,0 +1,90 @@
+package io.rowshard.server;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** The server's meters. */
+final class ServerMetrics {
+  final Counter writeRequests;
+  final Counter writeRows;
+  final Counter duplicateRows;
+  final Counter rejectedRows;
+  final Counter refusedRows;
+  final Counter parkedBatches;
+  final Counter resolves;
+  final Counter reads;
+  final Counter mapRequests;
+  final Counter logGroups;
+  final Counter logBytes;
+  final Counter flushes;
+  final Counter openedRanges;
+  final Counter replayedRecords;
+  final Counter releasedRanges;
+  final Counter splitRanges;
+  final Counter closedLogs;
+  final Counter expiredSessions;
+  final Counter deletedFiles;
+
+  private final MeterRegistry registry;
+  private final Timer writeLatency;
+  private long maxWriteLatencyNanos;
+
+  ServerMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    writeLatency =
+        Timer.builder("rowshard.server.write.latency")
+            .description("Time from a write request to its committed reply")
+            .serviceLevelObjectives(
+                LongStream.of(2, 5, 10, 20, 50, 100, 500, 2_000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(registry);
+    writeRequests = createCounter("write.requests", "Write requests received");
+    writeRows = createCounter("write.rows", "Mutations applied");
+    duplicateRows = createCounter("write.duplicates", "Retried mutations that were not reapplied");
+    rejectedRows = createCounter("write.rejections", "Mutations that failed permanently");
+    refusedRows = createCounter("write.refusals", "Attempts refused without effect");
+    parkedBatches = createCounter("write.parks", "Batches that waited for a run read");
+    resolves = createCounter("write.resolves", "Resolve operations answered");
+    reads = createCounter("read.requests", "Gets and scan pages received");
+    mapRequests = createCounter("map.requests", "Location requests received");
+    logGroups = createCounter("log.groups", "Groups appended to the log");
+    logBytes = createCounter("log.bytes", "Bytes appended to the log");
+    flushes = createCounter("flushes", "Memtables flushed");
+    openedRanges = createCounter("range.opens", "Ranges opened");
+    replayedRecords = createCounter("range.replayed.records", "Log records replayed in recovery");
+    releasedRanges = createCounter("range.releases", "Ranges released for a move");
+    splitRanges = createCounter("range.splits", "Ranges released for a split");
+    closedLogs = createCounter("log.closures", "Times that this server lost its log and ranges");
+    expiredSessions = createCounter("session.expirations", "Session entries dropped");
+    deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
+  }
+
+  void recordWriteLatency(long latencyNanos) {
+    writeLatency.record(latencyNanos, NANOSECONDS);
+    maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, latencyNanos);
+  }
+
+  /** Returns the longest write latency since the last call. */
+  long takeMaxWriteLatencyNanos() {
+    long latencyNanos = maxWriteLatencyNanos;
+    maxWriteLatencyNanos = 0;
+    return latencyNanos;
+  }
+
+  private Counter createCounter(String name, String description) {
+    return Counter.builder("rowshard.server." + name).description(description).register(registry);
+  }
+
+  /** Registers a gauge. Any thread may call {@code value}, which may then return a stale number. */
+  void registerGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder("rowshard.server." + name, value).description(description).register(registry);
+  }
+}

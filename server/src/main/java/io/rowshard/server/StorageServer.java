@@ -1,0 +1,129 @@
+package io.rowshard.server;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import io.rowshard.segment.Segments;
+import io.rowshard.storage.StorageEngines;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One storage server. It runs until its process or simulated node ends: there is no clean shutdown.
+ */
+public final class StorageServer {
+  private static final long MAX_PENDING_CLIENT_BYTES = 16 << 20;
+  private static final long MAX_PENDING_PEER_BYTES = 256 << 20;
+
+  private final ServerContext context;
+  private final Membership membership;
+
+  private StorageServer(ServerContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  /** Opens the disk and both ports, and starts to join the cluster. Call this on {@code loop}. */
+  public static StorageServer start(
+      ServerConfig config, EventLoop loop, Network network, Disk disk, MeterRegistry registry)
+      throws IOException {
+    long incarnation = loop.getRandom().nextLong();
+    ClusterMap map = new ClusterMap();
+    RpcServer clientRpc = new RpcServer(network, MAX_PENDING_CLIENT_BYTES);
+    RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
+    ServerContext context =
+        new ServerContext(
+            config,
+            loop,
+            network.getAllocator(),
+            map,
+            Segments.start(
+                config.segment(), loop, network, disk, peerRpc, map, incarnation, registry),
+            StorageEngines.create(config.storage(), loop, network.getAllocator(), registry),
+            new CoordinatorClient(loop, network, config.coordinators()),
+            new IdentityFile(loop, disk),
+            new ServerMetrics(registry));
+    MapService mapService = new MapService(context);
+    AdminService admin = new AdminService(context, network, registry, incarnation);
+    Membership membership = new Membership(context, incarnation, mapService::onMapChanged);
+    StorageServer server = new StorageServer(context, membership);
+
+    clientRpc.register(Methods.WRITE, server::handleWrite);
+    clientRpc.register(
+        Methods.GET,
+        (request, responder) ->
+            server.read(responder, reads -> reads.handleGet(request, responder)));
+    clientRpc.register(
+        Methods.SCAN,
+        (request, responder) ->
+            server.read(responder, reads -> reads.handleScan(request, responder)));
+    clientRpc.register(Methods.GET_MAP, mapService::handleRequest);
+    clientRpc.register(
+        Methods.FLUSH_RANGES,
+        (request, responder) -> admin.flushRanges(membership.getHost(), request, responder));
+    clientRpc.register(Methods.ADMIN, admin::forwardCommand);
+    clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
+    peerRpc.register(Methods.PING, admin::ping);
+    peerRpc.register(Methods.PROBE, admin::probe);
+    server.registerGauge(
+        "ranges", "Ranges assigned to this server", host -> host.getRanges().getCount());
+    server.registerGauge("session.bytes", "Heap held by session state", RangeHost::getSessionBytes);
+    server.registerGauge(
+        "log.unflushed.bytes",
+        "Log growth since the oldest unflushed record",
+        RangeHost::getUnflushedLogBytes);
+
+    peerRpc.listen(
+        new Address(config.listenHost(), config.peerAddress().port()), Network.MAX_FRAME_BYTES);
+    clientRpc.listen(
+        new Address(config.listenHost(), config.clientAddress().port()), Limits.MAX_FRAME_BYTES);
+    membership.register();
+    return server;
+  }
+
+  /** Returns whether the server has a log and a map. Thread-safe. */
+  public boolean isReady() {
+    return membership.getHost() != null;
+  }
+
+  private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {
+    context.metrics().writeRequests.increment();
+    RangeHost host = membership.getHost();
+    if (host == null) {
+      WriteProcessor.refuseRequest(context, request, responder);
+    } else {
+      host.getWrites().handleRequest(request, responder);
+    }
+  }
+
+  private void read(Responder<ByteBuf> responder, Consumer<ReadProcessor> read) {
+    RangeHost host = membership.getHost();
+    if (host == null) {
+      responder.fail(Code.WRONG_OWNER, "the server owns no range");
+    } else {
+      read.accept(host.getReads());
+    }
+  }
+
+  private void registerGauge(String name, String description, Function<RangeHost, Number> value) {
+    context
+        .metrics()
+        .registerGauge(
+            name,
+            description,
+            () -> {
+              RangeHost host = membership.getHost();
+              return host == null ? 0 : value.apply(host);
+            });
+  }
+}

@@ -1,0 +1,73 @@
+package io.rowshard.server;
+
+import io.rowshard.runtime.PeerIdentity;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a batch early when a queue is full or the storage behind it has fallen behind. */
+final class WriteAdmission {
+  private static final int OPENING_RETRY_MILLIS = 25;
+  private static final int OVERLOAD_RETRY_MILLIS = 50;
+  private static final Refusal LOG_BEHIND = createOverload("the log is behind");
+  private static final Refusal FLUSH_BEHIND = createOverload("flushes are behind");
+  private static final Refusal COMPACTION_BEHIND = createOverload("compaction is behind");
+  private static final Refusal SESSIONS_FULL = createOverload("session memory is full");
+  private static final Refusal CLUSTER_FULL =
+      Refusal.failBatch(
+          "the cluster is full: fewer than three machines have disk space; drop a table, shorten a time to live or add servers");
+
+  private final ServerContext context;
+  private final GroupCommitter groups;
+  private final Flusher flusher;
+
+  // Sampled at each tick.
+  private boolean clusterFull;
+  private double compactionPressure;
+  private long sessionBytes;
+
+  WriteAdmission(ServerContext context, GroupCommitter groups, Flusher flusher) {
+    this.context = context;
+    this.groups = groups;
+    this.flusher = flusher;
+  }
+
+  private static Refusal createOverload(String cause) {
+    return Refusal.retryAfter(OVERLOAD_RETRY_MILLIS, "the server is overloaded: " + cause);
+  }
+
+  void update(boolean clusterFull, long sessionBytes) {
+    this.clusterFull = clusterFull;
+    this.sessionBytes = sessionBytes;
+    compactionPressure = context.engine().getCompactionPressure();
+  }
+
+  /** Returns why {@code range} takes no batch from this caller now, or null if it does. */
+  @Nullable Refusal findRefusal(Range range, PeerIdentity caller, SessionId sessionId) {
+    String denial = Grants.findWriteDenial(caller, range.getTable());
+    if (denial != null) {
+      return Refusal.failBatch(denial);
+    }
+    if (range.getState() != Range.State.OPEN) {
+      return Refusal.retryAfter(OPENING_RETRY_MILLIS, range.describeUnavailability());
+    }
+    if (clusterFull) {
+      return CLUSTER_FULL;
+    }
+    ServerConfig config = context.config();
+    if (groups.getUncommittedBytes() > config.getMaxQueueBytes()) {
+      return LOG_BEHIND;
+    }
+    if (flusher.isBehind(range)) {
+      return FLUSH_BEHIND;
+    }
+    // Refusing a growing fraction of batches slows ingest smoothly, and never stops it.
+    if (compactionPressure > 0
+        && context.loop().getRandom().nextDouble() < 0.95 * compactionPressure) {
+      return COMPACTION_BEHIND;
+    }
+    // A known session is admitted, because its requests acknowledge outcomes and so free memory.
+    if (sessionBytes > config.getMaxSessionBytes() && range.getSessions().find(sessionId) == null) {
+      return SESSIONS_FULL;
+    }
+    return null;
+  }
+}

@@ -1,0 +1,109 @@
+package io.rowshard.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.PeerIdentity;
+import org.jspecify.annotations.Nullable;
+
+/** One write request, and its response as the request's batches are decided. */
+final class WriteCall implements GroupCommitter.Waiter {
+  static final byte[] NO_PAYLOAD = new byte[0];
+
+  private final ServerContext context;
+  private final Responder<ByteBuf> responder;
+  private final long startNanos;
+  private final boolean urgent;
+  private final SessionId sessionId;
+  private final ByteBuf response =
+      Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
+  private int retryAfterMillis;
+  private boolean revealsState;
+
+  /** The parked batches, plus one until the request's frame has been read. */
+  private int unfinishedPartCount = 1;
+
+  /** Reads the header of {@code request}. */
+  WriteCall(ServerContext context, ByteBuf request, Responder<ByteBuf> responder) {
+    this.context = context;
+    this.responder = responder;
+    startNanos = context.loop().getMonotonicNanos();
+    urgent = request.readBoolean();
+    sessionId = SessionId.read(request);
+  }
+
+  SessionId getSessionId() {
+    return sessionId;
+  }
+
+  PeerIdentity getCaller() {
+    return responder.getCaller();
+  }
+
+  void addOutcome(long sequence, WriteOutcome outcome, byte[] payload) {
+    revealsState = true;
+    outcome.writeEntry(response, sequence, payload);
+  }
+
+  /** Refuses the current mutation of {@code batch} and, to keep their order, all after it. */
+  void refuseRemainder(WriteBatch batch, MutationView view, Refusal refusal) {
+    retryAfterMillis = Math.max(retryAfterMillis, refusal.retryAfterMillis());
+    WriteOutcome outcome = refusal.outcome();
+    byte[] payload = refusal.reason().getBytes(UTF_8);
+    for (; batch.getRemainingBytes() > 0; batch.advance()) {
+      outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
+      context.metrics().refusedRows.increment();
+      if (outcome != WriteOutcome.REFUSED) {
+        payload = NO_PAYLOAD;
+      } else if (!refusal.appliesToBatch()) {
+        outcome = WriteOutcome.RETRY;
+        payload = NO_PAYLOAD;
+      }
+    }
+  }
+
+  void addPart() {
+    unfinishedPartCount++;
+  }
+
+  /**
+   * After the last part, sends the response as soon as what it reveals is committed.
+   *
+   * @param groups null if the server has no open log
+   */
+  void finishPart(@Nullable GroupCommitter groups) {
+    if (--unfinishedPartCount > 0) {
+      return;
+    }
+    if (!revealsState) {
+      respond();
+    } else if (groups == null) {
+      onAbort();
+    } else {
+      groups.holdForAllRecords(this, urgent);
+    }
+  }
+
+  @Override
+  public void onCommit() {
+    respond();
+    context.metrics().recordWriteLatency(context.loop().getMonotonicNanos() - startNanos);
+  }
+
+  @Override
+  public void onAbort() {
+    responder.fail(Code.UNAVAILABLE, "the server's log was closed before the write committed");
+  }
+
+  private void respond() {
+    response.setLong(0, context.map().getVersion());
+    response.setLong(8, context.loop().getWallClockMillis());
+    responder.respond(response.setInt(16, retryAfterMillis));
+  }
+}
