@@ -56,14 +56,19 @@ final class GarbageCollector {
             request,
             TIMEOUT_NANOS,
             garbage -> {
-              deleteFiles(garbage.getFileIdsList());
+              deleteFiles(garbage.getFileIdsList(), garbage.getMetadataVersion());
               scanPages(pages);
             },
             failure -> scanning = false);
   }
 
-  void deleteFiles(List<Long> fileIds) {
-    fileIds.forEach(context.segments()::deleteFile);
-    context.metrics().deletedFiles.increment(fileIds.size());
+  /** Deletes files that are garbage as of {@code metadataVersion}, once that version is stored. */
+  void deleteFiles(List<Long> fileIds, long metadataVersion) {
+    if (!fileIds.isEmpty()) {
+      context
+          .identity()
+          .storeVersion(metadataVersion, () -> fileIds.forEach(context.segments()::deleteFile));
+      context.metrics().deletedFiles.increment(fileIds.size());
+    }
   }
 }

@@ -74,7 +74,8 @@ final class Heartbeater {
             response -> {
               outstanding = false;
               roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
-              garbageCollector.deleteFiles(response.getGarbageFileIdsList());
+              garbageCollector.deleteFiles(
+                  response.getGarbageFileIdsList(), response.getMetadataVersion());
             },
             failure -> outstanding = false);
   }

@@ -75,6 +75,10 @@ public final class StorageServer {
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.PING, admin::ping);
     peerRpc.register(Methods.PROBE, admin::probe);
+    context
+        .metrics()
+        .registerGauge(
+            "memtable.bytes", "Memory of all memtables", context.engine()::getMemtableBytes);
     server.registerGauge(
         "ranges", "Ranges assigned to this server", host -> host.getRanges().getCount());
     server.registerGauge("session.bytes", "Heap held by session state", RangeHost::getSessionBytes);
