@@ -97,13 +97,10 @@ final class CompactionScheduler {
     return false;
   }
 
-  /** A range whose compactions fail is left out: it must not stop the writes of the others. */
   private void updatePressure() {
     int mostRuns = 0;
     for (RangeCompactor range : ranges) {
-      if (!range.isFailing()) {
-        mostRuns = Math.max(mostRuns, range.getRunCount());
-      }
+      mostRuns = Math.max(mostRuns, range.getRunCount());
     }
     pressure =
         Doubles.constrainToRange(

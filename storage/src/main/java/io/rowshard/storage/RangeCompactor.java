@@ -14,7 +14,9 @@ import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * also verifies it and trims it to the range's bounds.
  */
 final class RangeCompactor {
+  /** The failed jobs that had one run as an input. */
+  private record Failures(int count, long retryAtNanos) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
   private static final int MAX_BACKOFF_SHIFT = 5;
 
@@ -35,14 +40,15 @@ final class RangeCompactor {
   private final Runnable onRunsChanged;
   private final List<Compaction> running = new ArrayList<>();
 
+  /** Backoff is by run, so that an unreadable one does not hold up the rest of its range. */
+  private final Map<Run, Failures> failures = new LinkedHashMap<>();
+
   /** The inputs of the next compaction, or none. */
   private List<Run> dueInputs = List.of();
 
   private List<Run> damagedRuns = List.of();
   private @Nullable CompletableFuture<Void> idle;
   private int measurementCount;
-  private int failureCount;
-  private long retryAtNanos;
   private boolean isClosed;
 
   RangeCompactor(RangeState state, CompactionScheduler scheduler, Runnable onRunsChanged) {
@@ -74,7 +80,7 @@ final class RangeCompactor {
     for (int index = 0; index < runs.size() - 1; index++) {
       Run run = runs.get(index);
       RunSummary summary = run.getSummary();
-      if (!isBusy(run)
+      if (!isInput(run)
           && !summary.hasLiveEntries(Namespace.ROW, cutoffs)
           && !summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)) {
         state.replaceRuns(List.of(run), List.of());
@@ -110,8 +116,11 @@ final class RangeCompactor {
   }
 
   void updateDueInputs() {
+    failures.keySet().retainAll(state.getRuns());
     dueInputs = isClosed ? List.of() : findDueInputs();
-    if (idle != null && (isClosed || (running.isEmpty() && dueInputs.isEmpty()))) {
+    if (idle != null
+        && (isClosed
+            || (dueInputs.isEmpty() && state.getRuns().stream().noneMatch(this::isBusy)))) {
       CompletableFuture<Void> completed = idle;
       idle = null;
       completed.complete(null);
@@ -158,7 +167,14 @@ final class RangeCompactor {
     return state.getRuns().reverse().get(0).equals(run);
   }
 
+  /** Returns whether a job is rewriting {@code run}, or will try again later. */
   private boolean isBusy(Run run) {
+    Failures failed = failures.get(run);
+    return isInput(run)
+        || (failed != null && state.engine.loop().getMonotonicNanos() < failed.retryAtNanos);
+  }
+
+  private boolean isInput(Run run) {
     for (Compaction compaction : running) {
       if (compaction.inputs.contains(run)) {
         return true;
@@ -168,9 +184,7 @@ final class RangeCompactor {
   }
 
   private boolean canStart() {
-    return !isClosed
-        && state.engine.loop().getMonotonicNanos() >= retryAtNanos
-        && !state.runContext.files().isClusterFull();
+    return !isClosed && !state.runContext.files().isClusterFull();
   }
 
   boolean hasDueCompaction() {
@@ -187,13 +201,9 @@ final class RangeCompactor {
         .toList();
   }
 
+  /** Returns the number of runs, less those that slowing writes would not help to compact. */
   int getRunCount() {
-    return state.getRuns().size();
-  }
-
-  /** Returns whether the last job failed, so that slowing writes would not help. */
-  boolean isFailing() {
-    return failureCount > 0;
+    return state.getRuns().size() - failures.size();
   }
 
   int getDamagedRunCount() {
@@ -209,13 +219,18 @@ final class RangeCompactor {
   }
 
   void startCompaction(LongUnaryOperator throttle, Runnable onEnd) {
-    start(new Compaction(dueInputs, state.engine.metrics().compaction, throttle, onEnd));
+    // A merge that waited for many more flushes shows that ingest is outrunning the budget.
+    boolean isOverdue = dueInputs.size() > state.engine.config().compactionFanIn() * 3 / 2;
+    start(
+        new Compaction(
+            dueInputs,
+            state.engine.metrics().compaction,
+            isOverdue ? byteCount -> 0 : throttle,
+            onEnd));
   }
 
   void startRepair(LongUnaryOperator throttle, Runnable onEnd) {
-    // Rotating after a failure keeps one unreadable run from blocking the repair of the others.
-    List<Run> repairable = findRepairableRuns();
-    Run run = repairable.get(failureCount % repairable.size());
+    Run run = findRepairableRuns().get(0);
     start(new Compaction(List.of(run), state.engine.metrics().repair, throttle, onEnd));
   }
 
@@ -227,6 +242,14 @@ final class RangeCompactor {
         isNewest(newestInput)
             ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
             : completedFuture(Bytes.EMPTY));
+  }
+
+  private void recordFailure(Run run) {
+    int count = failures.getOrDefault(run, new Failures(0, 0)).count;
+    long baseNanos = state.engine.config().maintenanceIntervalNanos() / 2;
+    long delayNanos = baseNanos << Math.min(count, MAX_BACKOFF_SHIFT);
+    failures.put(
+        run, new Failures(count + 1, state.engine.loop().getMonotonicNanos() + delayNanos));
   }
 
   CompletableFuture<Void> awaitIdle() {
@@ -276,7 +299,6 @@ final class RangeCompactor {
     }
 
     private void install(Run output) {
-      failureCount = 0;
       state.replaceRuns(inputs, List.of(output));
       running.remove(this);
       dueInputs = List.of();
@@ -287,10 +309,7 @@ final class RangeCompactor {
     private void handleFailure(IOException failure) {
       if (!isClosed) {
         LOG.info("Rewriting runs of range {} failed: {}", state.rangeId, failure.toString());
-        long backoffNanos =
-            (state.engine.config().maintenanceIntervalNanos() / 2)
-                << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
-        retryAtNanos = state.engine.loop().getMonotonicNanos() + backoffNanos;
+        inputs.forEach(RangeCompactor.this::recordFailure);
       }
       running.remove(this);
       end();

@@ -12,7 +12,7 @@ final class TieringPolicy {
   /**
    * One run.
    *
-   * @param isBusy whether a job is already rewriting it
+   * @param isBusy whether it belongs to another job
    * @param expiresSoon whether it will be dropped whole if it is left alone
    */
   record Candidate(long byteCount, boolean isBusy, boolean expiresSoon) {}

@@ -48,7 +48,7 @@ public final class EntryCursor {
   /** As {@link #next}, for bytes whose framing is not known to be valid. */
   public boolean nextChecked() throws IOException {
     int offset = nextOffset;
-    long remainingBytes = endOffset - offset - HEADER_BYTES;
+    long remainingBytes = (long) endOffset - offset - HEADER_BYTES;
     if (offset != endOffset
         && (remainingBytes < 0
             || Bytes.getUnsignedShort(array, offset)

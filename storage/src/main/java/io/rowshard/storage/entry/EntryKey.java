@@ -88,7 +88,7 @@ public final class EntryKey {
     return view.wrap(key.getArray(), key.getOffset() + 1, length);
   }
 
-  static boolean isValid(Slice key) {
+  public static boolean isValid(Slice key) {
     return key.getLength() > 1
         && (Namespace.of(key) == Namespace.ROW
             || Bytes.getUnsignedShort(key.getArray(), key.getEndOffset() - Short.BYTES)

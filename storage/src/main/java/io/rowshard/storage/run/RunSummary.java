@@ -3,6 +3,7 @@ package io.rowshard.storage.run;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import java.io.IOException;
@@ -65,7 +66,14 @@ public record RunSummary(
   }
 
   static RunSummary parse(ByteString bytes) throws IOException {
-    CodedInputStream input = bytes.newCodedInput();
+    try {
+      return parse(bytes.newCodedInput());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IOException("run summary of " + bytes.size() + " bytes is malformed", e);
+    }
+  }
+
+  private static RunSummary parse(CodedInputStream input) throws IOException {
     Sections.checkFormatVersion(input.readUInt32());
     return new RunSummary(
         input.readUInt64(),

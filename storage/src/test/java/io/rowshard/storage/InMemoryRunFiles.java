@@ -1,0 +1,102 @@
+package io.rowshard.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Run files in a map, with random latency and optional failures. */
+final class InMemoryRunFiles implements RunFiles {
+  final Map<Long, byte[]> contents = new TreeMap<>();
+  final Set<Long> damagedFileIds = new HashSet<>();
+  double failureProbability;
+  long maxLatencyNanos = 2_000_000;
+  boolean isClusterFull;
+  int openWriterCount;
+  long readCount;
+  long readBytes;
+
+  private final EventLoop loop;
+  private final ByteBufAllocator allocator;
+  private long lastFileId;
+
+  InMemoryRunFiles(EventLoop loop, ByteBufAllocator allocator) {
+    this.loop = loop;
+    this.allocator = allocator;
+  }
+
+  FileInfo addFile(byte[] bytes) {
+    contents.put(++lastFileId, bytes);
+    return FileInfo.newBuilder().setFileId(lastFileId).setLength(bytes.length).build();
+  }
+
+  private <T> CompletableFuture<T> completeLater(Supplier<T> result) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    loop.schedule(
+        loop.getRandom().nextLong(maxLatencyNanos),
+        () -> {
+          if (loop.getRandom().nextDouble() < failureProbability) {
+            future.completeExceptionally(new IOException("injected failure"));
+          } else {
+            future.complete(result.get());
+          }
+        });
+    return future;
+  }
+
+  @Override
+  public Writer createWriter() {
+    openWriterCount++;
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    return new Writer() {
+      @Override
+      public CompletableFuture<Void> append(ByteBuf chunk) {
+        bytes.writeBytes(ByteBufUtil.getBytes(chunk));
+        chunk.release();
+        return completeLater(() -> null);
+      }
+
+      @Override
+      public CompletableFuture<FileInfo> finish(ByteBuf lastChunk) {
+        return append(lastChunk).thenApply(unused -> addFile(bytes.toByteArray()));
+      }
+
+      @Override
+      public void close() {
+        openWriterCount--;
+      }
+    };
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> read(
+      FileInfo file, long offset, int length, Priority priority) {
+    readCount++;
+    readBytes += length;
+    return completeLater(
+        () ->
+            allocator
+                .buffer(length)
+                .writeBytes(contents.get(file.getFileId()), (int) offset, length));
+  }
+
+  @Override
+  public boolean needsRepair(FileInfo file) {
+    return damagedFileIds.contains(file.getFileId());
+  }
+
+  @Override
+  public boolean isClusterFull() {
+    return isClusterFull;
+  }
+}

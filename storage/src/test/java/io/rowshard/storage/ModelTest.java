@@ -1,0 +1,268 @@
+package io.rowshard.storage;
+
+import static io.rowshard.storage.TestMutation.encodeLong;
+import static io.rowshard.storage.TestMutation.toBytes;
+import static io.rowshard.storage.TestMutation.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.storage.RangeStore.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares a store with {@link ReferenceStore} while reads, flushes, compactions and repairs
+ * overlap, files fail, time passes, and the range crashes and splits.
+ */
+class ModelTest {
+  private static final int OPERATION_COUNT = 1500;
+
+  @Property(tries = 250, shrinking = ShrinkingMode.OFF)
+  void matchesReferenceModel(@ForAll long seed) {
+    new Scenario(seed).run();
+  }
+
+  @Test
+  void isDeterministicForOneSeed() {
+    assertThat(new Scenario(7).run()).isEqualTo(new Scenario(7).run());
+  }
+
+  private static final class Scenario {
+    private final Random random;
+    private final StoreFixture fixture;
+    private final ReferenceStore expected;
+    private final int maxKeyLength;
+    private final int flushPercent;
+    private long rangeId = 1;
+    private String startKey = "";
+    private String endKey = "";
+    private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
+
+    /** The number of redo records that runs hold. It is also the checkpoint. */
+    private int flushedCount;
+
+    Scenario(long seed) {
+      random = new Random(seed);
+      fixture =
+          new StoreFixture(
+              seed, StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24)).build());
+      int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
+      int keyRetentionMillis = choose(2_000, 20_000, 1 << 30);
+      fixture.setExpiry(Duration.ofMillis(timeToLiveMillis), Duration.ofMillis(keyRetentionMillis));
+      fixture.files.failureProbability = choose(0.0, 0.0, 0.01);
+      expected = new ReferenceStore(timeToLiveMillis, keyRetentionMillis);
+      maxKeyLength = choose(1, 2, 4);
+      flushPercent = choose(1, 5);
+    }
+
+    @SafeVarargs
+    private <T> T choose(T... options) {
+      return options[random.nextInt(options.length)];
+    }
+
+    /** Returns the simulation's trace hash. */
+    long run() {
+      for (int count = 0; count < OPERATION_COUNT; count++) {
+        int percentile = random.nextInt(100);
+        if (percentile < flushPercent) {
+          startFlush();
+        } else if (percentile < 75) {
+          write();
+        } else if (percentile < 83) {
+          startGet();
+        } else if (percentile < 88) {
+          startScan();
+        } else if (percentile < 99) {
+          fixture.simulation.runFor(Duration.ofMillis(random.nextInt(choose(2, 2, 10, 3_000))));
+        } else {
+          this.<Runnable>choose(this::crash, this::crash, this::damageRun, this::split).run();
+        }
+      }
+      fixture.files.failureProbability = 0;
+      fixture.simulation.await(flush);
+      fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
+      assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
+      scanAndCheck("", "", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      fixture.closeAndAssertNoLeak();
+      return fixture.simulation.getTraceHash();
+    }
+
+    private long getNowMillis() {
+      return fixture.process.getWallClockMillis();
+    }
+
+    /** Returns short text over the least, the greatest and two other bytes. */
+    private String generateText(int length) {
+      StringBuilder text = new StringBuilder();
+      while (text.length() < length) {
+        text.append(choose('\0', 'a', 'b', (char) 0xff));
+      }
+      return text.toString();
+    }
+
+    private String generateRowKey() {
+      String key = generateText(1 + random.nextInt(maxKeyLength));
+      boolean isInRange =
+          key.compareTo(startKey) >= 0 && (endKey.isEmpty() || key.compareTo(endKey) < 0);
+      return isInRange ? key : startKey.isEmpty() ? "\0" : startKey;
+    }
+
+    private TestMutation generateMutation() {
+      MutationType type =
+          choose(
+              MutationType.PUT,
+              MutationType.PUT,
+              MutationType.DELETE,
+              MutationType.INCREMENT,
+              MutationType.INCREMENT,
+              MutationType.APPEND,
+              MutationType.APPEND);
+      SortedMap<String, String> cells = new TreeMap<>();
+      int cellCount = random.nextInt(3) + (type == MutationType.DELETE ? 0 : 1);
+      while (cells.size() < cellCount) {
+        cells.put(generateText(random.nextInt(3)), generateValue(type));
+      }
+      boolean hasKey = type.isReadModifyWrite() && random.nextInt(4) == 0;
+      return new TestMutation(
+          type, generateRowKey(), cells, hasKey ? generateText(1 + random.nextInt(2)) : "");
+    }
+
+    private String generateValue(MutationType type) {
+      return switch (type) {
+        case INCREMENT -> encodeLong(random.nextInt(20) == 0 ? random.nextLong() : 1);
+        case DELETE -> "";
+        default ->
+            random.nextInt(200) == 0 ? "x".repeat(5000) : generateText(choose(0, 4, 8, 8, 30));
+      };
+    }
+
+    private void write() {
+      TestMutation mutation = generateMutation();
+      MutationView encoded = mutation.encode();
+      awaitSuccess(
+          () ->
+              fixture
+                  .applyAsync(encoded)
+                  .thenAccept(
+                      result ->
+                          assertThat(
+                                  result instanceof Result.Applied applied
+                                      ? Optional.of(toText(applied.values()))
+                                      : Optional.<String>empty())
+                              .as("result of %s", mutation)
+                              .isEqualTo(expected.apply(mutation, getNowMillis()))));
+    }
+
+    /** Repeats {@code action} for as long as it meets an injected failure. */
+    private <T> T awaitSuccess(Supplier<CompletableFuture<T>> action) {
+      while (true) {
+        CompletableFuture<T> attempt = action.get();
+        checkLater(attempt, value -> {});
+        fixture.simulation.runUntil(attempt::isDone);
+        if (!attempt.isCompletedExceptionally()) {
+          return attempt.join();
+        }
+      }
+    }
+
+    private <T> void checkLater(CompletableFuture<T> future, Consumer<T> check) {
+      fixture.process.observe(
+          future, check, failure -> assertThat(failure).hasMessage("injected failure"));
+    }
+
+    private void startGet() {
+      String rowKey = generateRowKey();
+      Map<String, String> cells = expected.get(rowKey, getNowMillis());
+      checkLater(fixture.getAsync(rowKey), actual -> assertThat(actual).isEqualTo(cells));
+    }
+
+    private void startScan() {
+      scanAndCheck(
+          generateText(random.nextInt(3)),
+          generateText(random.nextInt(3)),
+          choose(1, 3, 1000),
+          choose(1, 300, 1 << 20));
+    }
+
+    private void scanAndCheck(String from, String to, int rowLimit, int byteLimit) {
+      SortedMap<String, Map<String, String>> rows = expected.scan(from, to, getNowMillis());
+      checkLater(
+          fixture.scanAsync(from, to, rowLimit, byteLimit),
+          page -> {
+            assertThat(page.rows()).hasSizeLessThanOrEqualTo(rowLimit);
+            if (page.resumeKey().isEmpty()) {
+              assertThat(page.rows()).isEqualTo(rows);
+            } else {
+              assertThat(page.resumeKey()).isGreaterThan(from);
+              assertThat(page.rows()).isEqualTo(rows.headMap(page.resumeKey()));
+            }
+          });
+    }
+
+    private void startFlush() {
+      if (flush.isDone()) {
+        int recordCount = fixture.redoRecords.size();
+        flush =
+            fixture
+                .store
+                .flush(toBytes(encodeLong(recordCount)))
+                .thenRun(() -> flushedCount = recordCount);
+      }
+    }
+
+    private void damageRun() {
+      fixture.store.getRuns().stream()
+          .filter(run -> random.nextBoolean())
+          .forEach(run -> fixture.files.damagedFileIds.add(run.getFile().getFileId()));
+    }
+
+    /** Loses the memtables, and recovers from the runs and the redo records after them. */
+    private void crash() {
+      RangeStore old = fixture.store;
+      old.close();
+      flush = CompletableFuture.completedFuture(null);
+      fixture.store = awaitSuccess(() -> fixture.open(rangeId, startKey, endKey, old.getRuns()));
+      assertThat(toText(fixture.store.takeCheckpoint()))
+          .isEqualTo(old.getRuns().isEmpty() ? "" : encodeLong(flushedCount));
+      List<ByteBuf> records = fixture.redoRecords;
+      fixture.simulation.await(
+          fixture.store.replay(List.copyOf(records.subList(flushedCount, records.size()))));
+    }
+
+    private void split() {
+      if (random.nextInt(3) > 0) {
+        return;
+      }
+      fixture.simulation.await(flush);
+      startFlush();
+      fixture.simulation.await(flush);
+      byte[] splitKey = awaitSuccess(fixture.store::findSplitKey);
+      if (splitKey != null) {
+        String key = toText(splitKey);
+        assertThat(key).isGreaterThan(startKey).isLessThan(endKey.isEmpty() ? "\u0100" : endKey);
+        if (random.nextBoolean()) {
+          startKey = key;
+        } else {
+          endKey = key;
+        }
+        rangeId++;
+        expected.retainRows(startKey, endKey);
+        crash();
+      }
+    }
+  }
+}

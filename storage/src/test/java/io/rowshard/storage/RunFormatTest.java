@@ -1,0 +1,198 @@
+package io.rowshard.storage;
+
+import static io.rowshard.storage.TestMutation.append;
+import static io.rowshard.storage.TestMutation.deleteRow;
+import static io.rowshard.storage.TestMutation.encodeLong;
+import static io.rowshard.storage.TestMutation.increment;
+import static io.rowshard.storage.TestMutation.put;
+import static io.rowshard.storage.TestMutation.toBytes;
+import static io.rowshard.storage.TestMutation.toText;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.RunInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Reads a stored run and redo records of format version 1, intact and damaged. */
+class RunFormatTest {
+  private static final Map<String, Map<String, String>> EXPECTED_ROWS =
+      Map.of(
+          "counter", Map.of("n", encodeLong(42)),
+          "log", Map.of("text", "first,second"),
+          "truck-1", Map.of("fuel", "full".repeat(40), "speed", "88"),
+          "truck-2", Map.of("speed", "0"));
+
+  private static final TestMutation KEYED_INCREMENT =
+      increment("counter", "n", 42).withIdempotencyKey("invoice-1");
+
+  private final StoreFixture fixture = createFixture();
+  private final byte[] file = readResource("run-v1.hex").get(0);
+  private final byte[] summary = readResource("run-v1.hex").get(1);
+
+  private static StoreFixture createFixture() {
+    StoreFixture fixture = new StoreFixture(1, StoreFixture.createSmallConfig(1 << 20).build());
+    fixture.setExpiry(Duration.ZERO, Duration.ofDays(36_500));
+    return fixture;
+  }
+
+  /** Returns the bytes of each line that is not a comment. */
+  private static List<byte[]> readResource(String name) {
+    try {
+      return Resources.readLines(Resources.getResource(name), US_ASCII).stream()
+          .filter(line -> !line.startsWith("#"))
+          .map(HexFormat.of()::parseHex)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<RangeStore> open(
+      StoreFixture fixture, byte[] file, byte[] summary) {
+    RunInfo run =
+        RunInfo.newBuilder()
+            .setFile(fixture.files.addFile(file))
+            .setSummary(ByteString.copyFrom(summary))
+            .build();
+    return fixture.open(1, "", "", List.of(run)).thenApply(store -> fixture.store = store);
+  }
+
+  private void assertExpectedContents() {
+    fixture.apply(KEYED_INCREMENT);
+    assertThat(fixture.scanAll()).isEqualTo(EXPECTED_ROWS);
+    EXPECTED_ROWS.forEach((key, cells) -> assertThat(fixture.get(key)).isEqualTo(cells));
+  }
+
+  @Test
+  void readsStoredRun() {
+    fixture.simulation.await(open(fixture, file, summary));
+    assertThat(toText(fixture.store.takeCheckpoint())).isEqualTo("sessions");
+    assertExpectedContents();
+  }
+
+  @Test
+  void replaysStoredRedoRecords() {
+    List<ByteBuf> records =
+        readResource("redo-v1.hex").stream().map(Unpooled::wrappedBuffer).toList();
+    fixture.simulation.await(fixture.store.replay(records));
+    assertExpectedContents();
+  }
+
+  @Test
+  void refusesNewerFormatVersion() {
+    summary[0] = 2;
+    assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
+        .hasMessageContaining("format version 2, expected 1");
+    List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {2}));
+    assertThatThrownBy(() -> fixture.simulation.await(fixture.store.replay(records)))
+        .hasMessageContaining("format version 2, expected 1");
+  }
+
+  @Test
+  void detectsFlippedBitInEveryByte() {
+    for (int offset = 0; offset < file.length; offset++) {
+      byte[] damaged = file.clone();
+      damaged[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+      assertThat(readEverything(damaged, summary))
+          .as("failures after a flip at offset %d", offset)
+          .isNotEmpty()
+          .allSatisfy(failure -> assertThat(failure).hasMessageContaining("wrong checksum"));
+    }
+  }
+
+  /** A file with valid checksums and invalid contents may fail reads, but never the process. */
+  @Property(tries = 3000, shrinking = ShrinkingMode.OFF)
+  void survivesMalformedContents(@ForAll long seed) {
+    Random random = new Random(seed);
+    byte[] damagedFile = file.clone();
+    byte[] damagedSummary = summary.clone();
+    byte[] target = random.nextInt(10) == 0 ? damagedSummary : damagedFile;
+    for (int count = random.nextInt(3); count >= 0; count--) {
+      int value = random.nextBoolean() ? random.nextInt(3) - 1 : random.nextInt();
+      target[random.nextInt(target.length)] = (byte) value;
+    }
+    for (int start = 0, end; start < file.length; start = end) {
+      end = findSectionEnd(start);
+      ByteBuffer.wrap(damagedFile).putInt(start, computeChecksum(damagedFile, start, end));
+    }
+    assertThat(readEverything(damagedFile, damagedSummary))
+        .allSatisfy(failure -> assertThat(failure.getMessage()).startsWith("run "));
+  }
+
+  private int findSectionEnd(int start) {
+    int end = start + Integer.BYTES;
+    while (computeChecksum(file, start, end) != ByteBuffer.wrap(file).getInt(start)) {
+      end++;
+    }
+    return end;
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int end) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start + Integer.BYTES, end - start - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the expected failures of all kinds of read. Any other failure fails the test. */
+  private static List<IOException> readEverything(byte[] file, byte[] summary) {
+    StoreFixture fixture = createFixture();
+    List<IOException> failures = new ArrayList<>();
+    fixture.process.observe(
+        open(fixture, file, summary),
+        store -> {
+          List<CompletableFuture<?>> reads = new ArrayList<>();
+          EXPECTED_ROWS.keySet().stream()
+              .sorted()
+              .forEach(key -> reads.add(store.get(toBytes(key))));
+          reads.add(store.scan(new byte[0], new byte[0], 100, 1 << 20));
+          reads.add(store.findSplitKey());
+          reads.add(fixture.applyAsync(KEYED_INCREMENT.encode()));
+          reads.forEach(read -> fixture.process.observe(read, value -> {}, failures::add));
+          fixture.files.damagedFileIds.add(store.getRuns().get(0).getFile().getFileId());
+        },
+        failures::add);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    return failures;
+  }
+
+  /** Prints the fixtures for the current format version. */
+  public static void main(String[] arguments) {
+    StoreFixture fixture = createFixture();
+    fixture.apply(put("truck-1", "fuel", "full".repeat(40)));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    fixture.apply(put("truck-1", "speed", "88"));
+    fixture.apply(put("truck-2", "speed", "0"));
+    fixture.apply(deleteRow("truck-3"));
+    fixture.apply(append("log", "text", "first"));
+    fixture.apply(append("log", "text", ",second"));
+    fixture.apply(KEYED_INCREMENT);
+    fixture.simulation.await(fixture.store.flush(toBytes("sessions")));
+    HexFormat hex = HexFormat.of();
+    RunInfo run = fixture.store.getRuns().get(0);
+    System.out.println("# A run file, then its summary.");
+    System.out.println(hex.formatHex(fixture.files.contents.get(run.getFile().getFileId())));
+    System.out.println(hex.formatHex(run.getSummary().toByteArray()));
+    System.out.println("# One redo record on each line.");
+    fixture.redoRecords.forEach(
+        record -> System.out.println(hex.formatHex(record.array(), 0, record.writerIndex())));
+  }
+}
