@@ -1,18 +1,57 @@
 package io.rowshard.segment;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
-/** Assembles one server's {@link SegmentService}. */
-public final class Segments {
-  private Segments() {}
+/** One server's {@link SegmentService}: its replica stores, and the writers that call any store. */
+public final class Segments implements SegmentService {
+  private final SegmentContext context;
+  private final long incarnation;
+  private final Peers peers;
+  private final Placement placement;
+  private final LocalDisk disk;
+  private final LogReplicaStore logReplicas;
+  private final RunReplicaStore runReplicas;
+  private final List<ReplicatedFileWriter> writers = new ArrayList<>();
 
-  /** Lists the replicas on {@code disk} and registers their methods with {@code peerRpc}. */
+  private Segments(
+      SegmentContext context, long incarnation, Peers peers, ClusterMap map, Disk files)
+      throws IOException {
+    List<ReplicaName> existingFiles =
+        files.list().stream().map(ReplicaName::parse).filter(Objects::nonNull).toList();
+    this.context = context;
+    this.incarnation = incarnation;
+    this.peers = peers;
+    this.placement = new Placement(context, map);
+    this.disk = new LocalDisk(context, files);
+    this.logReplicas = new LogReplicaStore(context, disk, existingFiles);
+    this.runReplicas = new RunReplicaStore(context, disk, existingFiles);
+  }
+
+  /**
+   * Lists the replicas on {@code disk} and starts to serve them through {@code peerRpc}.
+   *
+   * @param map kept current by the caller, which reports changes to {@link #onServersChanged}
+   * @param incarnation identifies this process among all processes of all servers
+   */
   public static SegmentService start(
       SegmentConfig config,
       EventLoop loop,
@@ -23,6 +62,118 @@ public final class Segments {
       long incarnation,
       MeterRegistry registry)
       throws IOException {
-    throw new UnsupportedOperationException("the segment store is not implemented yet");
+    SegmentContext context =
+        new SegmentContext(config, loop, network.getAllocator(), new SegmentMetrics(registry));
+    Peers peers = new Peers(context, network, peerRpc, map, incarnation);
+    Segments segments = new Segments(context, incarnation, peers, map, disk);
+    segments.registerLogMethods();
+    segments.registerRunMethods();
+    new RunScrubber(context, segments.runReplicas).schedulePass();
+    Gauge.builder("rowshard.segment.disk.free.bytes", () -> segments.getDiskStatus().freeBytes())
+        .description("Free space on the data volume")
+        .register(registry);
+    Gauge.builder("rowshard.segment.disk.full", () -> segments.getDiskStatus().full() ? 1 : 0)
+        .description("1 while the disk refuses new runs")
+        .register(registry);
+    return segments;
+  }
+
+  @Override
+  public Writer openWriter(int serverId, int logId, ReplicatedLog.Listener listener) {
+    placement.setLocalServerId(serverId);
+    ReplicatedFileWriter writer =
+        new ReplicatedFileWriter(
+            context, new WriterContext(peers, placement, new FileIdAllocator(logId)), listener);
+    writers.removeIf(ReplicatedFileWriter::isClosed);
+    writers.add(writer);
+    return writer;
+  }
+
+  @Override
+  public CompletableFuture<List<List<ByteBuf>>> recover(
+      LogRecord closedLog, List<ReplayFilter> filters) {
+    return new LogRecovery(closedLog, filters).start(context, peers);
+  }
+
+  @Override
+  public void onServersChanged() {
+    placement.onServersChanged();
+    // Deferred, so that no callback runs while the caller is still applying the change.
+    context
+        .loop()
+        .execute(
+            () -> {
+              peers.disconnectLostServers();
+              List.copyOf(writers).forEach(writer -> writer.getLog().maintainSegments());
+            });
+  }
+
+  @Override
+  public long[] listFiles() {
+    return LongStream.concat(
+            logReplicas.getFileIds().longStream(), runReplicas.getFileIds().longStream())
+        .sorted()
+        .toArray();
+  }
+
+  @Override
+  public void deleteFile(long fileId) {
+    logReplicas.delete(fileId);
+    runReplicas.delete(fileId);
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return disk.getStatus();
+  }
+
+  @Override
+  public List<Integer> getLateServerIds() {
+    return placement.getLateServerIds();
+  }
+
+  private void registerLogMethods() {
+    peers.register(
+        SegmentMethods.CREATE_SEGMENT,
+        request -> {
+          checkIncarnation(request.getIncarnation());
+          return logReplicas.create(request.getFileId());
+        });
+    peers.register(SegmentMethods.APPEND, logReplicas::append);
+    peers.register(
+        SegmentMethods.BARRIER,
+        request -> {
+          logReplicas.checkWritable(request.getFileId());
+          return completedFuture(Empty.getDefaultInstance());
+        });
+    peers.register(SegmentMethods.FENCE, logReplicas::fence);
+    peers.register(SegmentMethods.READ_SEGMENT, logReplicas::read);
+  }
+
+  private void registerRunMethods() {
+    peers.register(
+        SegmentMethods.WRITE_RUN,
+        request -> {
+          checkIncarnation(request.incarnation());
+          return runReplicas.write(request);
+        });
+    peers.register(SegmentMethods.READ_RUN, runReplicas::read);
+    peers.register(
+        SegmentMethods.CHECK_RUNS, request -> completedFuture(runReplicas.findDamaged(request)));
+    peers.register(
+        SegmentMethods.DISCARD,
+        request -> {
+          deleteFile(request.getFileId());
+          return completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  private void checkIncarnation(long expectedIncarnation) throws RpcException {
+    if (expectedIncarnation != incarnation) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "the request is for incarnation=%x, but this process has incarnation=%x"
+              .formatted(expectedIncarnation, incarnation));
+    }
   }
 }

@@ -1,0 +1,31 @@
+package io.rowshard.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.rpc.Codec;
+
+/**
+ * One group for one log replica.
+ *
+ * @param checksum the CRC32C of {@code records}, which the owner computes once for all replicas
+ * @param records borrowed for the duration of the call
+ */
+public record AppendRequest(long fileId, long lsn, int checksum, ByteBuf records) {
+  static final Codec<AppendRequest> CODEC =
+      new Codec<>() {
+        @Override
+        public int estimateSize(AppendRequest request) {
+          return 2 * Long.BYTES + Integer.BYTES + request.records.readableBytes();
+        }
+
+        @Override
+        public void encode(AppendRequest request, ByteBuf target) {
+          target.writeLong(request.fileId).writeLong(request.lsn).writeInt(request.checksum);
+          RAW.encode(request.records, target);
+        }
+
+        @Override
+        public AppendRequest decode(ByteBuf source) {
+          return new AppendRequest(source.readLong(), source.readLong(), source.readInt(), source);
+        }
+      };
+}

@@ -1,0 +1,117 @@
+package io.rowshard.segment;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.SegmentService.DiskStatus;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The local disk, its I/O buffers and its free space. Runs may not use the reserve, so that logs
+ * keep committing on a disk that is nearly full.
+ */
+final class LocalDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
+  private static final long POLL_NANOS = SECONDS.toNanos(1);
+
+  /** A blocking operation without a result. */
+  interface Task {
+    void run() throws IOException;
+  }
+
+  final Disk files;
+  final AlignedBufferPool buffers;
+
+  private final SegmentContext context;
+  private long totalBytes;
+  private long freeBytes;
+  private boolean full;
+
+  LocalDisk(SegmentContext context, Disk files) throws IOException {
+    this.context = context;
+    this.files = files;
+    this.buffers = new AlignedBufferPool(files);
+    onSpaceMeasured(files.getSpace());
+  }
+
+  DiskStatus getStatus() {
+    return new DiskStatus(totalBytes, freeBytes, full);
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  /**
+   * Accounts for the next bytes of a run, or returns false. A run that has started may use half of
+   * the reserve, because abandoning it would waste what it has written.
+   */
+  boolean tryAllocateRunBytes(int byteCount, boolean newRun) {
+    if (newRun ? full : freeBytes - byteCount < getReserveBytes() / 2) {
+      return false;
+    }
+    setFreeBytes(Math.max(0, freeBytes - byteCount));
+    return true;
+  }
+
+  CompletableFuture<Void> submit(Pool pool, Task task) {
+    return context
+        .loop()
+        .submit(
+            pool,
+            () -> {
+              task.run();
+              return null;
+            });
+  }
+
+  /** Deletes a file in the background. After a failure, the next process finds the file again. */
+  void deleteFile(ReplicaName name) {
+    context
+        .loop()
+        .observe(
+            submit(Pool.FLUSH, () -> files.delete(name.toString())),
+            deleted -> {},
+            failure -> LOG.warn("Cannot delete {}: {}", name, failure.toString()));
+  }
+
+  private void measureSpace() {
+    context
+        .loop()
+        .observe(
+            context.loop().submit(Pool.READ, files::getSpace),
+            this::onSpaceMeasured,
+            failure -> {
+              LOG.warn("Cannot measure the free disk space: {}", failure.toString());
+              context.loop().schedule(POLL_NANOS, this::measureSpace);
+            });
+  }
+
+  private void onSpaceMeasured(Disk.Space space) {
+    totalBytes = space.totalBytes();
+    setFreeBytes(space.freeBytes());
+    context.loop().schedule(POLL_NANOS, this::measureSpace);
+  }
+
+  private void setFreeBytes(long byteCount) {
+    freeBytes = byteCount;
+    // The hysteresis keeps the state, which the whole cluster learns, from flapping.
+    long thresholdBytes = full ? getReserveBytes() + getReserveBytes() / 4 : getReserveBytes();
+    if (full != (freeBytes < thresholdBytes)) {
+      full = !full;
+      LOG.warn(
+          "The disk {} new runs: freeBytes={} reserveBytes={}",
+          full ? "refuses" : "again accepts",
+          freeBytes,
+          getReserveBytes());
+    }
+  }
+
+  private long getReserveBytes() {
+    return Math.min(context.config().reserveBytes(), totalBytes / 10);
+  }
+}

@@ -1,0 +1,106 @@
+package io.rowshard.segment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparingLong;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RecordFilter;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.segment.SegmentRecovery.Result;
+import io.rowshard.segment.SegmentRecovery.Selection;
+import io.rowshard.segment.SegmentService.ReplayFilter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads some ranges' records from a closed log. It recovers all segments in parallel, then takes
+ * each LSN once, up to the first one that no segment holds.
+ */
+final class LogRecovery {
+  private final LogRecord log;
+  private final Selection selection;
+  private final Long2ObjectMap<List<ByteBuf>> recordsByRangeId =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  LogRecovery(LogRecord log, List<ReplayFilter> filters) {
+    checkArgument(log.getClosed(), "logId=%s is not closed", log.getLogId());
+    this.log = log;
+    for (ReplayFilter filter : filters) {
+      checkArgument(
+          recordsByRangeId.put(filter.rangeId(), new ArrayList<>()) == null,
+          "rangeId=%s has two filters",
+          filter.rangeId());
+    }
+    long minFlushedLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElse(0);
+    this.selection =
+        new Selection(
+            log.getServerId(),
+            Math.max(minFlushedLsn, log.getManifest().getReleasedLsn()),
+            filters.stream().map(LogRecovery::toMessage).toList());
+  }
+
+  /** Completes only when every unsealed segment, spares included, can commit nothing more. */
+  CompletableFuture<List<List<ByteBuf>>> start(SegmentContext context, Peers peers) {
+    List<CompletableFuture<Result>> segments =
+        log.getManifest().getSegmentsList().stream()
+            .filter(segment -> !segment.getSealed() || segment.getLastLsn() > selection.baseLsn())
+            .map(segment -> SegmentRecovery.recover(context, peers, segment, selection))
+            .toList();
+    return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(recovered -> merge(segments.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<List<List<ByteBuf>>> merge(List<Result> segments) {
+    long endLsn = selection.baseLsn();
+    for (Result segment : segments.stream().sorted(comparingLong(Result::firstLsn)).toList()) {
+      if (segment.firstLsn() > endLsn + 1) {
+        break;
+      }
+      for (ReplayPage.Group group : segment.groups()) {
+        if (group.lsn() > endLsn) {
+          addRecords(group.records());
+        }
+      }
+      endLsn = Math.max(endLsn, segment.lastLsn());
+    }
+    for (SegmentInfo segment : log.getManifest().getSegmentsList()) {
+      if (segment.getSealed()
+          && segment.getFirstLsn() <= segment.getLastLsn()
+          && segment.getLastLsn() > endLsn) {
+        return CompletableFuture.failedFuture(
+            new IOException(
+                "log %d is corrupt: no segment holds lsn=%d, but segment %s is sealed at lsn=%d"
+                    .formatted(
+                        log.getLogId(),
+                        endLsn + 1,
+                        ReplicaName.formatId(segment.getFileId()),
+                        segment.getLastLsn())));
+      }
+    }
+    return CompletableFuture.completedFuture(List.copyOf(recordsByRangeId.values()));
+  }
+
+  private void addRecords(ByteBuf records) {
+    for (int offset = 0; offset < records.writerIndex(); ) {
+      int length = LogRecords.getLength(records, offset);
+      List<ByteBuf> rangeRecords = recordsByRangeId.get(LogRecords.getRangeId(records, offset));
+      if (rangeRecords != null) {
+        rangeRecords.add(records.slice(offset, length));
+      }
+      offset += length;
+    }
+  }
+
+  private static RecordFilter toMessage(ReplayFilter filter) {
+    return RecordFilter.newBuilder()
+        .setRangeId(filter.rangeId())
+        .setEpoch(filter.epoch())
+        .setFlushedLsn(filter.flushedLsn())
+        .build();
+  }
+}

@@ -1,0 +1,131 @@
+package io.rowshard.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The valid prefix of a log replica, in memory: consecutive groups with correct checksums. */
+final class SegmentContent {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final List<ByteBuf> groups = new ArrayList<>();
+  private long firstLsn;
+  private long byteCount;
+
+  private SegmentContent() {}
+
+  /** Reads a replica. Blocks. An I/O error is thrown, and never taken for the end of the file. */
+  static SegmentContent read(
+      Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
+      throws IOException {
+    SegmentContent content = new SegmentContent();
+    ByteBuffer buffer = buffers.acquire((int) Math.min(READ_BYTES, file.getLength()));
+    try {
+      content.readGroups(new Cursor(file, buffer), name, allocator);
+      return content;
+    } catch (IOException e) {
+      content.release();
+      throw e;
+    } finally {
+      buffers.release(buffer);
+    }
+  }
+
+  /** Returns 0 if there is no group. */
+  long getFirstLsn() {
+    return firstLsn;
+  }
+
+  /** Returns 0 if there is no group. */
+  long getLastLsn() {
+    return groups.isEmpty() ? 0 : firstLsn + groups.size() - 1;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the records of a group. They are valid until {@link #release}. */
+  ByteBuf getGroup(long lsn) {
+    return groups.get(Math.toIntExact(lsn - firstLsn));
+  }
+
+  void release() {
+    groups.forEach(ByteBuf::release);
+    groups.clear();
+  }
+
+  private void readGroups(Cursor cursor, ReplicaName name, ByteBufAllocator allocator)
+      throws IOException {
+    while (cursor.fillBuffer()) {
+      GroupFormat.Header header = GroupFormat.readHeader(cursor.buffer, name);
+      if (header == null || (!groups.isEmpty() && header.lsn() != getLastLsn() + 1)) {
+        return;
+      }
+      ByteBuf records = allocator.ioBuffer(header.length());
+      boolean valid = false;
+      try {
+        valid =
+            cursor.readRecords(records, header.length())
+                && GroupFormat.computeChecksum(records) == header.recordsChecksum()
+                && GroupFormat.holdsWholeRecords(records);
+      } finally {
+        if (!valid) {
+          records.release();
+        }
+      }
+      if (!valid) {
+        return;
+      }
+      if (groups.isEmpty()) {
+        firstLsn = header.lsn();
+      }
+      groups.add(records);
+      byteCount += header.length();
+    }
+  }
+
+  /** Reads a file sequentially through an aligned buffer. */
+  private static final class Cursor {
+    private final Disk.File file;
+    private final ByteBuffer buffer;
+    private long nextOffset;
+    private boolean atEnd;
+
+    Cursor(Disk.File file, ByteBuffer buffer) {
+      this.file = file;
+      this.buffer = buffer.limit(0);
+    }
+
+    /** Returns false if no byte is left. */
+    boolean fillBuffer() throws IOException {
+      if (!buffer.hasRemaining() && !atEnd) {
+        int readBytes = file.read(nextOffset, buffer.clear());
+        buffer.position(0).limit(readBytes);
+        nextOffset += readBytes;
+        atEnd = readBytes < buffer.capacity();
+      }
+      return buffer.hasRemaining();
+    }
+
+    /**
+     * Copies {@code length} bytes and skips their padding. Returns false if the file ends first.
+     */
+    boolean readRecords(ByteBuf target, int length) throws IOException {
+      while (target.writerIndex() < length) {
+        if (!fillBuffer()) {
+          return false;
+        }
+        int partBytes = Math.min(buffer.remaining(), length - target.writerIndex());
+        target.writeBytes(buffer.slice(buffer.position(), partBytes));
+        buffer.position(buffer.position() + partBytes);
+      }
+      buffer.position(Math.min(buffer.limit(), AlignedBufferPool.alignUp(buffer.position())));
+      return true;
+    }
+  }
+}
