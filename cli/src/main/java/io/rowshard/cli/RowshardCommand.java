@@ -1,0 +1,122 @@
+package io.rowshard.cli;
+
+import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
+
+import io.rowshard.cli.certs.CertsCommand;
+import io.rowshard.cli.node.ConfigException;
+import io.rowshard.cli.node.CoordinatorCommand;
+import io.rowshard.cli.node.ServerCommand;
+import io.rowshard.client.RowshardException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point of {@code bin/rowshard}. */
+@Command(
+    name = "rowshard",
+    description = "A replicated, range-partitioned row store.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Version.class,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterCommand.class,
+      ServerCommand.class,
+      CoordinatorCommand.class,
+      CertsCommand.class,
+      ClasspathCommand.class,
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      " 0:Success.",
+      " 1:The operation failed.",
+      " 2:An invalid argument or setting.",
+      "70:An internal error. ROWSHARD_DEBUG=1 prints its stack trace."
+    })
+public final class RowshardCommand {
+  private RowshardCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree, with errors reported as one message and an exit code. */
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new RowshardCommand());
+    addHelpOptions(commandLine);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(RowshardCommand::reportUsageError)
+        .setExecutionExceptionHandler(RowshardCommand::reportFailure);
+  }
+
+  private static void addHelpOptions(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      command
+          .getCommandSpec()
+          .addOption(
+              OptionSpec.builder("-h", "--help")
+                  .usageHelp(true)
+                  .description("Shows this help.")
+                  .build());
+    }
+    command.getSubcommands().values().forEach(RowshardCommand::addHelpOptions);
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    if (error.getMessage().startsWith("Missing required subcommand")) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("error: " + error.getMessage());
+      UnmatchedArgumentException.printSuggestions(error, command.getErr());
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult arguments) {
+    Exception cause =
+        failure instanceof UncheckedIOException wrapper ? wrapper.getCause() : failure;
+    int exitCode = getExitCode(cause);
+    command
+        .getErr()
+        .println("error: " + (exitCode == ABORT_EXIT_STATUS ? cause : describeFailure(cause)));
+    if (System.getenv("ROWSHARD_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return exitCode;
+  }
+
+  private static int getExitCode(Exception failure) {
+    if (failure instanceof ConfigException || failure instanceof IllegalArgumentException) {
+      return ExitCode.USAGE;
+    }
+    return failure instanceof IOException || failure instanceof RowshardException
+        ? ExitCode.SOFTWARE
+        : ABORT_EXIT_STATUS;
+  }
+
+  /** The messages of these file system exceptions hold only the path. */
+  private static String describeFailure(Exception failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure instanceof NoSuchFileException) {
+      return message + ": no such file or directory";
+    } else if (failure instanceof AccessDeniedException) {
+      return message + ": permission denied";
+    } else if (failure instanceof FileAlreadyExistsException) {
+      return message + ": already exists";
+    }
+    return message;
+  }
+}
