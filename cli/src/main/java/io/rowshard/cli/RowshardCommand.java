@@ -1,5 +1,6 @@
 package io.rowshard.cli;
 
+import io.rowshard.benchmark.BenchCommand;
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 
 import io.rowshard.cli.certs.CertsCommand;
@@ -28,10 +29,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Version.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      ClusterCommand.class,
+      DemoCommand.class, ClusterCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
-      CertsCommand.class,
+      BenchCommand.class, CertsCommand.class,
       ClasspathCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

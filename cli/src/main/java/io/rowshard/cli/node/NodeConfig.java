@@ -136,9 +136,9 @@ public final class NodeConfig {
     List<String> extraOptions = values.find(Settings.JAVA_OPTIONS).orElse(List.of());
     List<String> options = new ArrayList<>();
     if (role == NodeRole.SERVER) {
-      // Memtables, caches and buffers are off the heap and bound themselves, so the limit on direct
-      // memory only catches a leak.
-      long heapMebibytes = Math.max(128, memoryMebibytes * 3 / 10);
+      // The heap holds the block cache and the sessions. Memtables and network buffers are direct
+// and bound themselves, so the limit on direct memory only catches a leak.
+      long heapMebibytes = Math.max(128, memoryMebibytes * 4 / 10);
       options.add("-Xms" + heapMebibytes + "m");
       options.add("-Xmx" + heapMebibytes + "m");
       options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
