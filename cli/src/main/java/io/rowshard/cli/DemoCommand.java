@@ -25,7 +25,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code rowshard demo}. */
-@Command(name = "demo", description = "Starts a temporary cluster, kills a server under load, and verifies every row and counter.")
+@Command(
+    name = "demo",
+    description =
+        "Starts a temporary cluster, kills a server under load, and verifies every row and counter.")
 final class DemoCommand implements Callable<Integer> {
   private static final int SERVER_COUNT = 4;
   private static final int CLIENT_COUNT = 40;
@@ -37,7 +40,10 @@ final class DemoCommand implements Callable<Integer> {
 
   @Spec private @Nullable CommandSpec spec;
 
-  @Option(names = "--base-port", paramLabel = "P", description = "Uses ports from P to P + 1999. Default: the first free range from 7400.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Uses ports from P to P + 1999. Default: the first free range from 7400.")
   private @Nullable Integer basePort;
 
   @Override
@@ -49,7 +55,8 @@ final class DemoCommand implements Callable<Integer> {
       Thread cleanup = new Thread(() -> discardCluster(cluster));
       Runtime.getRuntime().addShutdownHook(cleanup);
       try {
-        printStep("Starting 3 coordinators and %d servers in %s".formatted(SERVER_COUNT, directory));
+        printStep(
+            "Starting 3 coordinators and %d servers in %s".formatted(SERVER_COUNT, directory));
         cluster.start();
         summary = runLoad(cluster);
       } finally {
@@ -58,7 +65,8 @@ final class DemoCommand implements Callable<Integer> {
     }
     deleteDirectory(directory);
     printStep(
-        "Passed: all %,d writes were saved and verified, and every counter is exact".formatted(summary.savedCount()));
+        "Passed: all %,d writes were saved and verified, and every counter is exact"
+            .formatted(summary.savedCount()));
     return ExitCode.OK;
   }
 
@@ -86,7 +94,8 @@ final class DemoCommand implements Callable<Integer> {
     LocalNode victim = cluster.getServers().get(1);
     Path reportFile = cluster.getDirectory().resolve("report.json");
     printStep(
-        "Writing %,d puts, increments and appends per second from %d clients".formatted(ROWS_PER_SECOND, CLIENT_COUNT));
+        "Writing %,d puts, increments and appends per second from %d clients"
+            .formatted(ROWS_PER_SECOND, CLIENT_COUNT));
     CompletableFuture<Integer> benchExitCode =
         CompletableFuture.supplyAsync(
             () ->
@@ -104,7 +113,9 @@ final class DemoCommand implements Callable<Integer> {
     boolean killed;
     try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
       killed =
-          Polling.waitUntil(LOAD_TIMEOUT, () -> benchExitCode.isDone() || countWrittenRows(client) >= ROWS_BEFORE_KILL)
+          Polling.waitUntil(
+                  LOAD_TIMEOUT,
+                  () -> benchExitCode.isDone() || countWrittenRows(client) >= ROWS_BEFORE_KILL)
               && !benchExitCode.isDone();
     }
     if (killed) {
@@ -118,7 +129,8 @@ final class DemoCommand implements Callable<Integer> {
     Summary summary = Report.read(reportFile).summary();
     if (summary.writeErrorCount() + summary.readErrorCount() > 0) {
       throw new IOException(
-          "%d writes and %d reads failed%s".formatted(summary.writeErrorCount(), summary.readErrorCount(), logHint));
+          "%d writes and %d reads failed%s"
+              .formatted(summary.writeErrorCount(), summary.readErrorCount(), logHint));
     }
     return summary;
   }
@@ -134,7 +146,8 @@ final class DemoCommand implements Callable<Integer> {
       cluster.stop();
       deleteDirectory(cluster.getDirectory());
     } catch (IOException e) {
-      System.err.println("error: cannot remove the cluster in " + cluster.getDirectory() + ": " + e);
+      System.err.println(
+          "error: cannot remove the cluster in " + cluster.getDirectory() + ": " + e);
     }
   }
 

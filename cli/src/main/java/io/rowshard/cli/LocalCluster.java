@@ -102,7 +102,10 @@ public final class LocalCluster implements AutoCloseable {
         "coordinators",
         IntStream.range(0, COORDINATOR_COUNT)
             .map(i -> basePort + COORDINATOR_PORT_OFFSET + i * COORDINATOR_PORT_STRIDE)
-            .mapToObj(port -> new Address(role == NodeRole.SERVER ? advertisedHost : LOOPBACK, port).toString())
+            .mapToObj(
+                port ->
+                    new Address(role == NodeRole.SERVER ? advertisedHost : LOOPBACK, port)
+                        .toString())
             .collect(joining(",")));
     if (role == NodeRole.SERVER) {
       flags.put("host", advertisedHost);
@@ -287,7 +290,10 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
-    /** Routes all traffic to and from servers through {@code host}, where a proxy forwards each port to 127.0.0.1. Coordinators still reach each other directly. */
+    /**
+     * Routes all traffic to and from servers through {@code host}, where a proxy forwards each port
+     * to 127.0.0.1. Coordinators still reach each other directly.
+     */
     public Builder advertisedHost(String host) {
       advertisedHost = host;
       return this;

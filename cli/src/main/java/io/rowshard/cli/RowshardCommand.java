@@ -1,8 +1,8 @@
 package io.rowshard.cli;
 
-import io.rowshard.benchmark.BenchCommand;
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 
+import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.certs.CertsCommand;
 import io.rowshard.cli.node.ConfigException;
 import io.rowshard.cli.node.CoordinatorCommand;
@@ -29,10 +29,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Version.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      DemoCommand.class, ClusterCommand.class,
+      DemoCommand.class,
+      ClusterCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
-      BenchCommand.class, CertsCommand.class,
+      BenchCommand.class,
+      CertsCommand.class,
       ClasspathCommand.class,
     },
     exitCodeListHeading = "%nExit codes:%n",

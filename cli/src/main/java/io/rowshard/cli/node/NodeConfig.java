@@ -137,7 +137,7 @@ public final class NodeConfig {
     List<String> options = new ArrayList<>();
     if (role == NodeRole.SERVER) {
       // The heap holds the block cache and the sessions. Memtables and network buffers are direct
-// and bound themselves, so the limit on direct memory only catches a leak.
+      // and bound themselves, so the limit on direct memory only catches a leak.
       long heapMebibytes = Math.max(128, memoryMebibytes * 4 / 10);
       options.add("-Xms" + heapMebibytes + "m");
       options.add("-Xmx" + heapMebibytes + "m");
