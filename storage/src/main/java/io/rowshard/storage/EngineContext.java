@@ -9,6 +9,7 @@ import io.rowshard.storage.memtable.Memtable;
  * What all stores of an engine share.
  *
  * @param workspace only for use on the event loop
+ * @param largeReads runs the gets of large rows, which each take several times the row in heap
  */
 record EngineContext(
     StorageConfig config,
@@ -16,4 +17,5 @@ record EngineContext(
     ByteBufAllocator allocator,
     StorageMetrics metrics,
     ChunkPool chunks,
-    Memtable.Workspace workspace) {}
+    Memtable.Workspace workspace,
+    SerialQueue largeReads) {}

@@ -37,7 +37,8 @@ final class LsmStorageEngine implements StorageEngine {
             allocator,
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
-            new Memtable.Workspace());
+            new Memtable.Workspace(),
+            new SerialQueue(loop));
     cache = new RunCache(config.cacheBytes());
     evaluator = new MutationEvaluator(context.workspace());
     scheduler = new CompactionScheduler(config, loop);

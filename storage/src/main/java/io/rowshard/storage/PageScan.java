@@ -2,8 +2,8 @@ package io.rowshard.storage;
 
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.ScanPage;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -110,7 +110,7 @@ final class PageScan {
       sources.add(
           run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND));
     }
-    cursor = new MergingCursor(sources);
+    cursor = new MergingCursor(sources, cutoffMillis);
     page = state.engine.allocator().buffer((int) pageBytes + config.blockBytes());
   }
 
@@ -163,6 +163,18 @@ final class PageScan {
 
   /** Adds rows until a source needs a fetch. Returns whether the page is complete. */
   private boolean fillPage() throws IOException {
+    try {
+      return addRows();
+    } catch (RpcException oversizedRow) {
+      if (rowCount == 0) {
+        throw oversizedRow;
+      }
+      endPageAfterLastRow(); // The rows before it stay readable.
+      return true;
+    }
+  }
+
+  private boolean addRows() throws IOException {
     while (rowCount < rowLimit
         && page.readableBytes() < byteLimit
         && examinedBytes < MAX_EXAMINED_BYTES) {
@@ -177,24 +189,22 @@ final class PageScan {
         endPage(snapshotEnd);
         return true;
       }
-      if (!addRow()) {
-        break;
-      }
+      addRow();
     }
-    endPage(Namespace.ROW.getLowerBound(lastRowKey.appendByte(0).toByteArray()));
+    endPageAfterLastRow();
     return true;
   }
 
-  /** Adds the cursor's row if it is live. Returns false if it must start a page of its own. */
-  private boolean addRow() throws IOException {
+  private void endPageAfterLastRow() {
+    endPage(Namespace.ROW.getLowerBound(lastRowKey.appendByte(0).toByteArray()));
+  }
+
+  /** Adds the cursor's row if it is live. */
+  private void addRow() throws RpcException {
     List<Slice> versions = cursor.getVersions();
     Slice rowKey = EntryKey.sliceRowKey(cursor.getKey(), rowKeyView);
     Slice cells = RowReader.readCells(merger, versions, cutoffMillis, cellsView);
     if (cells != null) {
-      if (rowCount > 0 && page.readableBytes() + cells.getLength() > Limits.MAX_ROW_BYTES) {
-        return false;
-      }
-      RowReader.checkRowSize(cells);
       ScanPage.writeRowHeader(page, rowKey.getLength(), cells.getLength())
           .writeBytes(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength())
           .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
@@ -204,7 +214,6 @@ final class PageScan {
     for (int index = 0; index < versions.size(); index++) {
       examinedBytes += rowKey.getLength() + versions.get(index).getLength();
     }
-    return true;
   }
 
   private void endPage(byte[] resumeEntryKey) {

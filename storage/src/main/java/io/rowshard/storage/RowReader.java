@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
@@ -13,20 +14,30 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionFold;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.Run.Presence;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single rows of one range, for gets and for increments and appends. */
 final class RowReader {
   private record RunEntry(Run run, EntryKey key) {}
+
+  private interface VersionVisitor {
+    /** Takes a run's version, or an empty array, and returns whether older ones are irrelevant. */
+    boolean visit(Run run, byte[] version) throws IOException;
+  }
 
   private final RangeState state;
 
@@ -90,7 +101,7 @@ final class RowReader {
     return loaded;
   }
 
-  /** Reads all Bloom filters, then the newest candidate, and the others only if it falls short. */
+  /** Reads all Bloom filters at once, and then only as many versions as the mutation needs. */
   private CompletableFuture<Void> load(
       Namespace namespace, MutationView mutation, Map<RunEntry, byte[]> found) {
     Cutoffs cutoffs = state.clock.readCutoffs();
@@ -98,97 +109,129 @@ final class RowReader {
     ColumnLookup lookup = new ColumnLookup();
     lookup.start(mutation, cutoffs.getCutoffMillis(namespace));
     List<Run> runs = RangeState.selectLiveRuns(state.getRuns(), namespace, cutoffs);
-    return Futures.collectAll(runs.stream().map(run -> run.mightContain(key)).toList())
+    runs.forEach(run -> found.put(new RunEntry(run, key), Bytes.EMPTY));
+    return checkPresence(runs, key)
         .thenCompose(
-            mightContain -> {
-              List<RunEntry> candidates = new ArrayList<>();
-              for (int index = 0; index < runs.size(); index++) {
-                RunEntry entry = new RunEntry(runs.get(index), key);
-                if (mightContain.get(index)) {
-                  candidates.add(entry);
-                } else {
-                  found.put(entry, Bytes.EMPTY);
-                }
-              }
-              return candidates.isEmpty()
-                  ? completedFuture(null)
-                  : loadCandidates(candidates, lookup, found);
+            presence -> {
+              List<Run> candidates = selectCandidates(runs, presence);
+              candidates.forEach(run -> found.remove(new RunEntry(run, key)));
+              return lookUpInOrder(
+                  candidates.iterator(),
+                  key,
+                  (run, version) -> {
+                    found.put(new RunEntry(run, key), version);
+                    return lookup.offerStored(version);
+                  });
             });
   }
 
-  private static CompletableFuture<Void> loadCandidates(
-      List<RunEntry> candidates, ColumnLookup lookup, Map<RunEntry, byte[]> found) {
-    return loadEntry(candidates.get(0), found)
-        .thenCompose(
-            newest ->
-                lookup.offerStored(newest)
-                    ? completedFuture(null)
-                    : CompletableFuture.allOf(
-                        candidates.stream()
-                            .skip(1)
-                            .map(entry -> loadEntry(entry, found))
-                            .toArray(CompletableFuture<?>[]::new)));
+  private static CompletableFuture<List<Presence>> checkPresence(List<Run> runs, EntryKey key) {
+    return Futures.collectAll(runs.stream().map(run -> run.checkPresence(key)).toList());
   }
 
-  private static CompletableFuture<byte[]> loadEntry(RunEntry entry, Map<RunEntry, byte[]> found) {
-    return entry
-        .run
-        .lookUp(entry.key)
-        .thenApply(
-            version -> {
-              found.put(entry, version);
-              return version;
-            });
+  private static List<Run> selectCandidates(List<Run> runs, List<Presence> presence) {
+    return IntStream.range(0, runs.size())
+        .filter(index -> presence.get(index) != Presence.ABSENT)
+        .mapToObj(runs::get)
+        .toList();
+  }
+
+  private static CompletableFuture<Void> lookUpInOrder(
+      Iterator<Run> runs, EntryKey key, VersionVisitor visitor) {
+    if (!runs.hasNext()) {
+      return completedFuture(null);
+    }
+    Run run = runs.next();
+    return run.lookUp(key)
+        .thenCompose(version -> Futures.callNow(() -> visitor.visit(run, version)))
+        .thenCompose(isDone -> isDone ? completedFuture(null) : lookUpInOrder(runs, key, visitor));
   }
 
   CompletableFuture<ByteBuf> get(byte[] rowKey) {
     EntryKey key = EntryKey.forRow(rowKey);
     Cutoffs cutoffs = state.clock.readCutoffs();
-    List<CompletableFuture<byte[]>> versions = new ArrayList<>();
+    long cutoffMillis = cutoffs.rowMillis();
+    List<Slice> recent = new ArrayList<>();
     for (Memtable memtable : state.getMemtables()) {
       byte[] version = memtable.read(key, state.engine.workspace());
       if (version != null) {
-        versions.add(completedFuture(version));
+        recent.add(Slice.of(version));
       }
     }
-    for (Run run : RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs)) {
-      versions.add(run.lookUp(key));
-    }
-    return Futures.collectAll(versions)
-        .thenCompose(found -> Futures.callNow(() -> mergeRow(found, cutoffs.rowMillis())));
+    boolean isHidden =
+        recent.stream().anyMatch(version -> Version.hasFlag(version, Version.HIDES_OLDER));
+    List<Run> runs =
+        isHidden ? List.of() : RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
+    return checkPresence(runs, key)
+        .thenCompose(
+            presence -> {
+              List<Run> candidates = selectCandidates(runs, presence);
+              return presence.contains(Presence.LARGE)
+                  ? state
+                      .engine
+                      .largeReads()
+                      .submit(
+                          () ->
+                              foldVersions(candidates, key, cutoffMillis)
+                                  .thenCompose(stored -> encodeRow(recent, stored, cutoffMillis)))
+                  : readVersions(candidates, key)
+                      .thenCompose(stored -> encodeRow(recent, stored, cutoffMillis));
+            });
   }
 
-  private ByteBuf mergeRow(List<byte[]> found, long cutoffMillis) throws RpcException {
-    List<Slice> versions = found.stream().filter(bytes -> bytes.length > 0).map(Slice::of).toList();
-    Slice cells = readCells(new VersionMerger(), versions, cutoffMillis, new Slice());
-    if (cells == null) {
-      return Unpooled.EMPTY_BUFFER;
-    }
-    checkRowSize(cells);
-    return state
-        .engine
-        .allocator()
-        .buffer(cells.getLength())
-        .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+  private static CompletableFuture<List<Slice>> readVersions(List<Run> runs, EntryKey key) {
+    return Futures.collectAll(runs.stream().map(run -> run.lookUp(key)).toList())
+        .thenApply(
+            found -> found.stream().filter(bytes -> bytes.length > 0).map(Slice::of).toList());
   }
 
-  /** Points {@code view} at the row's cell block, or returns null if it has no cell. */
+  private static CompletableFuture<List<Slice>> foldVersions(
+      List<Run> runs, EntryKey key, long cutoffMillis) {
+    VersionFold fold = new VersionFold(cutoffMillis);
+    return lookUpInOrder(
+            runs.iterator(),
+            key,
+            (run, version) -> {
+              if (version.length > 0) {
+                fold.add(Slice.of(version));
+              }
+              return fold.isComplete();
+            })
+        .thenApply(unused -> fold.getVersions());
+  }
+
+  private CompletableFuture<ByteBuf> encodeRow(
+      List<Slice> recent, List<Slice> stored, long cutoffMillis) {
+    List<Slice> versions = ImmutableList.<Slice>builder().addAll(recent).addAll(stored).build();
+    return Futures.callNow(
+        () -> {
+          Slice cells = readCells(new VersionMerger(), versions, cutoffMillis, new Slice());
+          return cells == null
+              ? Unpooled.EMPTY_BUFFER
+              : state
+                  .engine
+                  .allocator()
+                  .buffer(cells.getLength())
+                  .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+        });
+  }
+
+  /**
+   * Points {@code view} at the row's cell block, or returns null if it has no cell.
+   *
+   * @throws RpcException if the row is above the limit
+   */
   static @Nullable Slice readCells(
-      VersionMerger merger, List<Slice> versions, long cutoffMillis, Slice view) {
+      VersionMerger merger, List<Slice> versions, long cutoffMillis, Slice view)
+      throws RpcException {
     Slice row = merger.merge(versions, VersionMerger.Mode.READ, cutoffMillis);
-    return row == null
-        ? null
-        : view.wrap(
-            row.getArray(),
-            row.getOffset() + Version.HEADER_BYTES,
-            row.getLength() - Version.HEADER_BYTES);
-  }
-
-  static void checkRowSize(Slice cells) throws RpcException {
-    if (cells.getLength() > Limits.MAX_ROW_BYTES) {
-      throw new RpcException(
-          RpcException.Code.INVALID_ARGUMENT,
-          MutationView.describeExcess("row", cells.getLength(), Limits.MAX_ROW_BYTES));
+    if (row == null) {
+      return null;
     }
+    int cellsLength = row.getLength() - Version.HEADER_BYTES;
+    if (cellsLength > Limits.MAX_ROW_BYTES) {
+      throw VersionFold.describeOversizedRow(cellsLength);
+    }
+    return view.wrap(row.getArray(), row.getOffset() + Version.HEADER_BYTES, cellsLength);
   }
 }

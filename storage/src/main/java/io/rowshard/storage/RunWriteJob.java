@@ -157,7 +157,9 @@ final class RunWriteJob {
   private Step mergeEntries() throws IOException {
     while (!builder.isChunkFull()) {
       if (cursor == null) {
-        cursor = new MergingCursor(plan.openSources(namespace, cutoffs));
+        cursor =
+            new MergingCursor(
+                plan.openSources(namespace, cutoffs), cutoffs.getCutoffMillis(namespace));
       }
       Status status = cursor.next();
       if (status == Status.READY) {

@@ -47,6 +47,7 @@ class ModelTest {
     private final ReferenceStore expected;
     private final int maxKeyLength;
     private final int flushPercent;
+    private final int largeValueInterval;
     private long rangeId = 1;
     private String startKey = "";
     private String endKey = "";
@@ -67,6 +68,7 @@ class ModelTest {
       expected = new ReferenceStore(timeToLiveMillis, keyRetentionMillis);
       maxKeyLength = choose(1, 2, 4);
       flushPercent = choose(1, 5);
+      largeValueInterval = choose(20, 1_000);
     }
 
     @SafeVarargs
@@ -146,7 +148,9 @@ class ModelTest {
         case INCREMENT -> encodeLong(random.nextInt(20) == 0 ? random.nextLong() : 1);
         case DELETE -> "";
         default ->
-            random.nextInt(200) == 0 ? "x".repeat(5000) : generateText(choose(0, 4, 8, 8, 30));
+            random.nextInt(largeValueInterval) == 0
+                ? "x".repeat(5000)
+                : generateText(choose(0, 4, 8, 8, 30));
       };
     }
 

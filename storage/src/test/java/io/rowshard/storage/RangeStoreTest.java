@@ -14,6 +14,7 @@ import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,36 @@ class RangeStoreTest {
     assertThatThrownBy(fixture::scanAll).hasMessageContaining("exceeds the limit");
     fixture.apply(deleteRow("b"));
     assertThat(fixture.scanAll()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void readsLargeEntriesOnlyWhenNeeded() {
+    byte[] value = new byte[1 << 20];
+    new Random(1).nextBytes(value);
+    for (int index = 0; index < 9; index++) {
+      fixture.apply(put("row" + index, "c", toText(value)));
+      fixture.flush();
+    }
+    assertThat(fixture.simulation.await(fixture.scanAsync("", "", 1, 1 << 20)).rows())
+        .containsOnlyKeys("row0");
+    assertThat(fixture.files.readCount).isEqualTo(1);
+  }
+
+  @Test
+  void survivesCompactionOfOversizedRow() {
+    for (int index = 0; index < 10; index++) {
+      fixture.apply(put("wide", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
+      fixture.apply(put("small", "c", "v" + index));
+      fixture.flush();
+    }
+    fixture.simulation.runUntil(() -> fixture.getCount("compaction.failures") > 0);
+    assertThat(fixture.get("small")).isEqualTo(Map.of("c", "v9"));
+
+    fixture.apply(deleteRow("wide"));
+    fixture.flush();
+    fixture.compact();
+    assertThat(fixture.store.getRuns()).hasSize(1);
+    assertThat(fixture.scanAll()).containsOnlyKeys("small");
   }
 
   @Test

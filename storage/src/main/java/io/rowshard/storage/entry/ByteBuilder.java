@@ -8,6 +8,8 @@ public final class ByteBuilder {
   /** A larger array is dropped by {@link #clear}, so that one large row does not pin memory. */
   private static final int MAX_RETAINED_BYTES = 512 << 10;
 
+  private static final int MAX_DOUBLED_BYTES = 4 << 20;
+
   private byte[] array = Bytes.EMPTY;
   private int length;
 
@@ -36,7 +38,8 @@ public final class ByteBuilder {
     int offset = length;
     length = Math.addExact(offset, byteCount);
     if (length > array.length) {
-      array = Arrays.copyOf(array, Math.max(length, Math.max(64, array.length * 2)));
+      int growthBytes = array.length > MAX_DOUBLED_BYTES ? array.length / 4 : array.length;
+      array = Arrays.copyOf(array, Math.max(length, Math.max(64, array.length + growthBytes)));
     }
     return offset;
   }

@@ -18,8 +18,16 @@ public interface EntrySource {
 
   Status next() throws IOException;
 
-  /** Returns the current entry, after {@link Status#READY}. */
+  /**
+   * Returns the current entry, after {@link Status#READY}. A large entry has an empty value, so
+   * that a merge of many sources holds only the one that it needs.
+   */
   EntryCursor getEntry();
+
+  /** Reads the current entry's value. */
+  default CompletableFuture<Slice> fetchValue() {
+    return CompletableFuture.completedFuture(getEntry().getValue());
+  }
 
   /** Reads more input, and returns the number of bytes read. */
   default CompletableFuture<Integer> fetch() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits each key of several sources once, with all its versions. It has the threading rules of
@@ -28,14 +29,25 @@ public final class MergingCursor {
 
   private final List<Slice> versions = new ArrayList<>();
 
-  /** Merges {@code sources}, which are newest first. */
-  public MergingCursor(List<EntrySource> sources) {
+  private final long cutoffMillis;
+
+  /** While a large row is being read: its versions before {@link #foldIndex}. */
+  private @Nullable VersionFold fold;
+
+  private int foldIndex;
+
+  /** Merges {@code sources}, which are newest first. Cells below the cutoff may be dropped. */
+  public MergingCursor(List<EntrySource> sources, long cutoffMillis) {
+    this.cutoffMillis = cutoffMillis;
     for (EntrySource source : sources) {
       consumed.add(new Input(source, source.getEntry().getKey(), consumed.size()));
     }
   }
 
   public Status next() throws IOException {
+    if (fold != null) {
+      return continueFold(fold);
+    }
     for (int index = consumed.size() - 1; index >= 0; index--) {
       Status status = consumed.get(index).source.next();
       if (status == Status.READY) {
@@ -51,11 +63,32 @@ public final class MergingCursor {
       return Status.EXHAUSTED;
     }
     versions.clear();
+    boolean isLarge = false;
     do {
       Input input = ready.remove();
       consumed.add(input);
-      versions.add(input.source.getEntry().getValue());
+      Slice version = input.source.getEntry().getValue();
+      versions.add(version);
+      isLarge |= version.isEmpty();
     } while (!ready.isEmpty() && ready.element().key.compare(getKey()) == 0);
+    if (!isLarge) {
+      return Status.READY;
+    }
+    fold = new VersionFold(cutoffMillis);
+    foldIndex = 0;
+    return continueFold(fold);
+  }
+
+  private Status continueFold(VersionFold current) throws IOException {
+    for (; foldIndex < versions.size() && !current.isComplete(); foldIndex++) {
+      if (versions.get(foldIndex).isEmpty()) {
+        return Status.NEEDS_FETCH;
+      }
+      current.add(versions.set(foldIndex, Slice.of(Bytes.EMPTY)));
+    }
+    versions.clear();
+    versions.addAll(current.getVersions());
+    fold = null;
     return Status.READY;
   }
 
@@ -70,6 +103,17 @@ public final class MergingCursor {
 
   /** Fetches, in parallel, for every source that needs it. Returns the number of bytes read. */
   public CompletableFuture<Integer> fetch() {
+    if (fold != null) {
+      return consumed
+          .get(foldIndex)
+          .source
+          .fetchValue()
+          .thenApply(
+              version -> {
+                versions.set(foldIndex, version);
+                return version.getLength();
+              });
+    }
     CompletableFuture<Integer> byteCount = CompletableFuture.completedFuture(0);
     for (Input input : consumed) {
       byteCount = byteCount.thenCombine(input.source.fetch(), Integer::sum);

@@ -21,6 +21,14 @@ public final class VersionCursor {
     return this;
   }
 
+  /** Lets go of the version's array, which may be large. */
+  public VersionCursor clear() {
+    array = Bytes.EMPTY;
+    name.wrap(array, 0, 0);
+    value.wrap(array, 0, 0);
+    return this;
+  }
+
   /** Advances to the next cell, and returns false at the end. */
   public boolean next() {
     if (nextOffset == endOffset) {

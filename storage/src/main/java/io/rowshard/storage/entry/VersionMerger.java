@@ -69,7 +69,7 @@ public final class VersionMerger {
       }
       for (int index = 0; index < column.size(); index++) {
         if (!column.get(index).next()) {
-          cursors.remove(column.get(index));
+          cursors.remove(column.get(index).clear());
         }
       }
     }

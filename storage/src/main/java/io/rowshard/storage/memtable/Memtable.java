@@ -40,11 +40,25 @@ public final class Memtable {
     private long previousAddress;
 
     private int versionLength;
+
+    private void clearVersions() {
+      copies.clear();
+      versions.forEach(version -> version.wrap(Bytes.EMPTY, 0, 0));
+      versions.clear();
+    }
+
+    /** Expires nothing, because a later suffix may extend a cell and so renew it. */
+    private Slice mergeVersions() {
+      return requireNonNull(merger.merge(versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE));
+    }
   }
 
   private static final int RECORD_HEADER_BYTES = 12;
   private static final long NO_ADDRESS = -1;
   private static final int WRITES_PER_MERGE = 8;
+
+  /** Longer versions stay in their chain, because the event loop would copy too much at once. */
+  private static final int MAX_MERGED_VERSION_BYTES = 1 << 20;
 
   /** Up to this size, copying a whole version is faster than skipping its values. */
   private static final int MAX_WHOLE_COPY_BYTES = 4 << 10;
@@ -88,8 +102,7 @@ public final class Memtable {
     int writeCount = writeCounts.getInt(id) + 1;
     writeCounts.set(id, writeCount % WRITES_PER_MERGE);
     if (writeCount == WRITES_PER_MERGE) {
-      Slice merged = mergeChain(headAddresses.getLong(id), WRITES_PER_MERGE, workspace);
-      setHead(id, merged, workspace.previousAddress, workspace);
+      shortenChain(id, workspace);
     }
     newestTimestampMillis = Version.getTimestampMillis(version);
     setMemoryBytes(
@@ -117,33 +130,50 @@ public final class Memtable {
 
   /** Returns all of a key's versions as one, valid until {@code workspace} is used again. */
   Slice read(int id, Workspace workspace) {
-    return mergeChain(headAddresses.getLong(id), Integer.MAX_VALUE, workspace);
+    workspace.clearVersions();
+    int maxCopiedBytes = MAX_MERGED_VERSION_BYTES;
+    for (long address = headAddresses.getLong(id);
+        address != NO_ADDRESS;
+        address = workspace.previousAddress) {
+      if (workspace.copies.getLength() > maxCopiedBytes) {
+        Slice merged = Slice.of(workspace.mergeVersions().toByteArray());
+        workspace.clearVersions(); // Overwritten values do not accumulate on the heap.
+        workspace.versions.add(merged);
+        maxCopiedBytes = Math.max(maxCopiedBytes, merged.getLength());
+      }
+      readHeader(address, workspace);
+      copyVersion(address, workspace);
+    }
+    return workspace.mergeVersions();
   }
 
-  /**
-   * Merges the first {@code versionCount} versions at {@code address}, and each next one that is at
-   * most twice as large as those before it. Leaves the address of the rest in the workspace.
-   */
-  private Slice mergeChain(long address, int versionCount, Workspace workspace) {
-    ByteBuilder copies = workspace.copies.clear();
-    List<Slice> versions = workspace.versions;
-    versions.clear();
-    while (address != NO_ADDRESS) {
+  /** Merges the latest writes, and each next version that is at most twice as large as those. */
+  private void shortenChain(int id, Workspace workspace) {
+    workspace.clearVersions();
+    long address = headAddresses.getLong(id);
+    for (; address != NO_ADDRESS; address = workspace.previousAddress) {
       readHeader(address, workspace);
-      if (versions.size() >= versionCount && workspace.versionLength > 2L * copies.getLength()) {
+      if (workspace.versionLength > MAX_MERGED_VERSION_BYTES
+          || (workspace.versions.size() >= WRITES_PER_MERGE
+              && workspace.versionLength > 2L * workspace.copies.getLength())) {
         break;
       }
-      if (versions.size() == workspace.slicePool.size()) {
-        workspace.slicePool.add(new Slice());
-      }
-      int offset = arena.copy(address + RECORD_HEADER_BYTES, workspace.versionLength, copies);
-      versions.add(copies.slice(offset, workspace.slicePool.get(versions.size())));
-      address = workspace.previousAddress;
+      copyVersion(address, workspace);
     }
-    workspace.previousAddress = address;
-    // Nothing is expired here, because a later suffix may extend a cell and so renew it.
-    return requireNonNull(
-        workspace.merger.merge(versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE));
+    if (workspace.versions.size() > 1) {
+      setHead(id, workspace.mergeVersions(), address, workspace);
+    }
+  }
+
+  /** Adds to the workspace's versions the one whose header was just read. */
+  private void copyVersion(long address, Workspace workspace) {
+    int index = workspace.versions.size();
+    while (workspace.slicePool.size() <= index) {
+      workspace.slicePool.add(new Slice());
+    }
+    int offset =
+        arena.copy(address + RECORD_HEADER_BYTES, workspace.versionLength, workspace.copies);
+    workspace.versions.add(workspace.copies.slice(offset, workspace.slicePool.get(index)));
   }
 
   /**

@@ -24,6 +24,14 @@ public final class Run {
   /** An entry key, with the approximate number of file bytes between the previous sample and it. */
   public record KeySample(Slice key, long byteCount) {}
 
+  /** Whether a run has an entry for a key. */
+  public enum Presence {
+    ABSENT,
+    POSSIBLE,
+    /** It has one, which may take many megabytes. */
+    LARGE
+  }
+
   /** With fewer partitions than this in an interval, their blocks are sampled instead. */
   private static final int MIN_SAMPLED_PARTITIONS = 32;
 
@@ -81,9 +89,22 @@ public final class Run {
     return cache.entries.asMap().containsKey(new RunCache.EntryId(runId, key));
   }
 
-  /** Returns what the Bloom filter says about {@code key}. This reads no data block. */
-  public CompletableFuture<Boolean> mightContain(EntryKey key) {
-    return loadCandidatePartition(key).thenApply(partition -> partition != null);
+  /** Returns what the index and Bloom filter say about {@code key}. This reads no data block. */
+  public CompletableFuture<Presence> checkPresence(EntryKey key) {
+    return loadCandidatePartition(key)
+        .thenApply(
+            partition -> {
+              int index = partition == null ? 0 : partition.find(key.getBytes());
+              if (partition == null || index == partition.getCount()) {
+                return Presence.ABSENT;
+              }
+              if (!partition.isLarge(index)) {
+                return Presence.POSSIBLE;
+              }
+              return partition.getLastKey(index).compare(key.getBytes()) == 0
+                  ? Presence.LARGE
+                  : Presence.ABSENT;
+            });
   }
 
   public CompletableFuture<byte[]> lookUp(EntryKey key) {
@@ -97,7 +118,9 @@ public final class Run {
               int index = partition == null ? 0 : partition.find(key.getBytes());
               return partition == null || index == partition.getCount()
                   ? completedFuture(Bytes.EMPTY)
-                  : reader.loadBlock(partition, index).thenApply(block -> findVersion(block, key));
+                  : reader
+                      .loadBlock(partition, index, Priority.FOREGROUND)
+                      .thenApply(block -> findVersion(block, key));
             });
   }
 

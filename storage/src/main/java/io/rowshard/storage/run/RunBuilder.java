@@ -32,6 +32,9 @@ public final class RunBuilder {
 
   private static final int FILTER_BYTES_PER_KEY = 2;
 
+  /** An entry the size of this many blocks is marked as large, and is read only when needed. */
+  private static final int BLOCKS_PER_LARGE_ENTRY = 16;
+
   private final RunContext context;
   private final ByteBufAllocator allocator;
   private final Layout layout;
@@ -42,7 +45,6 @@ public final class RunBuilder {
   private final ByteBuilder section = new ByteBuilder();
   private final LongArrayList keyHashes = new LongArrayList();
 
-  /** A view into {@link #block}, whose bytes stay until the next entry is added. */
   private final Slice lastKey = new Slice();
 
   private byte[] firstKey = Bytes.EMPTY;
@@ -67,7 +69,7 @@ public final class RunBuilder {
       firstKey = key.toByteArray();
     }
     if (version.getLength() >= layout.blockBytes) {
-      endBlock(); // A read of a small row never has to decompress a large one.
+      endBlock(false); // A read of a small row never has to decompress a large one.
     }
     int keyOffset = block.getLength() + EntryCursor.HEADER_BYTES;
     EntryCursor.append(block, key, version);
@@ -80,7 +82,7 @@ public final class RunBuilder {
       newestIdempotencyKeyMillis = Math.max(newestIdempotencyKeyMillis, timestampMillis);
     }
     if (block.getLength() >= layout.blockBytes) {
-      endBlock();
+      endBlock(version.getLength() / layout.blockBytes >= BLOCKS_PER_LARGE_ENTRY);
       if (partitionEntries.getLength() + FILTER_BYTES_PER_KEY * keyHashes.size()
           >= layout.partitionBytes) {
         endPartition();
@@ -95,11 +97,12 @@ public final class RunBuilder {
     }
   }
 
-  private void endBlock() {
+  private void endBlock(boolean isLarge) {
     if (block.getLength() > 0) {
+      lastKey.wrap(Slice.of(lastKey.toByteArray())); // Lets go of a large block's array.
       long offset = fileBytes;
       int length = writeSection(block.slice(0, new Slice()));
-      SectionIndex.appendEntry(partitionEntries, lastKey, offset, length);
+      SectionIndex.appendEntry(partitionEntries, lastKey, offset, length, isLarge);
       rawBytes += block.getLength();
       block.clear();
     }
@@ -110,7 +113,7 @@ public final class RunBuilder {
       byte[] partition = SectionIndex.encode(BloomFilter.build(keyHashes), partitionEntries);
       long offset = fileBytes;
       int length = writeSection(Slice.of(partition));
-      SectionIndex.appendEntry(directoryEntries, lastKey, offset, length);
+      SectionIndex.appendEntry(directoryEntries, lastKey, offset, length, false);
       context
           .cache()
           .partitions
@@ -126,8 +129,10 @@ public final class RunBuilder {
       chunk = allocator.ioBuffer(layout.chunkBytes);
     }
     chunk.writeBytes(section.getArray(), 0, section.getLength());
-    fileBytes += section.getLength();
-    return section.getLength();
+    int length = section.getLength();
+    section.clear();
+    fileBytes += length;
+    return length;
   }
 
   /** Returns whether to call {@link #takeChunk}, because another block might not fit. */
@@ -144,7 +149,7 @@ public final class RunBuilder {
 
   /** Encodes the rest of the file, which the next {@link #takeChunk} returns. */
   public void finish(byte[] checkpoint) throws IOException {
-    endBlock();
+    endBlock(false);
     endPartition();
     directoryOffset = fileBytes;
     checkpointOffset =

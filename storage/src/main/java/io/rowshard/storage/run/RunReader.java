@@ -89,7 +89,7 @@ final class RunReader {
         loaded -> context.cache().partitions.put(getSectionId(directory, index), loaded));
   }
 
-  CompletableFuture<byte[]> loadBlock(SectionIndex partition, int index) {
+  CompletableFuture<byte[]> loadBlock(SectionIndex partition, int index, Priority priority) {
     RunCache cache = context.cache();
     RunCache.SectionId id = getSectionId(partition, index);
     byte[] cached = cache.blocks.getIfPresent(id);
@@ -100,13 +100,13 @@ final class RunReader {
         blockReads,
         id.offset(),
         partition.getLength(index),
-        Priority.FOREGROUND,
+        priority,
         block -> {
           EntryCursor.checkBlock(block, block.length);
           return block;
         },
         block -> {
-          if (cache.isCacheable(block.length)) {
+          if (priority == Priority.FOREGROUND && cache.isCacheable(block.length)) {
             cache.blocks.put(id, block);
           }
         });
@@ -160,7 +160,7 @@ final class RunReader {
                       throw describeCorruption(offset, e);
                     }
                   };
-              return length <= MAX_INLINE_DECODE_BYTES
+              return Sections.peekRawLength(section.getArray()) <= MAX_INLINE_DECODE_BYTES
                   ? Futures.callNow(decode)
                   : context.loop().submit(EventLoop.Pool.READ, decode);
             });

@@ -2,9 +2,11 @@ package io.rowshard.storage.run;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.Slice;
@@ -30,6 +32,7 @@ final class RunSource implements EntrySource {
   private int fetchBytes;
   private @Nullable SectionIndex partition;
   private int partitionIndex;
+  private boolean isLastPartition;
 
   /** Blocks from {@link #nextBlockIndex} up to {@link #fetchedEndIndex} await decoding. */
   private int nextBlockIndex;
@@ -75,11 +78,49 @@ final class RunSource implements EntrySource {
           return Status.READY;
         }
       }
-      if (nextBlockIndex == fetchedEndIndex) {
-        return isFullyFetched ? Status.EXHAUSTED : Status.NEEDS_FETCH;
+      if (nextBlockIndex < fetchedEndIndex) {
+        decodeNextBlock(requireNonNull(partition));
+      } else if (isFullyFetched) {
+        return Status.EXHAUSTED;
+      } else if (partition != null
+          && nextBlockIndex < partition.getCount()
+          && partition.isLarge(nextBlockIndex)) {
+        openLargeEntry(partition);
+      } else {
+        return Status.NEEDS_FETCH;
       }
-      decodeNextBlock(requireNonNull(partition));
     }
+  }
+
+  /** Presents the key from the index, with an empty value. */
+  private void openLargeEntry(SectionIndex blocks) {
+    EntryCursor.append(block.clear(), blocks.getLastKey(nextBlockIndex), Slice.of(Bytes.EMPTY));
+    claimBlock(blocks);
+    openNextBlock(blocks, block.getArray(), block.getLength());
+  }
+
+  @Override
+  public CompletableFuture<Slice> fetchValue() {
+    SectionIndex blocks = requireNonNull(partition);
+    int index = nextBlockIndex - 1;
+    return reader
+        .loadBlock(blocks, index, priority)
+        .thenCompose(
+            bytes -> {
+              EntryCursor only = new EntryCursor().wrap(bytes, 0, bytes.length);
+              return only.next()
+                  ? completedFuture(only.getValue())
+                  : failedFuture(
+                      reader.describeCorruption(
+                          blocks.getOffset(index), new IOException("block is empty")));
+            });
+  }
+
+  /** Counts one more block as fetched. */
+  private void claimBlock(SectionIndex blocks) {
+    isFullyFetched =
+        blocks.getLastKey(fetchedEndIndex++).compare(endKey) >= 0
+            || (fetchedEndIndex == blocks.getCount() && isLastPartition);
   }
 
   private void decodeNextBlock(SectionIndex blocks) throws IOException {
@@ -119,26 +160,30 @@ final class RunSource implements EntrySource {
         .thenCompose(
             blocks -> {
               partition = blocks;
+              isLastPartition = partitionIndex + 1 == directory.getCount();
               nextBlockIndex = blocks.find(startKey);
               fetchedEndIndex = nextBlockIndex;
-              return nextBlockIndex < blocks.getCount() ? fetchBlocks(blocks) : completedFuture(0);
+              return fetchBlocks(blocks);
             });
   }
 
   private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
     long length = 0;
-    do {
+    while (!isFullyFetched
+        && fetchedEndIndex < blocks.getCount()
+        && !blocks.isLarge(fetchedEndIndex)
+        && length <= fetchBytes) {
       length += Integer.toUnsignedLong(blocks.getLength(fetchedEndIndex));
-      isFullyFetched = blocks.getLastKey(fetchedEndIndex++).compare(endKey) >= 0;
-    } while (!isFullyFetched && fetchedEndIndex < blocks.getCount() && length < fetchBytes);
-    isFullyFetched |=
-        fetchedEndIndex == blocks.getCount()
-            && partitionIndex + 1 == requireNonNull(reader.peekDirectory()).getCount();
+      claimBlock(blocks);
+    }
+    if (fetchedEndIndex == nextBlockIndex) {
+      return completedFuture(0);
+    }
     int byteCount = (int) length;
     fetchBytes = (int) Math.min(maxFetchBytes, Math.max(fetchBytes, 2 * length));
     if (priority == Priority.FOREGROUND && fetchedEndIndex == nextBlockIndex + 1) {
       return reader
-          .loadBlock(blocks, nextBlockIndex)
+          .loadBlock(blocks, nextBlockIndex, priority)
           .thenApply(
               cached -> {
                 openNextBlock(blocks, cached, cached.length);

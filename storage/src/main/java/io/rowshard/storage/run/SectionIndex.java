@@ -3,19 +3,21 @@ package io.rowshard.storage.run;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 
 /**
  * An immutable list of sections by their last key: {@code headerLength:u32 header entry*}, where
- * each entry's value is {@code offset:u64 length:u32}.
+ * each entry's value is {@code offset:u64 length:u32 isLarge:u8}. A large block has exactly one
+ * entry.
  *
  * <p>A run has two levels. Its <em>directory</em> lists partitions, and has the run's first key as
  * its header. A <em>partition</em> lists data blocks, and has their Bloom filter as its header.
  */
 final class SectionIndex {
-  private static final int VALUE_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int VALUE_BYTES = Long.BYTES + Integer.BYTES + 1;
 
   private final byte[] array;
   private final Slice header;
@@ -29,9 +31,10 @@ final class SectionIndex {
     this.entryOffsets = entryOffsets;
   }
 
-  static void appendEntry(ByteBuilder entries, Slice lastKey, long offset, int length) {
+  static void appendEntry(
+      ByteBuilder entries, Slice lastKey, long offset, int length, boolean isLarge) {
     entries.appendShort(lastKey.getLength()).appendInt(VALUE_BYTES).append(lastKey);
-    entries.appendLong(offset).appendInt(length);
+    entries.appendLong(offset).appendInt(length).appendByte(isLarge ? 1 : 0);
   }
 
   static byte[] encode(byte[] header, ByteBuilder entries) {
@@ -51,7 +54,7 @@ final class SectionIndex {
     IntArrayList entryOffsets = IntArrayList.of(header.getEndOffset());
     EntryCursor entries = new EntryCursor().wrap(array, header.getEndOffset(), array.length);
     while (entries.nextChecked()) {
-      if (entries.getKey().isEmpty() || entries.getValue().getLength() != VALUE_BYTES) {
+      if (!EntryKey.isValid(entries.getKey()) || entries.getValue().getLength() != VALUE_BYTES) {
         throw new IOException("index entry " + (entryOffsets.size() - 1) + " is malformed");
       }
       entryOffsets.add(entries.getValue().getEndOffset());
@@ -81,7 +84,11 @@ final class SectionIndex {
   }
 
   int getLength(int index) {
-    return Bytes.getInt(array, entryOffsets[index + 1] - Integer.BYTES);
+    return Bytes.getInt(array, entryOffsets[index + 1] - VALUE_BYTES + Long.BYTES);
+  }
+
+  boolean isLarge(int index) {
+    return array[entryOffsets[index + 1] - 1] != 0;
   }
 
   /** Returns the first section whose last key is at least {@code key}, or else the count. */

@@ -57,6 +57,11 @@ final class Sections {
     Bytes.setInt(section, 0, computeChecksum(section, 0, target.getLength()));
   }
 
+  /** Returns the unverified length of the contents of the section that starts {@code array}. */
+  static int peekRawLength(byte[] array) {
+    return array.length < HEADER_BYTES ? 0 : Bytes.getInt(array, RAW_LENGTH_OFFSET);
+  }
+
   /** Verifies a section, and returns the length of its contents. */
   static int verify(byte[] array, int offset, int length) throws IOException {
     if (length < HEADER_BYTES
