@@ -1,15 +1,65 @@
 package io.rowshard.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MetricsSnapshot;
+import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One coordinator: a standby until it acquires a term. Confined to the event loop. */
+/**
+ * One coordinator: a standby until it acquires a term of the {@link MetadataStore}, and again after
+ * any failure of the store. Confined to the event loop.
+ */
 public final class Coordinator {
-  private volatile boolean active;
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final long ACQUIRE_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_PENDING_RESPONSE_BYTES = 64 << 20;
 
-  private Coordinator() {}
+  private interface ActiveHandler<Q, R> {
+    void handle(ActiveCoordinator coordinator, Q request, Responder<R> responder);
+  }
+
+  private record ActiveTerm(MetadataStore.Term term, ActiveCoordinator coordinator) {}
+
+  private final CoordinatorConfig config;
+  private final EventLoop loop;
+  private final Network network;
+  private final MetadataStore store;
+  private final CoordinatorMetrics metrics;
+  private final RpcServer rpcServer;
+  private final Network.Listener listener;
+  private volatile @Nullable ActiveTerm activeTerm;
+  private boolean closed;
+
+  private Coordinator(
+      CoordinatorConfig config,
+      EventLoop loop,
+      Network network,
+      MetadataStore store,
+      MeterRegistry registry)
+      throws IOException {
+    this.config = config;
+    this.loop = loop;
+    this.network = network;
+    this.store = store;
+    this.metrics = new CoordinatorMetrics(registry);
+    this.rpcServer = new RpcServer(network, MAX_PENDING_RESPONSE_BYTES);
+    this.listener =
+        rpcServer.listen(
+            new Address(config.listenHost(), config.getAddress().port()), Network.MAX_FRAME_BYTES);
+  }
 
   /** Listens on the configured address and competes for a term. Call this on the loop. */
   public static Coordinator start(
@@ -19,16 +69,102 @@ public final class Coordinator {
       MetadataStore store,
       MeterRegistry registry)
       throws IOException {
-    return new Coordinator();
+    Coordinator coordinator = new Coordinator(config, loop, network, store, registry);
+    coordinator.registerMethods(registry);
+    coordinator.acquireTerm();
+    return coordinator;
+  }
+
+  private void registerMethods(MeterRegistry registry) {
+    registerActiveMethod(Methods.REGISTER, ActiveCoordinator::handleRegister);
+    registerActiveMethod(Methods.WATCH, ActiveCoordinator::handleWatch);
+    registerActiveMethod(Methods.COMMIT, ActiveCoordinator::handleCommit);
+    registerActiveMethod(Methods.HEARTBEAT, ActiveCoordinator::handleHeartbeat);
+    registerActiveMethod(Methods.FIND_GARBAGE, ActiveCoordinator::handleFindGarbage);
+    registerActiveMethod(Methods.ADMIN, ActiveCoordinator::handleAdmin);
+    long incarnation = loop.getRandom().nextLong();
+    rpcServer.register(
+        Methods.GET_METRICS,
+        (request, responder) ->
+            responder.respond(
+                GetMetricsResponse.newBuilder()
+                    .addNodes(
+                        MetricsSnapshot.capture(
+                            "coordinator", config.getAddress(), incarnation, registry))
+                    .build()));
+  }
+
+  private <Q, R> void registerActiveMethod(Method<Q, R> method, ActiveHandler<Q, R> handler) {
+    rpcServer.register(
+        method,
+        (request, responder) -> {
+          ActiveTerm current = activeTerm;
+          if (current == null) {
+            failAsStandby(responder);
+          } else {
+            handler.handle(current.coordinator(), request, responder);
+            current.coordinator().finishCall();
+          }
+        });
+  }
+
+  static void failAsStandby(Responder<?> responder) {
+    responder.fail(Code.NOT_ACTIVE, "this coordinator is a standby");
+  }
+
+  private void acquireTerm() {
+    if (closed) {
+      return;
+    }
+    loop.observe(
+        store.acquireTerm(),
+        this::activate,
+        failure -> {
+          LOG.warn("Cannot become the active coordinator: {}", failure.getMessage());
+          loop.schedule(ACQUIRE_RETRY_DELAY_NANOS, this::acquireTerm);
+        });
+  }
+
+  private void activate(MetadataStore.Activation activation) {
+    if (closed) {
+      activation.term().close();
+      return;
+    }
+    ActiveCoordinator coordinator =
+        new ActiveCoordinator(config, loop, network, activation, metrics, this::stepDown);
+    activeTerm = new ActiveTerm(activation.term(), coordinator);
+    metrics.terms.increment();
+    LOG.info(
+        "Active with metadata_version={} record_count={}",
+        activation.version(),
+        activation.entries().size());
+    coordinator.start(activation.term());
+  }
+
+  private void stepDown(String reason) {
+    LOG.warn("Stepping down: {}", reason);
+    endTerm();
+    loop.schedule(ACQUIRE_RETRY_DELAY_NANOS, this::acquireTerm);
+  }
+
+  private void endTerm() {
+    ActiveTerm ended = activeTerm;
+    activeTerm = null;
+    if (ended != null) {
+      ended.coordinator().close();
+      ended.term().close();
+    }
   }
 
   /** Returns whether this is the active coordinator. Thread-safe. */
   public boolean isActive() {
-    return active;
+    return activeTerm != null;
   }
 
   /** Closes the port and ends the term. */
   public void close() {
-    active = false;
+    closed = true;
+    endTerm();
+    listener.close();
   }
 }

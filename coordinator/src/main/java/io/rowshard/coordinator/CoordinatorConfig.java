@@ -21,7 +21,7 @@ import java.util.List;
  * @param quarantineNanos how long a server that was silent or slow receives no range; each
  *     repetition doubles it
  * @param balanceIntervalNanos the time between rounds of balancing moves
- * @param commitIntervalNanos how long a routine manifest update waits for others to share its
+ * @param commitIntervalNanos the least time before a routine manifest update starts another
  *     transaction
  * @param adminWaitNanos how long an administrative command waits for its effect
  */
@@ -68,7 +68,7 @@ public record CoordinatorConfig(
     private long slowTimeoutNanos = SECONDS.toNanos(10);
     private long quarantineNanos = SECONDS.toNanos(10);
     private long balanceIntervalNanos = SECONDS.toNanos(2);
-    private long commitIntervalNanos = MILLISECONDS.toNanos(50);
+    private long commitIntervalNanos = MILLISECONDS.toNanos(20);
     private long adminWaitNanos = SECONDS.toNanos(5);
 
     private Builder(int index, List<Address> coordinators) {

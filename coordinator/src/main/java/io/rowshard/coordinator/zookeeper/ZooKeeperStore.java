@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.MetadataKeys;
 import io.rowshard.coordinator.MetadataStore;
+import io.rowshard.coordinator.MetadataStore.Write;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;

@@ -1,0 +1,174 @@
+package io.rowshard.coordinator;
+
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.FileIdList;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.RegisterResponse;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.util.function.Consumer;
+
+/** The state and the components of one term. All of it is discarded when the term ends. */
+final class ActiveCoordinator implements GroupCommitter.Listener {
+  private static final int TICKS_PER_SILENCE_TIMEOUT = 15;
+  private static final int TICKS_PER_PAUSE = 3;
+
+  private final CoordinatorConfig config;
+  private final CoordinatorMetrics metrics;
+  private final Consumer<String> stepDown;
+  private final long tickNanos;
+  private final TermLoop loop;
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final Assigner assigner;
+  private final EvictionPolicy evictionPolicy;
+  private final FailureDetector failureDetector;
+  private final SlowServerDetector slowServerDetector;
+  private final Drainer drainer;
+  private final Balancer balancer;
+  private final MembershipService membership;
+  private final CommitService commits;
+  private final WatchService watches;
+  private final AdminService admin;
+
+  /** {@code stepDown} receives the reason, and must call {@link #close}. */
+  ActiveCoordinator(
+      CoordinatorConfig config,
+      EventLoop processLoop,
+      Network network,
+      MetadataStore.Activation activation,
+      CoordinatorMetrics metrics,
+      Consumer<String> stepDown) {
+    this.config = config;
+    this.metrics = metrics;
+    this.stepDown = stepDown;
+    tickNanos = config.silenceTimeoutNanos() / TICKS_PER_SILENCE_TIMEOUT;
+    metadata = new Metadata(activation.entries(), processLoop.getRandom());
+    loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
+    committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
+    assigner = new Assigner(loop, metadata, metrics);
+    evictionPolicy = new EvictionPolicy(loop, config, metadata, committer, assigner, metrics);
+    failureDetector =
+        new FailureDetector(
+            loop,
+            config,
+            metadata,
+            evictionPolicy,
+            address -> new RpcChannel(processLoop, network, address));
+    slowServerDetector = new SlowServerDetector(loop, config, metadata, evictionPolicy);
+    drainer = new Drainer(metadata, assigner);
+    balancer = new Balancer(loop, config, assigner);
+    membership = new MembershipService(metadata, committer, assigner, failureDetector);
+    commits = new CommitService(metadata, committer, assigner, metrics);
+    watches = new WatchService(loop, metadata, committer);
+    admin = new AdminService(loop, config, metadata, committer, assigner);
+  }
+
+  void start(MetadataStore.Term term) {
+    runTick();
+    loop.observe(term.getEndFuture(), unused -> stepDown.accept("the term has ended"));
+  }
+
+  private void runTick() {
+    failureDetector.checkSilence();
+    evictionPolicy.evaluateServers();
+    slowServerDetector.sampleLatencies();
+    assigner.cancelStaleMoves();
+    drainer.drainServers();
+    balancer.balanceIfDue();
+    admin.advanceCommands();
+    watches.expireWatches();
+    metrics.updateGauges(config, metadata, assigner.getMoveCount());
+    committer.scheduleBatch();
+    loop.schedule(tickNanos, this::runTick);
+  }
+
+  @Override
+  public void onBatchStart() {
+    admin.advanceCommands();
+    watches.publishChanges();
+  }
+
+  @Override
+  public void onFailure(String reason) {
+    stepDown.accept(reason);
+  }
+
+  /** Must follow each handler, to commit its changes. */
+  void finishCall() {
+    committer.scheduleBatch();
+  }
+
+  void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
+    if (membership.validateRegistration(request, responder)
+        && verifyVersion(request.getHighestMetadataVersion(), responder)) {
+      membership.handleRegister(request, responder);
+    }
+  }
+
+  void handleWatch(WatchRequest request, Responder<WatchResponse> responder) {
+    if (verifyVersion(request.getHighestMetadataVersion(), responder)
+        && verifyLogId(request.getLogId(), responder)) {
+      watches.handleWatch(request, responder);
+    }
+  }
+
+  void handleCommit(CommitRequest request, Responder<CommitResponse> responder) {
+    if (verifyLogId(request.getLogId(), responder)) {
+      commits.handleCommit(request, responder);
+    }
+  }
+
+  void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
+    if (verifyLogId(request.getLogId(), responder)) {
+      membership.handleHeartbeat(request, responder);
+    }
+  }
+
+  void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
+    commits.handleFindGarbage(request, responder);
+  }
+
+  void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
+    admin.handleAdmin(request, responder);
+  }
+
+  /** Steps down if a server has seen later metadata, as after an unnoticed change of term. */
+  private boolean verifyVersion(long serverVersion, Responder<?> responder) {
+    if (serverVersion <= committer.getCommittedVersion()) {
+      return true;
+    }
+    Coordinator.failAsStandby(responder);
+    stepDown.accept(
+        "a server has seen metadata_version=%d, but this coordinator has only %d"
+            .formatted(serverVersion, committer.getCommittedVersion()));
+    return false;
+  }
+
+  /** A log from a later term must not be reported as closed. */
+  private boolean verifyLogId(int logId, Responder<?> responder) {
+    if (metadata.isLogIdIssued(logId)) {
+      return true;
+    }
+    responder.fail(Code.NOT_ACTIVE, "this coordinator has not issued log_id=" + logId);
+    return false;
+  }
+
+  void close() {
+    loop.close();
+    committer.close();
+    watches.close();
+    admin.close();
+    metrics.clearGauges();
+  }
+}

@@ -1,0 +1,116 @@
+package io.rowshard.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.rowshard.protocol.proto.ServerInfo;
+import java.util.function.ToDoubleFunction;
+
+/** A coordinator's meters. The gauges of a standby are 0. */
+final class CoordinatorMetrics {
+  private static final String PREFIX = "rowshard.coordinator.";
+
+  final Counter terms;
+  final Counter evictions;
+  final Counter moves;
+  final Counter splits;
+  final Counter invalidCommits;
+  private final Counter writtenRecords;
+  private final Timer transactions;
+
+  /** The values of the gauges, which other threads read. */
+  private record Snapshot(
+      int activeCount,
+      long liveServerCount,
+      long downServerCount,
+      long slowServerCount,
+      int rangeCount,
+      int unavailableRangeCount,
+      int moveCount,
+      long mapVersion) {
+    static final Snapshot STANDBY = new Snapshot(0, 0, 0, 0, 0, 0, 0, 0);
+  }
+
+  private volatile Snapshot snapshot = Snapshot.STANDBY;
+
+  CoordinatorMetrics(MeterRegistry registry) {
+    terms = createCounter(registry, "terms", "Times this coordinator became active");
+    evictions = createCounter(registry, "evictions", "Servers that lost their log and ranges");
+    moves = createCounter(registry, "moves", "Ranges released and assigned again");
+    splits = createCounter(registry, "splits", "Ranges split");
+    invalidCommits =
+        createCounter(registry, "commits.invalid", "Commits refused as a defect of the server");
+    writtenRecords = createCounter(registry, "records", "Metadata records written or deleted");
+    transactions =
+        Timer.builder(PREFIX + "transactions")
+            .description("Metadata batches committed")
+            .register(registry);
+    createGauge(registry, "active", "1 on the active coordinator", Snapshot::activeCount);
+    createGauge(
+        registry, "servers.live", "Servers that send heartbeats", Snapshot::liveServerCount);
+    createGauge(
+        registry,
+        "servers.down",
+        "Servers that do not, unless decommissioned",
+        Snapshot::downServerCount);
+    createGauge(
+        registry, "servers.slow", "Servers far slower than their peers", Snapshot::slowServerCount);
+    createGauge(registry, "ranges", "Ranges of all tables", Snapshot::rangeCount);
+    createGauge(
+        registry,
+        "ranges.unavailable",
+        "Ranges that are opening or whose owner is unreachable",
+        Snapshot::unavailableRangeCount);
+    createGauge(registry, "ranges.moving", "Ranges asked to move", Snapshot::moveCount);
+    createGauge(registry, "map.version", "The cluster map's version", Snapshot::mapVersion);
+  }
+
+  private static Counter createCounter(MeterRegistry registry, String name, String description) {
+    return Counter.builder(PREFIX + name).description(description).register(registry);
+  }
+
+  private void createGauge(
+      MeterRegistry registry, String name, String description, ToDoubleFunction<Snapshot> getter) {
+    Gauge.builder(PREFIX + name, () -> getter.applyAsDouble(snapshot))
+        .description(description)
+        .register(registry);
+  }
+
+  void recordCommit(int recordCount, long durationNanos) {
+    writtenRecords.increment(recordCount);
+    transactions.record(durationNanos, NANOSECONDS);
+  }
+
+  void updateGauges(CoordinatorConfig config, Metadata metadata, int moveCount) {
+    int liveCount = 0;
+    int downCount = 0;
+    int slowCount = 0;
+    int unavailableRangeCount = 0;
+    for (Server server : metadata.getServers()) {
+      if (server.isResponsive()) {
+        liveCount++;
+      } else if (server.info.getState() != ServerInfo.State.DECOMMISSIONED) {
+        downCount++;
+      }
+      slowCount += SlowServerDetector.isSlow(server.health, config) ? 1 : 0;
+      unavailableRangeCount += ClusterReport.countUnavailableRanges(server);
+    }
+    snapshot =
+        new Snapshot(
+            1,
+            liveCount,
+            downCount,
+            slowCount,
+            metadata.getRangeCount(),
+            unavailableRangeCount,
+            moveCount,
+            metadata.getMap().getVersion());
+  }
+
+  void clearGauges() {
+    snapshot = Snapshot.STANDBY;
+  }
+}

@@ -1,0 +1,82 @@
+package io.rowshard.coordinator;
+
+import io.rowshard.protocol.proto.ServerInfo;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves every range off servers that are leaving or slow, and completes decommissions. */
+final class Drainer {
+  private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
+
+  private final Metadata metadata;
+  private final Assigner assigner;
+
+  Drainer(Metadata metadata, Assigner assigner) {
+    this.metadata = metadata;
+    this.assigner = assigner;
+  }
+
+  void drainServers() {
+    for (Server server : metadata.getServers()) {
+      if (server.isLeaving() || server.health.isShedding()) {
+        requestMoves(server);
+        updateDecommissionState(server);
+      }
+    }
+  }
+
+  private void requestMoves(Server server) {
+    // A leaving server moves a group at a time, so that few flushes delay each move and clients
+    // see few map changes. A slow one delays its ranges more by keeping them.
+    boolean slow = server.health.isShedding();
+    if (server.getRanges().size() == server.outgoingMoveCount
+        || (!slow && server.outgoingMoveCount > 0)) {
+      return;
+    }
+    PriorityQueue<Server> targets = new PriorityQueue<>(Assigner.BY_RANGE_COUNT);
+    assigner.listCandidates().stream()
+        .filter(target -> Assigner.canOwnRanges(target) && !target.health.isShedding())
+        .forEach(targets::add);
+    if (targets.isEmpty()) {
+      return;
+    }
+    List<Range> ranges =
+        server.getRanges().stream()
+            .filter(range -> !(range.request instanceof Range.Move))
+            .limit(slow ? Long.MAX_VALUE : Balancer.MAX_OUTGOING_MOVE_COUNT)
+            .toList();
+    for (Range range : ranges) {
+      Server target = targets.remove();
+      assigner.requestMove(range, target);
+      targets.add(target);
+    }
+  }
+
+  /** A file that was being written during the decommission can reverse it, until it is copied. */
+  private void updateDecommissionState(Server server) {
+    ServerInfo.State state = server.info.getState();
+    if (state != ServerInfo.State.DECOMMISSIONING && state != ServerInfo.State.DECOMMISSIONED) {
+      return;
+    }
+    ServerInfo.State dueState =
+        isReferenced(server) ? ServerInfo.State.DECOMMISSIONING : ServerInfo.State.DECOMMISSIONED;
+    if (dueState != state) {
+      LOG.info("Server {} is now {}", server, dueState);
+      metadata.putServer(server.info.toBuilder().setState(dueState));
+    }
+  }
+
+  private boolean isReferenced(Server server) {
+    // Without ranges, the server's own log holds nothing of value.
+    long ownSegmentCount =
+        server.log == null
+            ? 0
+            : FileReferences.listFiles(server.log.record.getManifest()).stream()
+                .filter(file -> file.getServerIdsList().contains(server.id))
+                .count();
+    return !server.getRanges().isEmpty()
+        || metadata.getFiles().getFileCount(server.id) > ownSegmentCount;
+  }
+}
