@@ -136,7 +136,14 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
-    commits.handleFindGarbage(request, responder);
+    if (!request.getClusterId().equals(metadata.getClusterId())) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "the request has cluster_id=%s, but these coordinators have cluster_id=%s"
+              .formatted(request.getClusterId(), metadata.getClusterId()));
+    } else if (verifyVersion(request.getHighestMetadataVersion(), responder)) {
+      commits.handleFindGarbage(request, responder);
+    }
   }
 
   void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {

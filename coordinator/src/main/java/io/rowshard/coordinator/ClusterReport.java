@@ -5,10 +5,10 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ServerStatus;
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Summarizes the cluster for operators, in time proportional to the number of servers. */
 final class ClusterReport {

@@ -166,6 +166,6 @@ final class CommitService {
   void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
     FileIdList.Builder garbage = FileIdList.newBuilder();
     request.getFileIdsList().stream().filter(metadata::isGarbage).forEach(garbage::addFileIds);
-    committer.respondAfterCommit(responder, version -> garbage.build());
+    committer.respondAfterCommit(responder, version -> garbage.setMetadataVersion(version).build());
   }
 }

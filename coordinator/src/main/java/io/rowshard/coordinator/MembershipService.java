@@ -112,7 +112,11 @@ final class MembershipService {
       response.addAllGarbageFileIds(server.garbageFileIds);
       server.garbageFileIds.clear();
     }
-    responder.respond(response.build());
+    responder.respond(
+        response
+            .setMetadataVersion(
+                response.getGarbageFileIdsCount() == 0 ? 0 : committer.getCommittedVersion())
+            .build());
   }
 
   private void recordLoads(Log log, List<RangeLoad> loads) {
