@@ -3,12 +3,15 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.Limits;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a {@link RowshardClient}. */
 public final class ClientConfig {
-  private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(1);
+  private static final Duration MAX_DELIVERY_TIMEOUT =
+      Duration.ofMillis(Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
   private static final long MIN_BUFFER_BYTES = 1024;
 
   private final String bootstrapServers;
@@ -105,6 +108,7 @@ public final class ClientConfig {
     /** Validates the settings; an {@link IllegalArgumentException} names the one at fault. */
     public ClientConfig build() {
       checkArgument(!bootstrapServers.isBlank(), "bootstrapServers is required: host:port,...");
+      ClientCore.parseAddresses(bootstrapServers);
       checkArgument(!linger.isNegative(), "linger=%s must not be negative", linger);
       checkArgument(
           deliveryTimeout.compareTo(linger) > 0

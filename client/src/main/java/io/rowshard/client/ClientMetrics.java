@@ -1,5 +1,7 @@
 package io.rowshard.client;
 
+import java.util.List;
+
 /** A live view of one client's counters, cumulative since it connected. Thread-safe. */
 public interface ClientMetrics {
   /** Returns the number of write requests sent, retries included. */
@@ -34,4 +36,7 @@ public interface ClientMetrics {
 
   /** Returns the total time that {@code write} calls were blocked by backpressure. */
   long getBlockedTimeNanos();
+
+  /** Returns the addresses of the servers whose share of the buffer is capped now. */
+  List<String> getUnhealthyServers();
 }

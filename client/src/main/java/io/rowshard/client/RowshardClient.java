@@ -1,80 +1,225 @@
 package io.rowshard.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.TlsCredentials;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
-/** A client of one cluster. The signatures are final; the implementation follows. */
-@SuppressWarnings({"DoNotCallSuggester", "MissingOverride"})
+/**
+ * A client of one cluster, with one buffer, one session and one write order. Thread-safe.
+ *
+ * <pre>{@code
+ * try (RowshardClient client = RowshardClient.connect("127.0.0.1:7400")) {
+ *   client.write(new Put("telemetry", key).add("speed", value));
+ *   client.write(new Increment("billing", key).add("events", 1));
+ *   client.flush();
+ * }
+ * }</pre>
+ *
+ * <p>Callbacks of the returned futures never run on an I/O thread. They may block, and may call any
+ * method of this client. Cancelling a future does not cancel its operation.
+ */
 public final class RowshardClient implements AutoCloseable {
-  private RowshardClient() {}
+  private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
 
+  private final ClientConfig config;
+  private final ClientResources resources;
+  private final CallbackDispatcher dispatcher;
+  private final ClientCore core;
+  private final Admin admin;
+
+  private RowshardClient(
+      ClientConfig config, ClientResources resources, @Nullable TlsCredentials credentials)
+      throws IOException {
+    this.config = config;
+    this.resources = resources;
+    ClientResources.IoThread thread = resources.chooseThread();
+    NettyRuntime runtime = thread.runtime();
+    dispatcher = thread.dispatcher();
+    Network network = runtime.createNetwork(credentials);
+    core =
+        runtime.call(
+            () ->
+                new ClientCore(
+                    config,
+                    ClientTuning.defaults(),
+                    runtime.getEventLoop(),
+                    network,
+                    thread.dispatcher()));
+    admin = new BlockingAdmin(core.getAdmin());
+    resources.addClient(core);
+  }
+
+  /** Creates a client with default settings for {@code "host:port,host:port"}: any servers. */
+  public static RowshardClient connect(String bootstrapServers) {
+    return connect(ClientConfig.builder().bootstrapServers(bootstrapServers).build());
+  }
+
+  /** Creates a client. It opens connections on demand, so the cluster need not be up yet. */
+  public static RowshardClient connect(ClientConfig config) {
+    TlsSettings tls = config.getTls();
+    ClientResources shared = config.getResources();
+    try {
+      TlsCredentials credentials =
+          tls == null
+              ? null
+              : TlsCredentials.load(
+                  tls.authorityCertificate(), tls.certificate(), tls.privateKey());
+      return new RowshardClient(
+          config, shared == null ? ClientResources.create(1) : shared, credentials);
+    } catch (IOException e) {
+      throw new RowshardException(
+          ErrorCode.INVALID_ARGUMENT, "cannot load the TLS files: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Buffers a copy of {@code mutation}. This client's writes to one row are applied in the order of
+   * these calls, each at most once.
+   *
+   * <p>Blocks only while healthy servers cannot keep up and the buffer is full, and at most for
+   * {@code deliveryTimeout}. An interrupted thread does not block; it behaves as in {@link
+   * #tryWrite}.
+   *
+   * @return a future that completes when the mutation is synced on three machines and visible to
+   *     every later read, or fails with a {@link WriteException} by {@code deliveryTimeout}
+   */
   public CompletableFuture<WriteResult> write(Mutation mutation) {
-    throw new UnsupportedOperationException("not implemented yet");
+    if (Thread.currentThread().isInterrupted()) {
+      return core.tryWrite(mutation);
+    }
+    CompletableFuture<WriteResult> result = core.write(mutation);
+    CompletableFuture<Void> writable = core.whenWritable();
+    if (!writable.isDone() || dispatcher.isBacklogged()) {
+      awaitCapacity(writable);
+    }
+    return result;
   }
 
+  /** Like {@link #write}, but never blocks: with a full buffer the write fails as not applied. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.tryWrite(mutation);
   }
 
+  /**
+   * Sends all earlier writes at once, and waits until their futures are done.
+   *
+   * @throws FlushException for the failed writes that no earlier flush reported
+   */
   public void flush() {
-    throw new UnsupportedOperationException("not implemented yet");
+    Blocking.await(core.flush());
   }
 
+  /** Like {@link #flush}, without waiting. */
   public CompletableFuture<Void> flushAsync() {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.flush();
   }
 
+  /** Reads a row, linearizably: it reflects every write that was saved before this call. */
   public Optional<Row> get(String table, byte[] rowKey) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return Blocking.await(core.getOnLoop(table, rowKey));
   }
 
+  /** Like {@link #get}, without waiting. */
   public CompletableFuture<Optional<Row>> getAsync(String table, byte[] rowKey) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.get(table, rowKey);
   }
 
+  /** Scans {@code [startKey, endKey)}. An empty array means unbounded. */
   public RowScanner scan(String table, byte[] startKey, byte[] endKey) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return scan(table, startKey, endKey, Long.MAX_VALUE);
   }
 
+  /** Scans the first {@code rowLimit} rows of {@code [startKey, endKey)}. */
   public RowScanner scan(String table, byte[] startKey, byte[] endKey, long rowLimit) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return new PagedScanner(core, table, startKey, endKey, rowLimit);
   }
 
+  /**
+   * Reads one page of {@code [startKey, endKey)}, with at most {@code rowLimit} rows. A page also
+   * ends at a range's end and at a size limit; continue from {@link RowPage#nextStartKey}.
+   */
   public CompletableFuture<RowPage> scanPageAsync(
       String table, byte[] startKey, byte[] endKey, int rowLimit) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.scanPage(table, startKey, endKey, rowLimit);
   }
 
+  /**
+   * Settles an increment or append of this client whose status is {@link WriteStatus#UNKNOWN}. This
+   * works for at least 10 minutes after the failure.
+   *
+   * @return {@code SAVED} or {@code NOT_APPLIED}, both final; or {@code UNKNOWN} for a put, a
+   *     delete, an expired outcome, or a range that is still unreachable
+   */
   public WriteStatus resolve(WriteException failure) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return Blocking.await(core.resolve(failure));
   }
 
+  /** Like {@link #resolve}, without waiting. */
   public CompletableFuture<WriteStatus> resolveAsync(WriteException failure) {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.resolve(failure);
   }
 
   public Admin admin() {
-    throw new UnsupportedOperationException("not implemented yet");
+    return admin;
   }
 
+  /** Returns a live view of this client's counters, which stays readable after closing. */
   public ClientMetrics getMetrics() {
-    throw new UnsupportedOperationException("not implemented yet");
+    return core.getMetrics();
   }
 
+  /**
+   * Flushes, then releases the connections and this client's own thread.
+   *
+   * @throws FlushException for the failed writes that no flush reported
+   */
+  @Override
   public void close() {
-    throw new UnsupportedOperationException("not implemented yet");
+    close(config.getDeliveryTimeout());
   }
 
+  /**
+   * Like {@link #close()}, but writes still pending after {@code timeout} fail with their status.
+   */
   public void close(Duration timeout) {
-    throw new UnsupportedOperationException("not implemented yet");
+    CompletableFuture<Void> closed = core.close(timeout);
+    try {
+      Blocking.awaitUninterruptibly(closed);
+    } finally {
+      resources.removeClient(core);
+      if (config.getResources() == null) {
+        resources.close();
+      }
+    }
   }
 
-  public static RowshardClient connect(String bootstrapServers) {
-    throw new UnsupportedOperationException("not implemented yet");
-  }
-
-  public static RowshardClient connect(ClientConfig config) {
-    throw new UnsupportedOperationException("not implemented yet");
+  /** Waits for room in the buffer, and for slow callbacks, whose queue would otherwise grow. */
+  private void awaitCapacity(CompletableFuture<Void> writable) {
+    long startNanos = System.nanoTime();
+    long timeoutNanos = config.getDeliveryTimeout().toNanos();
+    try {
+      writable.get(timeoutNanos, NANOSECONDS);
+      while (dispatcher.isBacklogged() && System.nanoTime() - startNanos < timeoutNanos) {
+        NANOSECONDS.sleep(BACKLOG_POLL_NANOS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      // The write is buffered, and its own future reports the outcome.
+    }
+    core.recordBlockedTime(System.nanoTime() - startNanos);
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.client;
 
+import io.rowshard.runtime.TlsCredentials;
 import java.nio.file.Path;
 
 /**
@@ -9,4 +10,12 @@ import java.nio.file.Path;
  * @param certificate this client's certificate, which names its identity
  * @param privateKey the certificate's PKCS #8 private key
  */
-public record TlsSettings(Path authorityCertificate, Path certificate, Path privateKey) {}
+public record TlsSettings(Path authorityCertificate, Path certificate, Path privateKey) {
+  /** Returns the settings for the files {@code ca.crt}, {@code tls.crt} and {@code tls.key}. */
+  public static TlsSettings fromDirectory(Path directory) {
+    return new TlsSettings(
+        directory.resolve(TlsCredentials.AUTHORITY_FILE),
+        directory.resolve(TlsCredentials.CERTIFICATE_FILE),
+        directory.resolve(TlsCredentials.KEY_FILE));
+  }
+}

@@ -1,0 +1,90 @@
+package io.rowshard.client;
+
+import io.rowshard.client.internal.AsyncAdmin;
+import io.rowshard.protocol.proto.ClusterStatus;
+import java.util.List;
+import java.util.Set;
+
+/** Waits for each call of an {@link AsyncAdmin}. */
+final class BlockingAdmin implements Admin {
+  private final AsyncAdmin admin;
+
+  BlockingAdmin(AsyncAdmin admin) {
+    this.admin = admin;
+  }
+
+  @Override
+  public void createTable(String table, List<byte[]> splitKeys, TableOptions options) {
+    Blocking.await(admin.createTable(table, splitKeys, options));
+  }
+
+  @Override
+  public void alterTable(String table, TableOptions options) {
+    Blocking.await(admin.alterTable(table, options));
+  }
+
+  @Override
+  public void dropTable(String table) {
+    Blocking.await(admin.dropTable(table));
+  }
+
+  @Override
+  public List<TableDescription> listTables() {
+    return Blocking.await(admin.listTables());
+  }
+
+  @Override
+  public List<RangeLocation> listRanges(String table) {
+    return Blocking.await(admin.listRanges(table));
+  }
+
+  @Override
+  public void flushTable(String table) {
+    Blocking.await(admin.flushTable(table));
+  }
+
+  @Override
+  public void grant(String table, String identity, Set<Permission> permissions) {
+    Blocking.await(admin.grant(table, identity, permissions));
+  }
+
+  @Override
+  public void revoke(String table, String identity, Set<Permission> permissions) {
+    Blocking.await(admin.revoke(table, identity, permissions));
+  }
+
+  @Override
+  public void splitRange(String table, byte[] splitKey) {
+    Blocking.await(admin.splitRange(table, splitKey));
+  }
+
+  @Override
+  public void moveRange(String table, byte[] rowKey, String serverAddress) {
+    Blocking.await(admin.moveRange(table, rowKey, serverAddress));
+  }
+
+  @Override
+  public void drainServer(String serverAddress) {
+    Blocking.await(admin.drainServer(serverAddress));
+  }
+
+  @Override
+  public void undrainServer(String serverAddress) {
+    Blocking.await(admin.undrainServer(serverAddress));
+  }
+
+  @Override
+  public void decommissionServer(String serverAddress) {
+    Blocking.await(admin.decommissionServer(serverAddress));
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    return Blocking.await(admin.getClusterStatus());
+  }
+
+  @Override
+  public List<NodeMetrics> getNodeMetrics() {
+    return Blocking.await(admin.getNodeMetrics());
+  }
+}

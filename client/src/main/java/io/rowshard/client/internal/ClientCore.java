@@ -1,0 +1,270 @@
+package io.rowshard.client.internal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Splitter;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ClientMetrics;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowPage;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A whole client without a blocking call, on an injected event loop and network. {@link
+ * RowshardClient} adds only the waiting, so a simulation that drives this class runs the production
+ * logic. Construct it on the loop; after that it is thread-safe.
+ *
+ * <p>Futures complete through the {@link CallbackDispatcher} unless a method says otherwise.
+ */
+public final class ClientCore {
+  private final ClientContext context;
+  private final CallbackDispatcher dispatcher;
+  private final FailureLog failureLog;
+  private final Cluster cluster;
+  private final WritePipeline pipeline;
+  private final Operations operations;
+  private final RowReader reader;
+  private final AsyncAdmin admin;
+  private final Completion<Void> closed = new Completion<>();
+  private boolean isStopped;
+
+  public ClientCore(
+      ClientConfig config,
+      ClientTuning tuning,
+      EventLoop loop,
+      Network network,
+      CallbackDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+    context =
+        new ClientContext(
+            loop,
+            tuning,
+            config.getLinger().toNanos(),
+            config.getDeliveryTimeout().toNanos(),
+            config.getBufferBytes(),
+            new MetricCounters());
+    failureLog = new FailureLog(context.counters());
+    cluster =
+        Cluster.create(
+            context, network, parseAddresses(config.getBootstrapServers()), this::handleMapChange);
+    pipeline = new WritePipeline(context, cluster, dispatcher, failureLog);
+    operations = new Operations(context, cluster.locator());
+    reader = new RowReader(context, cluster, operations);
+    admin = new AsyncAdmin(context, cluster, operations);
+  }
+
+  /**
+   * Parses {@code host:port,host:port}.
+   *
+   * @throws IllegalArgumentException if an address is malformed or there is none
+   */
+  public static List<Address> parseAddresses(String text) {
+    List<Address> addresses =
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(text)
+            .map(Address::parse)
+            .toList();
+    checkArgument(
+        !addresses.isEmpty(), "bootstrapServers='%s' must have the form host:port,host:port", text);
+    return addresses;
+  }
+
+  /**
+   * Accepts {@code mutation} even if the buffer is full. The caller must then wait for {@link
+   * #whenWritable} before it writes again.
+   */
+  public CompletableFuture<WriteResult> write(Mutation mutation) {
+    return addWrite(mutation, true);
+  }
+
+  /** Accepts {@code mutation}, or fails it as not applied if the buffer is full. */
+  public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
+    return addWrite(mutation, false);
+  }
+
+  /** Returns a future that completes, on the loop, when the buffer is within its capacity. */
+  public CompletableFuture<Void> whenWritable() {
+    return pipeline.getBuffer().whenWritable();
+  }
+
+  /** Adds to {@link ClientMetrics#getBlockedTimeNanos}. */
+  public void recordBlockedTime(long blockedNanos) {
+    context.counters().blockedTimeNanos.addAndGet(blockedNanos);
+  }
+
+  /** Completes after the futures of all earlier writes, or fails with {@link FlushException}. */
+  public CompletableFuture<Void> flush() {
+    synchronized (operations) {
+      // Closing flushes too, and its outcome covers every write that was accepted.
+      return operations.isClosed()
+          ? closed.copy()
+          : operations.submit(this::startFlush, dispatcher);
+    }
+  }
+
+  public CompletableFuture<Optional<Row>> get(String table, byte[] rowKey) {
+    return operations.submit(prepareGet(table, rowKey), dispatcher);
+  }
+
+  /** Like {@link #get}, but completes on the loop: for a caller that only waits for the future. */
+  public CompletableFuture<Optional<Row>> getOnLoop(String table, byte[] rowKey) {
+    return operations.submit(prepareGet(table, rowKey));
+  }
+
+  /** Reads the first rows of {@code [startKey, endKey)} that lie in one range. */
+  public CompletableFuture<RowPage> scanPage(
+      String table, byte[] startKey, byte[] endKey, int rowLimit) {
+    return operations.submit(
+        prepareScan(table, startKey, endKey, rowLimit, Integer.MAX_VALUE), dispatcher);
+  }
+
+  /**
+   * Like {@link #scanPage}, but completes on the loop. The page ends at about {@code byteLimit}.
+   */
+  public CompletableFuture<RowPage> scanPageOnLoop(
+      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+    return operations.submit(prepareScan(table, startKey, endKey, rowLimit, byteLimit));
+  }
+
+  public CompletableFuture<WriteStatus> resolve(WriteException failure) {
+    if (!(failure.getNonce() instanceof UnknownWrite unknown)) {
+      return CompletableFuture.completedFuture(failure.getStatus());
+    }
+    checkArgument(
+        pipeline.isOwnerOf(unknown),
+        "resolve needs the client that made the %s",
+        failure.getMutation());
+    return operations.submit(() -> pipeline.resolve(unknown, failure.getMutation()), dispatcher);
+  }
+
+  public AsyncAdmin getAdmin() {
+    return admin;
+  }
+
+  public ClientMetrics getMetrics() {
+    return context.counters();
+  }
+
+  /**
+   * Refuses new work, waits up to {@code timeout} for pending writes, fails the rest and closes the
+   * connections. Only the first call's future reports failed writes, as a {@link FlushException}.
+   */
+  public CompletableFuture<Void> close(Duration timeout) {
+    checkArgument(!timeout.isNegative(), "timeout=%s must not be negative", timeout);
+    pipeline.getBuffer().close();
+    if (!operations.close()) {
+      return closed.exceptionally(failure -> null);
+    }
+    long timeoutNanos = Math.min(NANOSECONDS.convert(timeout), 2 * context.deliveryTimeoutNanos());
+    EventLoop loop = context.loop();
+    loop.execute(
+        () -> {
+          EventLoop.Timer timer = loop.schedule(timeoutNanos, () -> stop(timeout));
+          pipeline.flush(
+              () -> {
+                timer.cancel();
+                if (!isStopped) {
+                  loop.execute(() -> stop(timeout));
+                }
+              });
+        });
+    return closed.copy();
+  }
+
+  private void stop(Duration timeout) {
+    isStopped = true;
+    pipeline.close("the client was closed with timeout=" + timeout);
+    operations.stop();
+    cluster.locator().close();
+    cluster.channels().disconnectAll();
+    dispatcher.dispatch(closed, null, failureLog.takeReport());
+  }
+
+  private CompletableFuture<WriteResult> addWrite(Mutation mutation, boolean mayExceedCapacity) {
+    PendingWrite write;
+    try {
+      write = MutationEncoder.encode(requireNonNull(mutation, "mutation"));
+    } catch (IllegalArgumentException e) {
+      return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    }
+    return switch (pipeline.getBuffer().add(write, mayExceedCapacity)) {
+      case ACCEPTED -> write;
+      case FULL ->
+          refuseWrite(
+              mutation,
+              ErrorCode.BUFFER_FULL,
+              "buffer_bytes=" + context.bufferBytes() + " is full");
+      case CLOSED -> refuseWrite(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
+    };
+  }
+
+  private CompletableFuture<WriteResult> refuseWrite(
+      Mutation mutation, ErrorCode code, String reason) {
+    WriteException failure =
+        new WriteException(WriteStatus.NOT_APPLIED, code, mutation, reason, null);
+    failureLog.add(failure);
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<Void> startFlush() {
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    pipeline.flush(
+        () -> {
+          FlushException report = failureLog.takeReport();
+          if (report == null) {
+            flushed.complete(null);
+          } else {
+            flushed.completeExceptionally(report);
+          }
+        });
+    return flushed;
+  }
+
+  private Supplier<CompletableFuture<Optional<Row>>> prepareGet(String table, byte[] rowKey) {
+    requireNonNull(table, "table");
+    byte[] key = rowKey.clone();
+    try {
+      MutationEncoder.checkRowKey(key);
+    } catch (IllegalArgumentException e) {
+      String message = "get of table=" + table + ": " + e.getMessage();
+      return () ->
+          CompletableFuture.failedFuture(
+              new RowshardException(ErrorCode.INVALID_ARGUMENT, message));
+    }
+    long deadlineNanos = operations.computeDeadlineNanos();
+    return () -> reader.get(table, key, deadlineNanos);
+  }
+
+  private Supplier<CompletableFuture<RowPage>> prepareScan(
+      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+    requireNonNull(table, "table");
+    checkArgument(rowLimit > 0, "rowLimit=%s must be positive", rowLimit);
+    byte[] start = startKey.clone();
+    byte[] end = endKey.clone();
+    long deadlineNanos = operations.computeDeadlineNanos();
+    return () -> reader.scanPage(table, start, end, rowLimit, byteLimit, deadlineNanos);
+  }
+
+  private void handleMapChange() {
+    pipeline.handleMapChange();
+    operations.handleMapChange();
+  }
+}

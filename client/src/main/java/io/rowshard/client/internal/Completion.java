@@ -1,0 +1,27 @@
+package io.rowshard.client.internal;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A future that users see. {@link CallbackDispatcher} completes it, off the event loop. */
+class Completion<T> extends CompletableFuture<T> {
+  /** Guarded by the dispatcher's lock. */
+  @Nullable Completion<?> nextCompletion;
+
+  private @Nullable T value;
+  private @Nullable Throwable failure;
+
+  final void setOutcome(@Nullable T value, @Nullable Throwable failure) {
+    this.value = value;
+    this.failure = failure;
+  }
+
+  /** Completes the future, and so runs its callbacks on this thread. */
+  final void deliverOutcome() {
+    if (failure == null) {
+      complete(value);
+    } else {
+      completeExceptionally(failure);
+    }
+  }
+}

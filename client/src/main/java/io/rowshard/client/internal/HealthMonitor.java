@@ -1,0 +1,204 @@
+package io.rowshard.client.internal;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells a slow server from a busy cluster, and keeps a slow server from filling the buffer.
+ *
+ * <p>A server is a <em>suspect</em> while a request to it has failed or is late; the client then
+ * watches the map. An <em>unhealthy</em> server's rows are refused beyond its share, an equal part
+ * of half the buffer. A server is unhealthy at once if its port is closed, and otherwise after a
+ * stall. The stall may be short if the application writes at a steady pace and other servers answer
+ * promptly. It must be long under a bulk load, where blocking the writer is the right response.
+ */
+final class HealthMonitor {
+  /** A server that has this many bytes waiting is under a bulk load. */
+  private static final long BULK_BYTES = 4 << 20;
+
+  /** How long a client counts as a bulk loader after healthy servers blocked it. */
+  private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(10);
+
+  /** A range that refuses, as under memory pressure, gets this many times longer than silence. */
+  private static final int REFUSAL_FACTOR = 5;
+
+  private static final int CHECKS_PER_LATE_PERIOD = 8;
+
+  private final ClientContext context;
+  private final Locator locator;
+  private final WriteLedger ledger;
+  private final long lateNanos;
+  private final BufferShare.UnhealthyTotal unhealthyTotal = new BufferShare.UnhealthyTotal();
+  private final BufferShare refusingRanges = new BufferShare(unhealthyTotal);
+
+  /** Requests in sending order, until they finish or become late. */
+  private final ArrayDeque<WriteCall> recentCalls = new ArrayDeque<>();
+
+  private final Set<ServerQueue> suspects = new LinkedHashSet<>();
+  private final Set<ServerQueue> unhealthyServers = new LinkedHashSet<>();
+  private long nextSuspectCheckNanos;
+  private long lastPromptReplyNanos;
+  private long bulkUntilNanos;
+  private boolean needsShedding;
+
+  HealthMonitor(ClientContext context, Locator locator, WriteLedger ledger) {
+    this.context = context;
+    this.locator = locator;
+    this.ledger = ledger;
+    lateNanos = context.tuning().lateNanos();
+    refusingRanges.setUnhealthy(true);
+  }
+
+  BufferShare createShare() {
+    return new BufferShare(unhealthyTotal);
+  }
+
+  /** Returns whether new rows may have to be refused, and so must reach the loop at once. */
+  boolean isCapping() {
+    return unhealthyTotal.sizeBytes > 0;
+  }
+
+  /** Fails {@code write}, the newest of its queue, if an unhealthy share cannot hold it. */
+  void enforceShare(PendingWrite write) {
+    RangeQueue queue = write.queue;
+    if (queue == null || !queue.getShare().isUnhealthy() || write.unansweredCount > 0) {
+      return;
+    }
+    long totalLimitBytes = context.bufferBytes() / 2;
+    long shareLimitBytes = totalLimitBytes / Math.max(1, unhealthyServers.size());
+    if (unhealthyTotal.sizeBytes > totalLimitBytes
+        || queue.getShare().getSizeBytes() > shareLimitBytes) {
+      ledger.fail(
+          write,
+          ErrorCode.BUFFER_FULL,
+          "server=%s is slow or unavailable, and its share of buffer_bytes=%d is full"
+              .formatted(queue.server, context.bufferBytes()));
+    }
+  }
+
+  void recordCall(WriteCall call) {
+    recentCalls.add(call);
+  }
+
+  void recordReply(ServerQueue server, long nowNanos) {
+    if (server.lastLatencyNanos < lateNanos / 2) {
+      lastPromptReplyNanos = nowNanos;
+    }
+    if (!suspects.isEmpty() && suspects.contains(server)) {
+      assessServer(server, nowNanos);
+    }
+  }
+
+  void recordFailure(ServerQueue server, long nowNanos) {
+    suspects.add(server);
+    assessServer(server, nowNanos);
+  }
+
+  /** Records that a range made no progress; {@code isMapStale} if it may have a new owner. */
+  void recordRefusal(RangeQueue queue, boolean isMapStale, long nowNanos) {
+    long stallNanos = nowNanos - queue.firstRefusalNanos;
+    if (isMapStale || stallNanos >= context.tuning().unhealthyNanos()) {
+      locator.watch();
+    }
+    if (queue.getShare() != refusingRanges
+        && (stallNanos >= REFUSAL_FACTOR * context.tuning().unhealthyNanos()
+            || isLateAmongPeers(stallNanos, queue.server.share, nowNanos))) {
+      queue.setShare(refusingRanges);
+      needsShedding = true;
+    }
+  }
+
+  /** Records that the buffer was full. */
+  void recordBackpressure(long nowNanos) {
+    if (nowNanos < bulkUntilNanos || (suspects.isEmpty() && !isCapping())) {
+      bulkUntilNanos = nowNanos + BULK_MEMORY_NANOS;
+    }
+  }
+
+  /** Finds late requests, reassesses the suspects, and sheds what exceeds their shares. */
+  void check(long nowNanos) {
+    for (WriteCall call; (call = recentCalls.peek()) != null; recentCalls.remove()) {
+      if (!call.isFinished) {
+        if (nowNanos - call.sendNanos < lateNanos) {
+          break;
+        }
+        suspects.add(call.server);
+      }
+    }
+    if (!suspects.isEmpty() && nowNanos >= nextSuspectCheckNanos) {
+      nextSuspectCheckNanos = nowNanos + lateNanos / CHECKS_PER_LATE_PERIOD;
+      List.copyOf(suspects).forEach(server -> assessServer(server, nowNanos));
+    }
+    if (needsShedding) {
+      needsShedding = false;
+      shedExcess();
+    }
+  }
+
+  /** Returns when {@link #check} has work next, or {@link Long#MAX_VALUE}. */
+  long getNextCheckNanos() {
+    return Math.min(
+        suspects.isEmpty() ? Long.MAX_VALUE : nextSuspectCheckNanos,
+        recentCalls.isEmpty() ? Long.MAX_VALUE : recentCalls.element().sendNanos + lateNanos);
+  }
+
+  private void assessServer(ServerQueue server, long nowNanos) {
+    long stallNanos = server.getStallNanos(nowNanos);
+    boolean hasWrites = server.share.getSizeBytes() > 0;
+    if (!hasWrites && server.calls.isEmpty()) {
+      server.clearFailures();
+    } else if (server.failureCount > 0 || stallNanos >= lateNanos) {
+      if (server.channel != null) {
+        locator.avoid(server.channel.getAddress());
+      }
+      if (hasWrites) {
+        locator.watch();
+      }
+      setUnhealthy(
+          server,
+          (server.lastFailure != null && RpcException.getCode(server.lastFailure) == Code.REFUSED)
+              || stallNanos >= context.tuning().unhealthyNanos()
+              || isLateAmongPeers(stallNanos, server.share, nowNanos));
+      return;
+    }
+    suspects.remove(server);
+    setUnhealthy(server, false);
+  }
+
+  private boolean isLateAmongPeers(long stallNanos, BufferShare share, long nowNanos) {
+    return stallNanos >= lateNanos
+        && nowNanos - lastPromptReplyNanos < lateNanos + context.lingerNanos()
+        && lastPromptReplyNanos > nowNanos - stallNanos + lateNanos / 2
+        && nowNanos >= bulkUntilNanos
+        && share.getSizeBytes() < BULK_BYTES;
+  }
+
+  private void setUnhealthy(ServerQueue server, boolean isUnhealthy) {
+    if (isUnhealthy ? unhealthyServers.add(server) : unhealthyServers.remove(server)) {
+      server.share.setUnhealthy(isUnhealthy);
+      needsShedding |= isUnhealthy;
+      context.counters().unhealthyServers =
+          unhealthyServers.stream()
+              .filter(unhealthy -> unhealthy.channel != null)
+              .map(ServerQueue::toString)
+              .toList();
+    }
+  }
+
+  /** Refuses the newest rows that were accepted before their server turned out to be unhealthy. */
+  private void shedExcess() {
+    PendingWrite write = ledger.getNewest();
+    while (write != null && unhealthyTotal.sizeBytes > context.bufferBytes() / 2) {
+      PendingWrite previous = write.previous;
+      enforceShare(write);
+      write = previous;
+    }
+  }
+}

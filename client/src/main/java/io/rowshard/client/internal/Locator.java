@@ -1,0 +1,315 @@
+package io.rowshard.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the {@link LocationCache} as fresh as the client's work requires, with one map request at a
+ * time. An error never evicts a route, and nothing is fetched while writes and reads succeed.
+ */
+final class Locator {
+  /** Spreads the long polls of clients that notice the same failure. */
+  private static final long WATCH_JITTER_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The answers after which the clock estimate is used although no server agrees with it. */
+  private static final int MAX_CLOCK_ANSWERS = 4;
+
+  /**
+   * A caller that needs a map at least as recent as its call.
+   *
+   * @param table the table whose routes it needs, if any
+   */
+  private record Waiter(
+      @Nullable String table,
+      long startNanos,
+      long deadlineNanos,
+      CompletableFuture<Void> future) {}
+
+  /** One request and the further pages of its answer. */
+  private record Fetch(
+      RpcChannel channel, GetMapRequest request, long startNanos, MapUpdate.Builder pages) {
+    boolean isLongPoll() {
+      return request.getWaitMillis() > 0;
+    }
+  }
+
+  private final ClientContext context;
+  private final LocationCache cache;
+  private final ServerChannels channels;
+  private final ClusterClock clock;
+  private final Runnable changeListener;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private @Nullable Fetch fetch;
+  private EventLoop.@Nullable Timer timer;
+  private @Nullable Address lastSource;
+  private String lastFailure = "no server has answered";
+  private long minVersion;
+  private int answerCount;
+  private int retryCount;
+  private int timeoutCount;
+  private boolean isWatchRequested;
+  private boolean isClosed;
+
+  Locator(
+      ClientContext context,
+      LocationCache cache,
+      ServerChannels channels,
+      ClusterClock clock,
+      Runnable changeListener) {
+    this.context = context;
+    this.cache = cache;
+    this.channels = channels;
+    this.clock = clock;
+    this.changeListener = changeListener;
+  }
+
+  /** Returns the cached routes of {@code table}, or null if it needs a {@link #refresh}. */
+  @Nullable TableRoutes getRoutes(String table) {
+    return isClockKnown() ? cache.getRoutes(table) : null;
+  }
+
+  /**
+   * Fetches the map, with the routes of {@code table} unless that is null. The future fails with
+   * {@link Code#NOT_FOUND} or {@link Code#PERMISSION_DENIED}, or with {@link Code#TIMEOUT} some
+   * time after {@code deadlineNanos}.
+   */
+  CompletableFuture<Void> refresh(@Nullable String table, long deadlineNanos) {
+    Waiter waiter =
+        new Waiter(table, context.getNowNanos(), deadlineNanos, new CompletableFuture<>());
+    waiters.add(waiter);
+    if (fetch != null && fetch.isLongPoll()) {
+      fetch = null;
+    }
+    scheduleFetch(0);
+    return waiter.future();
+  }
+
+  /** Makes later refreshes wait for a map that reflects an administrative command. */
+  void requireVersion(long version) {
+    minVersion = Math.max(minVersion, version);
+  }
+
+  /** Waits once for a map change, with a long poll. Callers repeat this while they are stalled. */
+  void watch() {
+    if (fetch == null) {
+      isWatchRequested = true;
+      scheduleFetch(context.loop().getRandom().nextLong(WATCH_JITTER_NANOS));
+    }
+  }
+
+  /** Stops relying on a server that failed or is late. */
+  void avoid(Address address) {
+    channels.avoid(address);
+    if (fetch != null && fetch.isLongPoll() && fetch.channel().getAddress().equals(address)) {
+      boolean hasAlternative = !channels.chooseChannel(address).getAddress().equals(address);
+      if (hasAlternative
+          && context.getNowNanos() - fetch.startNanos() > context.tuning().lateNanos()) {
+        fetch = null;
+      }
+    }
+  }
+
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  void close() {
+    isClosed = true;
+    fetch = null;
+    waiters.clear();
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private boolean isClockKnown() {
+    return clock.isConfirmed() || answerCount >= MAX_CLOCK_ANSWERS;
+  }
+
+  private void scheduleFetch(long delayNanos) {
+    if (fetch == null && timer == null && !isClosed) {
+      timer = context.loop().schedule(delayNanos, this::startFetch);
+    }
+  }
+
+  private void startFetch() {
+    timer = null;
+    if (waiters.isEmpty() && !isWatchRequested) {
+      return;
+    }
+    isWatchRequested = false;
+    GetMapRequest.Builder request = GetMapRequest.newBuilder();
+    Set<String> missingTables = findMissingTables();
+    if (missingTables.isEmpty()) {
+      request.setVersion(cache.getOldestVersion()).addAllTableNames(cache.getCachedTableNames());
+    } else {
+      request.addAllTableNames(missingTables);
+    }
+    if (waiters.isEmpty()) {
+      request.setWaitMillis((int) NANOSECONDS.toMillis(context.tuning().longPollNanos()));
+    }
+    RpcChannel channel = channels.chooseChannel(lastSource);
+    lastSource = channel.getAddress();
+    fetch = new Fetch(channel, request.build(), context.getNowNanos(), MapUpdate.newBuilder());
+    requestPage(fetch, fetch.request());
+  }
+
+  /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
+  private Set<String> findMissingTables() {
+    Set<String> missingTables = new LinkedHashSet<>();
+    for (Waiter waiter : waiters) {
+      String table = waiter.table();
+      if (table != null
+          && cache.getRoutes(table) == null
+          && (cache.getVersion() == 0 || cache.getTable(table) != null)) {
+        missingTables.add(table);
+      }
+    }
+    return missingTables;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Detects a fetch that was abandoned.
+  private void requestPage(Fetch current, GetMapRequest request) {
+    context.counters().locationRequestCount.incrementAndGet();
+    long timeoutNanos =
+        MILLISECONDS.toNanos(request.getWaitMillis())
+            + context.getRequestTimeoutNanos(timeoutCount) / 2;
+    context
+        .loop()
+        .observe(
+            current.channel().call(Methods.GET_MAP, request, timeoutNanos),
+            response -> {
+              if (fetch == current) {
+                handlePage(current, response);
+              }
+            },
+            failure -> {
+              if (fetch == current) {
+                handleFailure(current, failure);
+              }
+            });
+  }
+
+  private void handlePage(Fetch current, GetMapResponse response) {
+    MapUpdate page = response.getMap();
+    current.pages().mergeFrom(page);
+    if (!page.getComplete()) {
+      requestPage(
+          current,
+          current.request().toBuilder().setVersion(page.getVersion()).clearWaitMillis().build());
+      return;
+    }
+    fetch = null;
+    timeoutCount = 0;
+    answerCount++;
+    // A server that has just started, or lost the coordinators, may be behind this client.
+    boolean isCurrent = page.getVersion() > 0 && page.getVersion() >= cache.getVersion();
+    boolean isChanged =
+        isCurrent && cache.apply(current.request().getTableNamesList(), current.pages().build());
+    sampleClock(current, response.getWallClockMillis());
+    if (isChanged) {
+      changeListener.run();
+    }
+    boolean isUsable = isCurrent && cache.getVersion() >= minVersion && isClockKnown();
+    lastFailure = "the map of server=" + lastSource + " is at version " + page.getVersion();
+    settleWaiters(waiter -> isUsable && settleWaiter(waiter, current));
+    if (waiters.isEmpty()) {
+      retryCount = 0;
+    } else {
+      boolean isProgress = isCurrent && waiters.get(0).startNanos() > current.startNanos();
+      retryCount = isProgress ? 0 : retryCount + 1;
+      scheduleFetch(
+          isProgress ? 0 : Backoff.computeAfterRefusal(context.loop().getRandom(), retryCount, 0));
+    }
+  }
+
+  private void sampleClock(Fetch current, long wallClockMillis) {
+    Address source = current.channel().getAddress();
+    // A bootstrap address may be another name of a server, which must not get two votes or sockets.
+    boolean isAlias = !cache.containsServer(source);
+    if (!isAlias || clock.agreesWith(wallClockMillis)) {
+      clock.addSample(source, wallClockMillis, context.getNowNanos() - current.startNanos());
+    }
+    if (isAlias) {
+      current.channel().disconnect();
+    }
+  }
+
+  /** Completes the waiter, and returns true, if {@code current} has answered it. */
+  private boolean settleWaiter(Waiter waiter, Fetch current) {
+    long freshnessNanos = current.startNanos() - waiter.startNanos();
+    String table = waiter.table();
+    if (freshnessNanos < 0) {
+      return false;
+    }
+    if (table == null
+        || (cache.getRoutes(table) != null
+            && current.request().getTableNamesList().contains(table))) {
+      waiter.future().complete(null);
+      return true;
+    }
+    if (cache.getTable(table) == null && freshnessNanos >= context.tuning().tableGraceNanos()) {
+      waiter
+          .future()
+          .completeExceptionally(
+              new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
+      return true;
+    }
+    return false;
+  }
+
+  private void handleFailure(Fetch current, IOException failure) {
+    fetch = null;
+    lastFailure = String.valueOf(failure.getMessage());
+    channels.avoid(current.channel().getAddress());
+    Code code = RpcException.getCode(failure);
+    if (code == Code.TIMEOUT) {
+      timeoutCount++;
+    }
+    // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
+    boolean isDenied =
+        code == Code.PERMISSION_DENIED || failure.getCause() instanceof SSLHandshakeException;
+    RpcException denial = new RpcException(Code.PERMISSION_DENIED, lastFailure);
+    settleWaiters(waiter -> isDenied && waiter.future().completeExceptionally(denial));
+    isWatchRequested |= current.isLongPoll() && retryCount == 0;
+    scheduleFetch(Backoff.computeAfterFailure(context.loop().getRandom(), retryCount++));
+  }
+
+  /** Removes the waiters that {@code settle} completes, and those that have expired. */
+  private void settleWaiters(Predicate<Waiter> settle) {
+    List<Waiter> candidates = List.copyOf(waiters);
+    waiters.clear();
+    List<Waiter> remaining = new ArrayList<>();
+    for (Waiter waiter : candidates) {
+      if (settle.test(waiter)) {
+        continue;
+      }
+      if (context.getNowNanos() < waiter.deadlineNanos()) {
+        remaining.add(waiter);
+      } else {
+        waiter.future().completeExceptionally(new RpcException(Code.TIMEOUT, lastFailure));
+      }
+    }
+    // A completed waiter's callback may have added new ones, and scheduled a fetch for them.
+    waiters.addAll(0, remaining);
+  }
+}

@@ -1,0 +1,89 @@
+package io.rowshard.client.internal;
+
+import io.rowshard.client.ClientMetrics;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The counters behind {@link ClientMetrics}. Thread-safe. */
+final class MetricCounters implements ClientMetrics {
+  final AtomicLong writeRequestCount = new AtomicLong();
+  final AtomicLong locationRequestCount = new AtomicLong();
+  final AtomicLong readRequestCount = new AtomicLong();
+  final AtomicLong sentRowCount = new AtomicLong();
+  final AtomicLong retriedRowCount = new AtomicLong();
+  final AtomicLong savedRowCount = new AtomicLong();
+  final AtomicLong notAppliedRowCount = new AtomicLong();
+  final AtomicLong unknownRowCount = new AtomicLong();
+  final AtomicLong queueTimeNanos = new AtomicLong();
+  final AtomicLong requestTimeNanos = new AtomicLong();
+  final AtomicLong blockedTimeNanos = new AtomicLong();
+  volatile List<String> unhealthyServers = List.of();
+
+  /** Written under the lock of {@link WriteBuffer}. */
+  final AtomicLong bufferedBytes = new AtomicLong();
+
+  @Override
+  public long getWriteRequestCount() {
+    return writeRequestCount.get();
+  }
+
+  @Override
+  public long getLocationRequestCount() {
+    return locationRequestCount.get();
+  }
+
+  @Override
+  public long getReadRequestCount() {
+    return readRequestCount.get();
+  }
+
+  @Override
+  public long getSentRowCount() {
+    return sentRowCount.get();
+  }
+
+  @Override
+  public long getRetriedRowCount() {
+    return retriedRowCount.get();
+  }
+
+  @Override
+  public long getSavedRowCount() {
+    return savedRowCount.get();
+  }
+
+  @Override
+  public long getNotAppliedRowCount() {
+    return notAppliedRowCount.get();
+  }
+
+  @Override
+  public long getUnknownRowCount() {
+    return unknownRowCount.get();
+  }
+
+  @Override
+  public long getQueueTimeNanos() {
+    return queueTimeNanos.get();
+  }
+
+  @Override
+  public long getRequestTimeNanos() {
+    return requestTimeNanos.get();
+  }
+
+  @Override
+  public long getBlockedTimeNanos() {
+    return blockedTimeNanos.get();
+  }
+
+  @Override
+  public long getBufferedBytes() {
+    return bufferedBytes.get();
+  }
+
+  @Override
+  public List<String> getUnhealthyServers() {
+    return unhealthyServers;
+  }
+}

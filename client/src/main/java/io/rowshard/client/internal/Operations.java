@@ -1,0 +1,137 @@
+package io.rowshard.client.internal;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.RowshardException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Admits work from any thread to the loop until the client closes, and tracks its operations. */
+final class Operations {
+  private static final int MAX_OUTSTANDING_COUNT = 1 << 16;
+
+  private final ClientContext context;
+  private final Locator locator;
+  private final Set<Operation<?>> running = new LinkedHashSet<>();
+  private boolean isStopped;
+
+  // Guarded by this.
+  private int outstandingCount;
+  private boolean isClosed;
+
+  Operations(ClientContext context, Locator locator) {
+    this.context = context;
+    this.locator = locator;
+  }
+
+  /**
+   * Runs {@code task} on the loop, and completes the result there like the future that it returns.
+   * The result fails at once if the client is closed or overloaded. Thread-safe.
+   */
+  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    return submit(task, result, (value, failure) -> completeDirectly(result, value, failure));
+  }
+
+  /** Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop. */
+  <T> CompletableFuture<T> submit(
+      Supplier<CompletableFuture<T>> task, CallbackDispatcher dispatcher) {
+    Completion<T> result = new Completion<>();
+    return submit(task, result, (value, failure) -> dispatcher.dispatch(result, value, failure));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
+  private synchronized <T> CompletableFuture<T> submit(
+      Supplier<CompletableFuture<T>> task,
+      CompletableFuture<T> result,
+      BiConsumer<T, @Nullable Throwable> completer) {
+    if (isClosed) {
+      result.completeExceptionally(createClosedException());
+    } else if (outstandingCount == MAX_OUTSTANDING_COUNT) {
+      result.completeExceptionally(
+          new RowshardException(
+              ErrorCode.BUFFER_FULL,
+              MAX_OUTSTANDING_COUNT + " asynchronous calls are outstanding"));
+    } else {
+      outstandingCount++;
+      context
+          .loop()
+          .execute(
+              () ->
+                  task.get()
+                      .whenComplete(
+                          (value, failure) -> {
+                            decrementOutstandingCount();
+                            completer.accept(
+                                value,
+                                failure instanceof CompletionException
+                                    ? failure.getCause()
+                                    : failure);
+                          }));
+    }
+    return result;
+  }
+
+  private synchronized void decrementOutstandingCount() {
+    outstandingCount--;
+  }
+
+  private static <T> void completeDirectly(
+      CompletableFuture<T> future, T value, @Nullable Throwable failure) {
+    if (failure == null) {
+      future.complete(value);
+    } else {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  /** Admits no more tasks, and returns false if that was so already. Thread-safe. */
+  synchronized boolean close() {
+    boolean wasOpen = !isClosed;
+    isClosed = true;
+    return wasOpen;
+  }
+
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns the deadline of a call that starts now. Thread-safe. */
+  long computeDeadlineNanos() {
+    return context.getNowNanos() + context.deliveryTimeoutNanos();
+  }
+
+  <T> CompletableFuture<T> start(
+      Supplier<String> description, long deadlineNanos, Consumer<Operation<T>> attempt) {
+    if (isStopped) {
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    Operation<T> operation = new Operation<>(context, locator, description, deadlineNanos, attempt);
+    running.add(operation);
+    CompletableFuture<T> result =
+        operation.getResult().whenComplete((value, failure) -> running.remove(operation));
+    operation.startAttempt();
+    return result;
+  }
+
+  void handleMapChange() {
+    List.copyOf(running).forEach(Operation::handleMapChange);
+  }
+
+  void stop() {
+    isStopped = true;
+    for (Operation<?> operation : List.copyOf(running)) {
+      operation.fail(ErrorCode.CLIENT_CLOSED, "the client was closed");
+    }
+  }
+
+  private static RowshardException createClosedException() {
+    return new RowshardException(ErrorCode.CLIENT_CLOSED, "the client is closed");
+  }
+}

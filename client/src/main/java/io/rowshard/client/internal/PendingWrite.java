@@ -1,0 +1,99 @@
+package io.rowshard.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.client.Mutation;
+import io.rowshard.client.WriteResult;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sequenced operation from its encoding to its outcome. It is also the future that the user
+ * holds and a node of two lists, so a write allocates only this object and its encoding.
+ */
+final class PendingWrite extends Completion<WriteResult> {
+  /** The buffer bytes charged for a write beyond its encoding. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  private static final byte[] RELEASED = new byte[0];
+
+  final MutationType type;
+  final int columnCount;
+
+  /** For a resolve, the write that it asks about. */
+  final @Nullable UnknownWrite resolveTarget;
+
+  long sequence;
+  long enqueueNanos;
+
+  /** The deadline on the servers' clock. Zero until the first attempt fixes it. */
+  long deadlineMillis;
+
+  int attemptCount;
+
+  /** The attempts that may have reached a memtable, or still may. */
+  int unansweredCount;
+
+  /** Neighbors among all pending writes, in sequence order. */
+  @Nullable PendingWrite previous;
+
+  @Nullable PendingWrite next;
+
+  /** Neighbors in {@link #queue}. */
+  @Nullable PendingWrite previousInRange;
+
+  @Nullable PendingWrite nextInRange;
+  @Nullable RangeQueue queue;
+
+  private @Nullable Mutation mutation;
+  private byte[] encoding;
+
+  PendingWrite(
+      MutationType type,
+      int columnCount,
+      Mutation mutation,
+      byte[] encoding,
+      @Nullable UnknownWrite resolveTarget) {
+    this.type = type;
+    this.columnCount = columnCount;
+    this.mutation = mutation;
+    this.encoding = encoding;
+    this.resolveTarget = resolveTarget;
+  }
+
+  /** Returns the user's mutation, whose arrays may have changed since it was encoded. */
+  Mutation getMutation() {
+    return requireNonNull(mutation);
+  }
+
+  /** Returns the {@link MutationView} encoding, with zero for the sequence and the deadline. */
+  byte[] getEncoding() {
+    return encoding;
+  }
+
+  int getSizeBytes() {
+    return encoding.length + OVERHEAD_BYTES;
+  }
+
+  int getKeyLength() {
+    int offset = MutationView.KEY_LENGTH_OFFSET;
+    return (encoding[offset] & 0xFF) << Byte.SIZE | (encoding[offset + 1] & 0xFF);
+  }
+
+  byte[] copyKey() {
+    return Arrays.copyOfRange(
+        encoding, MutationView.HEADER_BYTES, MutationView.HEADER_BYTES + getKeyLength());
+  }
+
+  boolean isFinished() {
+    return mutation == null;
+  }
+
+  /** Drops the data, which a user who keeps the future would otherwise retain. */
+  void markFinished() {
+    mutation = null;
+    encoding = RELEASED;
+  }
+}

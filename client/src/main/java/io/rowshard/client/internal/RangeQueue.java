@@ -1,0 +1,122 @@
+package io.rowshard.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending writes of one range at one location, in sequence order. It exists only while the
+ * range has pending or unknown writes. When the location changes, the writes move to a new queue,
+ * and whatever still refers to this one finds it empty.
+ */
+final class RangeQueue {
+  final String table;
+  final int tableId;
+  final long rangeId;
+  final int epoch;
+  final ServerQueue server;
+
+  /** Whether the queue is in its server's ready list, in a request, or backing off. */
+  boolean isBusy;
+
+  /** The number of this queue's writes in the one request that holds it. */
+  int sentCount;
+
+  int refusalCount;
+  long firstRefusalNanos;
+  @Nullable String lastRefusal;
+
+  private @Nullable PendingWrite head;
+  private @Nullable PendingWrite tail;
+  private long sizeBytes;
+  private BufferShare share;
+  private @Nullable Long2ObjectSortedMap<UnknownWrite> unknownWrites;
+
+  RangeQueue(String table, int tableId, long rangeId, int epoch, ServerQueue server) {
+    this.table = table;
+    this.tableId = tableId;
+    this.rangeId = rangeId;
+    this.epoch = epoch;
+    this.server = server;
+    this.share = server.share;
+  }
+
+  @Nullable PendingWrite getHead() {
+    return head;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  BufferShare getShare() {
+    return share;
+  }
+
+  /** Charges this queue's bytes to {@code newShare} from now on. */
+  void setShare(BufferShare newShare) {
+    share.add(-sizeBytes);
+    share = newShare;
+    share.add(sizeBytes);
+  }
+
+  void add(PendingWrite write) {
+    write.queue = this;
+    write.previousInRange = tail;
+    if (tail == null) {
+      head = write;
+    } else {
+      tail.nextInRange = write;
+    }
+    tail = write;
+    addBytes(write.getSizeBytes());
+  }
+
+  void remove(PendingWrite write) {
+    if (write.previousInRange == null) {
+      head = write.nextInRange;
+    } else {
+      write.previousInRange.nextInRange = write.nextInRange;
+    }
+    if (write.nextInRange == null) {
+      tail = write.previousInRange;
+    } else {
+      write.nextInRange.previousInRange = write.previousInRange;
+    }
+    write.previousInRange = null;
+    write.nextInRange = null;
+    write.queue = null;
+    addBytes(-write.getSizeBytes());
+  }
+
+  private void addBytes(long deltaBytes) {
+    sizeBytes += deltaBytes;
+    share.add(deltaBytes);
+  }
+
+  /** Returns, in sequence order, the writes whose outcomes requests must not acknowledge. */
+  Collection<UnknownWrite> getUnknownWrites() {
+    return unknownWrites == null ? List.of() : unknownWrites.values();
+  }
+
+  void addUnknownWrite(UnknownWrite write) {
+    if (unknownWrites == null) {
+      unknownWrites = new Long2ObjectAVLTreeMap<>();
+    }
+    unknownWrites.put(write.sequence, write);
+    write.queue = this;
+  }
+
+  void removeUnknownWrite(UnknownWrite write) {
+    requireNonNull(unknownWrites).remove(write.sequence);
+    write.queue = null;
+  }
+
+  boolean isUnused() {
+    return !isBusy && head == null && getUnknownWrites().isEmpty();
+  }
+}

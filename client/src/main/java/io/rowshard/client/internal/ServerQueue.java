@@ -1,0 +1,84 @@
+package io.rowshard.client.internal;
+
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The write state of one server: its ready ranges, requests in flight and recent failures. */
+final class ServerQueue {
+  /** Null for the stand-in owner of ranges that are unassigned or not located yet. */
+  final @Nullable RpcChannel channel;
+
+  final BufferShare share;
+  final ArrayDeque<RangeQueue> readyRanges = new ArrayDeque<>(2);
+
+  /** In sending order. */
+  final ArrayDeque<WriteCall> calls = new ArrayDeque<>(2);
+
+  long inFlightBytes;
+
+  // Of the writes that became ready since readyRanges was last empty.
+  long readyBytes;
+  long oldestReadySequence = Long.MAX_VALUE;
+  long oldestReadyNanos = Long.MAX_VALUE;
+
+  /** Whether the sender must look at this server before the loop goes idle. */
+  boolean isChanged;
+
+  EventLoop.@Nullable Timer lingerTimer;
+  long lingerEndNanos;
+  boolean isBackingOff;
+
+  // Of the failures since the last reply.
+  int failureCount;
+  long firstFailureNanos;
+  @Nullable IOException lastFailure;
+
+  int timeoutCount;
+  long lastLatencyNanos;
+
+  ServerQueue(@Nullable RpcChannel channel, BufferShare share) {
+    this.channel = channel;
+    this.share = share;
+  }
+
+  void addReadyRange(RangeQueue queue, PendingWrite head) {
+    readyRanges.add(queue);
+    oldestReadySequence = Math.min(oldestReadySequence, head.sequence);
+    oldestReadyNanos = Math.min(oldestReadyNanos, head.enqueueNanos);
+  }
+
+  void resetReadyWrites() {
+    readyBytes = 0;
+    oldestReadySequence = Long.MAX_VALUE;
+    oldestReadyNanos = Long.MAX_VALUE;
+  }
+
+  void recordFailure(IOException failure, long sendNanos) {
+    if (failureCount++ == 0) {
+      firstFailureNanos = sendNanos;
+    }
+    lastFailure = failure;
+  }
+
+  void clearFailures() {
+    failureCount = 0;
+    lastFailure = null;
+  }
+
+  /** Returns how long this server makes writes wait, by its last reply and the missing ones. */
+  long getStallNanos(long nowNanos) {
+    long stallNanos = lastLatencyNanos;
+    if (!calls.isEmpty()) {
+      stallNanos = Math.max(stallNanos, nowNanos - calls.element().sendNanos);
+    }
+    return failureCount == 0 ? stallNanos : Math.max(stallNanos, nowNanos - firstFailureNanos);
+  }
+
+  @Override
+  public String toString() {
+    return channel == null ? "none" : channel.getAddress().toString();
+  }
+}

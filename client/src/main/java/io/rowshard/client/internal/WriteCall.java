@@ -1,0 +1,97 @@
+package io.rowshard.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+
+/** One write request: a prefix of each of its ranges' queues, encoded straight into the frame. */
+final class WriteCall {
+  /** {@link Methods#WRITE} with this class as its request. */
+  static final Method<WriteCall, ByteBuf> METHOD =
+      new Method<>(
+          Methods.WRITE.id(),
+          Methods.WRITE.name(),
+          Methods.WRITE.requiredRole(),
+          new Encoder(),
+          Methods.WRITE.responseCodec());
+
+  final ServerQueue server;
+  final long sendNanos;
+  final List<RangeQueue> ranges = new ArrayList<>(2);
+
+  /** The first {@link RangeQueue#sentCount} writes of each range, in the order of the ranges. */
+  final List<PendingWrite> writes = new ArrayList<>(2);
+
+  int sizeBytes = WriteRequest.HEADER_BYTES;
+  boolean isUrgent;
+  boolean isFinished;
+
+  private final UUID session;
+
+  WriteCall(UUID session, ServerQueue server, long sendNanos) {
+    this.session = session;
+    this.server = server;
+    this.sendNanos = sendNanos;
+  }
+
+  void addRange(RangeQueue queue) {
+    ranges.add(queue);
+    queue.sentCount = 0;
+    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
+  }
+
+  /** Adds the next write of the range that was added last. */
+  void addWrite(RangeQueue queue, PendingWrite write) {
+    writes.add(write);
+    queue.sentCount++;
+    sizeBytes += write.getEncoding().length;
+    write.attemptCount++;
+    write.unansweredCount++;
+  }
+
+  private static final class Encoder implements Codec<WriteCall> {
+    @Override
+    public int estimateSize(WriteCall call) {
+      return call.sizeBytes;
+    }
+
+    @Override
+    public void encode(WriteCall call, ByteBuf target) {
+      WriteRequest.writeHeader(
+          target,
+          call.isUrgent,
+          call.session.getMostSignificantBits(),
+          call.session.getLeastSignificantBits());
+      int writeIndex = 0;
+      for (RangeQueue queue : call.ranges) {
+        Collection<UnknownWrite> unknownWrites = queue.getUnknownWrites();
+        WriteRequest.writeBatchHeader(
+            target, queue.rangeId, queue.epoch, unknownWrites.size(), queue.sentCount);
+        for (UnknownWrite unknown : unknownWrites) {
+          target.writeLong(unknown.sequence);
+        }
+        for (int i = 0; i < queue.sentCount; i++) {
+          PendingWrite write = call.writes.get(writeIndex++);
+          int offset = target.writerIndex();
+          target
+              .writeBytes(write.getEncoding())
+              .setLong(offset + MutationView.SEQUENCE_OFFSET, write.sequence)
+              .setLong(offset + MutationView.DEADLINE_OFFSET, write.deadlineMillis);
+        }
+      }
+    }
+
+    @Override
+    public WriteCall decode(ByteBuf source) throws IOException {
+      throw new IOException("a client does not receive write requests");
+    }
+  }
+}

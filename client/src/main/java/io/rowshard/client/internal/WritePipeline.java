@@ -1,0 +1,176 @@
+package io.rowshard.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects the stages of the write path: buffer, router, sender and ledger. Every event ends with
+ * {@link #poll}, which moves all work forward and sets the one timer for deadlines and health.
+ */
+final class WritePipeline {
+  private final ClientContext context;
+  private final Locator locator;
+  private final WriteBuffer buffer;
+  private final WriteLedger ledger;
+  private final HealthMonitor health;
+  private final WriteSender sender;
+  private final WriteRouter router;
+  private EventLoop.@Nullable Timer timer;
+  private long timerNanos = Long.MAX_VALUE;
+  private boolean isClosed;
+
+  WritePipeline(
+      ClientContext context,
+      Cluster cluster,
+      CallbackDispatcher dispatcher,
+      FailureLog failureLog) {
+    this.context = context;
+    locator = cluster.locator();
+    buffer = new WriteBuffer(context, this::poll);
+    ledger =
+        new WriteLedger(context, dispatcher, failureLog, cluster.clock(), this::removeIfUnused);
+    health = new HealthMonitor(context, locator, ledger);
+    sender = new WriteSender(context, cluster, ledger, health, this::removeIfUnused, this::poll);
+    router = new WriteRouter(context, locator, ledger, health, sender, this::poll);
+  }
+
+  /** Returns the thread-safe entry of the pipeline. */
+  WriteBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns whether this pipeline made {@code write}. Thread-safe. */
+  boolean isOwnerOf(UnknownWrite write) {
+    return write.ledger == ledger;
+  }
+
+  /** Sends all writes so far at once, and runs {@code listener} when each has its outcome. */
+  void flush(Runnable listener) {
+    long sequence = buffer.getLastSequence();
+    ledger.addFlush(sequence, listener);
+    sender.expedite(sequence);
+    poll();
+  }
+
+  CompletableFuture<WriteStatus> resolve(UnknownWrite unknown, Mutation mutation) {
+    if (unknown.resolution != null) {
+      return unknown.resolution;
+    }
+    PendingWrite resolve = MutationEncoder.encodeResolve(unknown, mutation);
+    if (unknown.queue == null || buffer.add(resolve, true) != WriteBuffer.Admission.ACCEPTED) {
+      return CompletableFuture.completedFuture(unknown.status);
+    }
+    CompletableFuture<WriteStatus> resolution = new CompletableFuture<>();
+    unknown.resolution = resolution;
+    sender.expedite(resolve.sequence);
+    poll();
+    return resolution;
+  }
+
+  void handleMapChange() {
+    router.handleMapChange();
+    poll();
+  }
+
+  /** Fails the pending writes with {@code reason}, and stops. The buffer must be closed. */
+  void close(String reason) {
+    drainBuffer();
+    for (PendingWrite write; (write = ledger.getOldest()) != null; ) {
+      ledger.fail(write, ErrorCode.TIMEOUT, reason + describeAttempts(write));
+    }
+    isClosed = true;
+    buffer.release(ledger.takeReleasedBytes());
+    ledger.finishFlushes();
+    sender.close();
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void poll() {
+    if (isClosed) {
+      return;
+    }
+    drainBuffer();
+    long nowNanos = context.getNowNanos();
+    expireWrites(nowNanos);
+    health.check(nowNanos);
+    PendingWrite newest = ledger.getNewest();
+    if (buffer.release(ledger.takeReleasedBytes()) && newest != null) {
+      health.recordBackpressure(nowNanos);
+      sender.expedite(newest.sequence);
+    }
+    sender.sendDueRequests(nowNanos);
+    ledger.finishFlushes();
+    scheduleTimer(nowNanos);
+    buffer.endPoll(sender.hasLingerTimer() && !health.isCapping());
+  }
+
+  private void drainBuffer() {
+    for (PendingWrite write = buffer.drain(), next; write != null; write = next) {
+      next = write.next;
+      ledger.add(write);
+      router.route(write);
+    }
+  }
+
+  private void expireWrites(long nowNanos) {
+    for (PendingWrite write;
+        (write = ledger.getOldest()) != null && getDeadlineNanos(write) <= nowNanos; ) {
+      String reason = "exceeded " + context.describeDeliveryTimeout() + describeAttempts(write);
+      ledger.fail(write, ErrorCode.TIMEOUT, reason);
+    }
+    ledger.expireUnknownWrites(nowNanos);
+  }
+
+  private String describeAttempts(PendingWrite write) {
+    if (router.isUnlocated(write)) {
+      return " while locating the table: " + locator.getLastFailure();
+    }
+    RangeQueue queue = requireNonNull(write.queue);
+    IOException failure = queue.server.lastFailure;
+    String cause = failure == null ? queue.lastRefusal : failure.getMessage();
+    return " on server=%s after attempt_count=%d%s"
+        .formatted(queue.server, write.attemptCount, cause == null ? "" : ": " + cause);
+  }
+
+  /** An earlier timer is left to expire, so prompt replies cost no timer operation. */
+  private void scheduleTimer(long nowNanos) {
+    PendingWrite oldest = ledger.getOldest();
+    long dueNanos =
+        Math.min(
+            health.getNextCheckNanos(), oldest == null ? Long.MAX_VALUE : getDeadlineNanos(oldest));
+    if (dueNanos >= timerNanos) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerNanos = dueNanos;
+    timer =
+        context
+            .loop()
+            .schedule(
+                Math.max(0, dueNanos - nowNanos),
+                () -> {
+                  timer = null;
+                  timerNanos = Long.MAX_VALUE;
+                  poll();
+                });
+  }
+
+  private long getDeadlineNanos(PendingWrite write) {
+    return write.enqueueNanos + context.deliveryTimeoutNanos();
+  }
+
+  private void removeIfUnused(RangeQueue queue) {
+    router.removeIfUnused(queue);
+  }
+}
