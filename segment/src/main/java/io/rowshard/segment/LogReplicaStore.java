@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,17 +110,20 @@ final class LogReplicaStore {
       return CompletableFuture.completedFuture(createResponse(State.LOWER_BOUND, 0, 0));
     }
     LogAppender appender = replica.appender;
-    if (appender != null && !replica.unreadable) {
-      return CompletableFuture.completedFuture(createResponse(appender));
+    if (appender == null) {
+      return cache
+          .load(replica.name)
+          .thenApply(
+              content ->
+                  createResponse(State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
     }
-    return cache
-        .load(replica.name)
-        .thenApply(
-            content ->
-                appender != null && content.getLastLsn() >= appender.getLastLsn()
-                    ? createResponse(appender)
-                    : createResponse(
-                        State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
+    FenceResponse response =
+        createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
+    // A length that no replica can serve would block recovery, so a damaged replica gives none.
+    return replica.unreadable && response.getLastLsn() > 0
+        ? loadGroups(
+            replica.name, response.getFirstLsn(), response.getLastLsn(), content -> response)
+        : CompletableFuture.completedFuture(response);
   }
 
   CompletableFuture<ByteBuf> read(ReadSegmentRequest request) throws IOException {
@@ -134,9 +138,11 @@ final class LogReplicaStore {
           "first_lsn=%d must be from 1 to last_lsn=%d"
               .formatted(request.getFirstLsn(), request.getLastLsn()));
     }
-    return cache
-        .load(replica.name)
-        .thenCompose(content -> encodePage(replica.name, content, request))
+    return loadGroups(
+            replica.name,
+            request.getFirstLsn(),
+            request.getLastLsn(),
+            content -> ReplayPage.encode(content, request, context.allocator()))
         .whenComplete((page, failure) -> replica.unreadable |= failure != null);
   }
 
@@ -238,28 +244,23 @@ final class LogReplicaStore {
     return replica;
   }
 
-  private CompletableFuture<ByteBuf> encodePage(
-      ReplicaName name, SegmentContent content, ReadSegmentRequest request) {
-    if (request.getFirstLsn() >= content.getFirstLsn()
-        && request.getLastLsn() <= content.getLastLsn()) {
-      return CompletableFuture.completedFuture(
-          ReplayPage.encode(content, request, context.allocator()));
-    }
-    context.metrics().corruptReplicas.increment();
-    return CompletableFuture.failedFuture(
-        new RpcException(
-            Code.CORRUPT,
-            "%s has valid groups %d to %d, expected %d to %d"
-                .formatted(
-                    name,
-                    content.getFirstLsn(),
-                    content.getLastLsn(),
-                    request.getFirstLsn(),
-                    request.getLastLsn())));
-  }
-
-  private static FenceResponse createResponse(LogAppender appender) {
-    return createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
+  /** Applies {@code reader} to a replica's content, or fails if any of the groups is not in it. */
+  private <T> CompletableFuture<T> loadGroups(
+      ReplicaName name, long firstLsn, long lastLsn, Function<SegmentContent, T> reader) {
+    return cache
+        .load(name)
+        .thenCompose(
+            content -> {
+              if (firstLsn >= content.getFirstLsn() && lastLsn <= content.getLastLsn()) {
+                return CompletableFuture.completedFuture(reader.apply(content));
+              }
+              context.metrics().corruptReplicas.increment();
+              String message =
+                  "%s has valid groups %d to %d, expected %d to %d"
+                      .formatted(
+                          name, content.getFirstLsn(), content.getLastLsn(), firstLsn, lastLsn);
+              return CompletableFuture.failedFuture(new RpcException(Code.CORRUPT, message));
+            });
   }
 
   private static FenceResponse createResponse(State state, long firstLsn, long lastLsn) {

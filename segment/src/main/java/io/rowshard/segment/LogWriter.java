@@ -140,7 +140,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     }
     spares.removeLostSpares();
     if (current == null) {
-      tryRoll();
+      tryRoll(IntList.of());
     } else if (writer.placement().hasLostReplica(current.getReplicas())
         && trySwitch(IntList.of())) {
       context.metrics().failureSwitches.increment();
@@ -212,8 +212,12 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     while (sentLsn < lastLsn) {
       Group group = uncommittedGroups.get(sentLsn + 1);
       int recordBytes = group.records.readableBytes();
-      if (!canAppend(recordBytes, segmentBytes) && tryRoll()) {
-        replenishSpares();
+      boolean canOverflow = canAppend(recordBytes, segmentBytes * OVERFLOW_FACTOR);
+      if (!canAppend(recordBytes, segmentBytes)) {
+        // Growing the current file costs less than a stall on a server that is known to be slow.
+        if (tryRoll(canOverflow ? getOtherSuspects() : IntList.of())) {
+          replenishSpares();
+        }
       }
       if (current == null || !canAppend(recordBytes, segmentBytes * OVERFLOW_FACTOR)) {
         return;
@@ -303,8 +307,19 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     maintainSegments();
   }
 
-  private boolean tryRoll() {
-    SegmentInfo spare = spares.take(IntList.of());
+  /** Returns the suspected servers that the current segment does not use. */
+  private IntList getOtherSuspects() {
+    IntList serverIds = writer.placement().getSuspectServerIds();
+    if (current != null) {
+      current
+          .getReplicas()
+          .forEach(replica -> serverIds.removeIf((int id) -> id == replica.getServerId()));
+    }
+    return serverIds;
+  }
+
+  private boolean tryRoll(IntList excludedIds) {
+    SegmentInfo spare = spares.take(excludedIds);
     if (spare != null) {
       activate(spare);
     }

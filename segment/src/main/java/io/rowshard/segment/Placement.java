@@ -9,7 +9,9 @@ import io.rowshard.protocol.proto.ServerInfo.State;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -69,6 +71,13 @@ final class Placement {
 
   List<Integer> getLateServerIds() {
     return lateServers.getServerIds();
+  }
+
+  /** Returns a new list of the servers that were late or failed recently. */
+  IntList getSuspectServerIds() {
+    IntList serverIds = new IntArrayList(lateServers.getServerIds());
+    serverIds.addAll(failedServers.getServerIds());
+    return serverIds;
   }
 
   /** Returns the replicas of a new segment, or an empty list if three machines are not left. */

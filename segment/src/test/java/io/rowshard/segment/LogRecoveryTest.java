@@ -1,0 +1,245 @@
+package io.rowshard.segment;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.runtime.Disk;
+import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.simulator.SimulatedDisk.Operation;
+import io.rowshard.simulator.SimulatedDisk.Snapshot;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fencing, and the evidence for a log's end. Durations are in the simulator's virtual time. */
+class LogRecoveryTest {
+  private final TestCluster cluster = new TestCluster(6);
+  private final Simulation simulation = cluster.simulation;
+  private final TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
+  private final SegmentInfo segment = log.getFirstSegment();
+  private final List<Server> holders = log.getHolders(segment);
+  private final Server newOwner =
+      cluster.servers.stream()
+          .filter(server -> !holders.contains(server))
+          .findFirst()
+          .orElseThrow();
+
+  @Test
+  void returnsOnlyRecordsAboveTheFlushedLsn() {
+    log.commitGroups(39);
+
+    assertThat(simulation.await(log.recover(newOwner, 37))).containsExactly(38L, 39L, 40L);
+  }
+
+  @Test
+  void keepsCommittedGroupsWhenAllMachinesLosePower() {
+    for (int i = 0; i < 100; i++) {
+      log.append(3000);
+      simulation.runFor(ofMillis(1).dividedBy(4));
+    }
+    assertThat(log.committedLsn).isBetween(1L, log.lastLsn - 1);
+
+    cluster.servers.forEach(server -> server.machine.cutPower());
+    cluster.servers.forEach(Server::start);
+
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
+  void needsNoTimeoutForAPausedOwnerAndAPausedFollower() {
+    log.commitGroups(60);
+    log.owner.process.pause();
+    holders.get(1).process.pause();
+
+    log.assertComplete(simulation.await(log.recover(newOwner, 0), ofMillis(100)));
+  }
+
+  @Test
+  void readsEachSegmentOnceForAllNewOwners() {
+    log.commitGroups(70);
+    log.owner.process.kill();
+
+    List<CompletableFuture<List<Long>>> recoveries =
+        cluster.servers.stream().skip(1).map(server -> log.recover(server, 0)).toList();
+
+    recoveries.forEach(recovery -> log.assertComplete(simulation.await(recovery)));
+    assertThat(cluster.sumCounter("recovery.loads")).isEqualTo(5);
+  }
+
+  @Test
+  void fencesAnOwnerThatMissedTheFenceOnTwoReplicas() {
+    simulation.getNetwork().block(newOwner.machine, holders.get(0).machine);
+    simulation.getNetwork().block(newOwner.machine, holders.get(1).machine);
+    log.assertRecoverable(newOwner);
+
+    assertOwnerMakesNoProgress();
+    assertThat(log.fenced).isTrue();
+  }
+
+  @Test
+  void keepsTheFenceWhenEveryFencedReplicaRestartsWithItsOldDisk() {
+    List<Server> followers = cluster.servers.stream().skip(1).toList();
+    List<Snapshot> snapshots =
+        followers.stream().map(each -> each.getDisk().createSnapshot()).toList();
+    log.owner.process.pause();
+    simulation.getNetwork().block(newOwner.machine, log.owner.machine);
+    log.assertRecoverable(newOwner);
+
+    for (int i = 0; i < followers.size(); i++) {
+      Server follower = followers.get(i);
+      Snapshot snapshot = snapshots.get(i);
+      follower.restart(() -> follower.getDisk().restore(snapshot));
+    }
+    log.owner.process.resume();
+
+    assertOwnerMakesNoProgress();
+  }
+
+  @Test
+  void takesTheLongestReplicaWhenOneDiskIsOldAndOneIsEmpty() {
+    Snapshot oldDisk = holders.get(1).getDisk().createSnapshot();
+    log.commitGroups(5);
+
+    holders.get(0).restart();
+    holders.get(1).restart(() -> holders.get(1).getDisk().restore(oldDisk));
+    holders.get(2).restart(holders.get(2).getDisk()::erase);
+
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
+  void prefersASlowRunningReplicaToTwoOldDisks() {
+    Snapshot first = holders.get(0).getDisk().createSnapshot();
+    Snapshot second = holders.get(1).getDisk().createSnapshot();
+    log.commitGroups(5);
+    holders.get(0).restart(() -> holders.get(0).getDisk().restore(first));
+    holders.get(1).restart(() -> holders.get(1).getDisk().restore(second));
+    holders.get(2).machine.setSendDelay(ofMillis(300));
+
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
+  void acceptsTwoRestartedReplicasAfterAWait() {
+    log.commitGroups(5);
+    holders.get(0).machine.cutPower();
+    holders.get(1).restart();
+    holders.get(2).restart();
+
+    log.assertRecoverable(newOwner);
+    assertThat(newOwner.getCounter("recovery.quorum")).isPositive();
+  }
+
+  @Test
+  void failsWithOneRestartedAndOneEmptyReplicaUntilTheThirdReturns() {
+    Snapshot oldDisk = holders.get(1).getDisk().createSnapshot();
+    log.commitGroups(5);
+    holders.get(0).machine.cutPower();
+    holders.get(1).restart(() -> holders.get(1).getDisk().restore(oldDisk));
+    holders.get(2).restart(holders.get(2).getDisk()::erase);
+
+    assertRecoveryFails("its length is unknown", "MISSING", "no response");
+
+    holders.get(0).start();
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
+  void doesNotTakeAnIoErrorForTheEnd() {
+    log.commitGroups(5);
+    holders.forEach(Server::restart);
+    String fileId = ReplicaName.formatId(segment.getFileId());
+    for (Server holder : holders.subList(0, 2)) {
+      holder
+          .getDisk()
+          .setInterceptor(
+              (operation, name) -> operation == Operation.READ && name.startsWith(fileId));
+    }
+
+    assertRecoveryFails("its length is unknown");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 40})
+  void readsAnotherReplicaAfterCorruption(int groupCount) {
+    log.commitGroups(groupCount);
+    corruptThirdGroup(holders.get(1));
+    corruptThirdGroup(holders.get(2));
+
+    log.assertRecoverable(newOwner);
+    assertThat(cluster.sumCounter("corrupt.replicas")).isEqualTo(2);
+  }
+
+  @Test
+  void failsWhenASealedSegmentIsCorruptEverywhere() {
+    log.commitGroups(40);
+    holders.forEach(this::corruptThirdGroup);
+
+    assertRecoveryFails("no replica can be read", "has valid groups 1 to 2, expected 1 to 16");
+  }
+
+  @Test
+  void failsWhenEveryReplicaLosesGroupsThatItAcknowledged() {
+    log.commitGroups(5);
+    holders.forEach(this::corruptThirdGroup);
+
+    assertRecoveryFails("no replica can be read");
+    assertRecoveryFails("its length is unknown", "has valid groups 1 to 2, expected 1 to 6");
+  }
+
+  @Test
+  void reportsAGapBelowASealedSegment() {
+    log.commitGroups(60);
+    int index = log.manifest.getSegmentsList().indexOf(log.getFirstSegment());
+    log.manifest = log.manifest.toBuilder().removeSegments(index).build();
+
+    assertRecoveryFails("no segment holds lsn=1");
+  }
+
+  @Test
+  void stopsAtTheFirstMissingLsn() {
+    log.commitGroups(14);
+    String fileId = ReplicaName.formatId(segment.getFileId());
+    for (Server holder : holders) {
+      holder
+          .getDisk()
+          .setInterceptor(
+              (operation, name) -> name.startsWith(fileId) && operation == Operation.WRITE);
+    }
+    log.append(1000); // The last group of the first segment fails on every replica.
+    log.append(1000);
+    log.writer.close();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(simulation.await(log.recover(newOwner, 13))).containsExactly(14L, 15L);
+  }
+
+  private void corruptThirdGroup(Server holder) {
+    holder.getDisk().flipBit(holder.getFileName(segment.getFileId()), 2 * Disk.BLOCK_BYTES + 500);
+  }
+
+  private void assertOwnerMakesNoProgress() {
+    long committedLsn = log.committedLsn;
+    CompletableFuture<Void> confirmation = log.confirmOwnership();
+    simulation.runFor(ofSeconds(30));
+    log.append(10);
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(confirmation).isNotDone();
+    assertThat(log.committedLsn).isEqualTo(committedLsn);
+  }
+
+  private void assertRecoveryFails(String... messageParts) {
+    assertThatThrownBy(() -> simulation.await(log.recover(newOwner, 0)))
+        .cause()
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(messageParts);
+  }
+}

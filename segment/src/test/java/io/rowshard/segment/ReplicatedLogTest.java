@@ -1,0 +1,265 @@
+package io.rowshard.segment;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.ServerInfo.State;
+import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.simulator.SimulatedDisk.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The owner's side of a log. Durations are in the simulator's virtual time. */
+class ReplicatedLogTest {
+  private final TestCluster cluster = new TestCluster(6);
+  private final TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
+  private final List<Server> holders = log.getHolders(log.getFirstSegment());
+
+  @Test
+  void commitsPipelinedGroupsInOrderAcrossSegments() {
+    for (int i = 0; i < 200; i++) {
+      log.append(i * 97 % 20_000);
+    }
+    log.awaitCommit();
+    cluster.simulation.runFor(ofSeconds(1));
+
+    assertThat(log.manifest.getSegmentsList())
+        .filteredOn(SegmentInfo::getSealed)
+        .hasSizeGreaterThan(5);
+    assertThat(cluster.servers).allMatch(server -> server.process.getLiveBufferCount() == 0);
+    log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void commitsAGroupOf40MiB() {
+    log.append(40 << 20);
+    log.commitGroups(1);
+
+    log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void syncsEachGroupOnceOnEachReplica() {
+    long syncCount = cluster.sumCounter("syncs");
+
+    log.commitGroups(10);
+
+    assertThat(cluster.sumCounter("syncs") - syncCount).isEqualTo(30);
+  }
+
+  @Test
+  void waitsForAThirdMachine() {
+    TestCluster small = new TestCluster(3);
+    small.getServer(3).publish(info -> info.setMachine("server2"));
+    TestLog waiting = small.openLog(small.getServer(1));
+    waiting.append(10);
+    small.simulation.runFor(ofSeconds(10));
+
+    assertThat(waiting.committedLsn).isZero();
+    assertThat(waiting.log.getStallNanos()).isEqualTo(ofSeconds(10).toNanos());
+
+    small.addServer();
+    waiting.awaitCommit();
+    assertThat(waiting.log.getStallNanos()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void switchesFromAStalledDiskWithoutMetadata(int replicaIndex) {
+    log.metadataAvailable = false;
+    holders.get(replicaIndex).getDisk().setExtraLatency(ofSeconds(3));
+
+    log.commitGroups(20);
+
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(50));
+    assertThat(log.owner.service.getLateServerIds())
+        .containsExactly(holders.get(replicaIndex).serverId);
+    log.assertRecoverable(holders.get((replicaIndex + 1) % 3));
+  }
+
+  @Test
+  void avoidsAPausedFollowerAfterOneSwitch() {
+    holders.get(1).process.pause();
+
+    log.commitGroups(300);
+
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(50));
+    assertThat(log.owner.getCounter("log.switches.late")).isEqualTo(1);
+  }
+
+  @Test
+  void leavesAKilledFollowerAtOnce() {
+    holders.get(2).process.kill();
+
+    log.commitGroups(100);
+
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(25));
+  }
+
+  @Test
+  void leavesAReplicaWhoseSyncFailsAndReplaysTheGroupOnce() {
+    holders.get(1).getDisk().setInterceptor((operation, name) -> operation == Operation.SYNC);
+
+    log.commitGroups(3);
+
+    log.metadataAvailable = false;
+    log.assertRecoverable(holders.get(2));
+  }
+
+  @Test
+  void doesNotSwitchWhenAllReplicasAreSlow() {
+    cluster.servers.forEach(server -> server.getDisk().setExtraLatency(ofMillis(100)));
+
+    log.commitGroups(12);
+
+    assertThat(log.owner.getCounter("log.switches.late")).isZero();
+  }
+
+  @Test
+  void stopsSwitchingWhenItsOwnNetworkIsSlow() {
+    log.owner.machine.setSendDelay(ofMillis(200));
+
+    log.commitGroups(10);
+
+    assertThat(log.owner.getCounter("log.switches.late")).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void doesNotBlameFollowersForItsOwnPause() {
+    for (int i = 0; i < 12; i++) {
+      log.append(10);
+      cluster.simulation.runFor(Duration.ofNanos(100_000L * i));
+      log.owner.process.pause();
+      cluster.simulation.runFor(ofSeconds(1));
+      log.owner.process.resume();
+      log.awaitCommit();
+    }
+
+    assertThat(log.owner.service.getLateServerIds()).isEmpty();
+  }
+
+  @Test
+  void resumesOnThreeServersAfterOneRestarts() {
+    TestCluster small = new TestCluster(3);
+    TestLog smallLog = small.openLog(small.getServer(1)).warmUp();
+    small.getServer(2).process.kill();
+    smallLog.append(10);
+    small.simulation.runFor(ofSeconds(30));
+
+    assertThat(smallLog.committedLsn).isEqualTo(1);
+    assertThat(smallLog.manifest.getSegmentsCount()).isLessThan(10);
+
+    small.getServer(2).start();
+    smallLog.awaitCommit();
+    smallLog.assertRecoverable(small.getServer(3));
+  }
+
+  @Test
+  void keepsCommittingWhileMetadataIsUnavailable() {
+    log.metadataAvailable = false;
+
+    log.commitGroups(100); // More than the registered segments hold at their normal size.
+
+    log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void sharesOneBarrierAndSyncsNothingForIt() {
+    long syncCount = cluster.sumCounter("syncs");
+
+    CompletableFuture<Void> first = log.confirmOwnership();
+    cluster.simulation.await(log.confirmOwnership());
+
+    assertThat(first).isCompleted();
+    assertThat(log.owner.getCounter("log.barriers")).isEqualTo(1);
+    assertThat(cluster.sumCounter("syncs")).isEqualTo(syncCount);
+  }
+
+  @Test
+  void confirmsThroughALaterGroupAndInCallOrder() {
+    List<Long> committedLsns = new ArrayList<>();
+    log.append(10);
+    log.log.confirmOwnership(() -> committedLsns.add(log.committedLsn));
+    log.append(10);
+
+    log.awaitCommit();
+
+    assertThat(committedLsns).containsExactly(2L);
+    assertThat(log.owner.getCounter("log.barriers")).isZero();
+  }
+
+  @Test
+  void sendsABarrierAgainAfterASwitch() {
+    holders.get(1).process.pause();
+
+    assertThat(log.confirmOwnership())
+        .satisfies(confirmation -> cluster.simulation.await(confirmation, ofMillis(50)));
+    assertThat(log.owner.getCounter("log.barriers")).isEqualTo(2);
+  }
+
+  @Test
+  void recyclesReleasedSegmentsWithoutReplayingTheirOldGroups() {
+    for (int round = 0; round < 10; round++) {
+      log.commitGroups(21);
+      List<SegmentInfo> segments = new ArrayList<>(log.manifest.getSegmentsList());
+      log.log.release(log.committedLsn - 3);
+      cluster.simulation.runFor(ofMillis(100));
+      List<Long> keptIds =
+          log.manifest.getSegmentsList().stream().map(SegmentInfo::getFileId).toList();
+      segments.removeIf(segment -> keptIds.contains(segment.getFileId()));
+      for (SegmentInfo segment : segments) {
+        log.getHolders(segment).forEach(holder -> holder.service.deleteFile(segment.getFileId()));
+      }
+    }
+    assertThat(cluster.sumCounter("log.recycled")).isGreaterThan(10);
+
+    cluster.servers.forEach(Server::restart);
+
+    log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void asksForAFlushAfterAHolderIsLost() {
+    log.commitGroups(4);
+    holders.get(1).process.kill();
+    holders.get(1).publish(info -> info.setLive(false));
+
+    cluster.simulation.runUntil(() -> log.log.getUnderReplicatedLsn() == 5, ofSeconds(6));
+
+    log.log.release(5);
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(log.log.getUnderReplicatedLsn()).isZero();
+    assertThat(log.manifest.getSegmentsList())
+        .isNotEmpty()
+        .noneMatch(segment -> log.getHolders(segment).contains(holders.get(1)));
+  }
+
+  @Test
+  void leavesAServerThatIsBeingDecommissioned() {
+    holders.get(2).publish(info -> info.setState(State.DECOMMISSIONING));
+
+    cluster.simulation.runUntil(() -> log.log.getUnderReplicatedLsn() == 1, ofSeconds(6));
+
+    log.log.release(1);
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(log.manifest.getSegmentsList())
+        .noneMatch(segment -> log.getHolders(segment).contains(holders.get(2)));
+  }
+
+  @Test
+  void asksForAFlushWhenSmallGroupsFillManySegments() {
+    log.commitGroups(16 * TestCluster.CONFIG.maxSealedCount() - 10);
+    assertThat(log.log.getUnderReplicatedLsn()).isZero();
+
+    log.commitGroups(40);
+
+    assertThat(log.log.getUnderReplicatedLsn()).isBetween(log.lastLsn / 3, log.lastLsn * 2 / 3);
+  }
+}

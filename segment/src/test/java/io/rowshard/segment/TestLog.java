@@ -1,0 +1,207 @@
+package io.rowshard.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * A log and its record in metadata. Each group has one record of {@link #RANGE_ID}, whose body is
+ * derived from the group's LSN, between records that a recovery of that range must not return.
+ */
+final class TestLog implements ReplicatedLog.Listener {
+  static final long RANGE_ID = 7;
+  static final int EPOCH = 3;
+  private static final Duration METADATA_LATENCY = Duration.ofMillis(3);
+
+  final Server owner;
+  final SegmentService.Writer writer;
+  final ReplicatedLog log;
+  LogManifest manifest = LogManifest.getDefaultInstance();
+  long lastLsn;
+  long committedLsn;
+  long maxCommitNanos;
+  boolean fenced;
+  boolean metadataAvailable = true;
+
+  private final TestCluster cluster;
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final int logId;
+  private final List<CompletableFuture<Void>> pendingRegistrations = new ArrayList<>();
+  private LogManifest pendingManifest;
+  private boolean closed;
+
+  TestLog(TestCluster cluster, Server owner, int logId) {
+    this.cluster = cluster;
+    this.simulation = cluster.simulation;
+    this.owner = owner;
+    this.process = owner.process;
+    this.logId = logId;
+    this.writer = owner.service.openWriter(owner.serverId, logId, this);
+    this.log = writer.getLog();
+  }
+
+  @Override
+  public CompletableFuture<Void> registerManifest(LogManifest newManifest, boolean urgent) {
+    pendingManifest = newManifest;
+    CompletableFuture<Void> registration = new CompletableFuture<>();
+    pendingRegistrations.add(registration);
+    if (pendingRegistrations.size() == 1) {
+      simulation.schedule(METADATA_LATENCY, this::commitManifest);
+    }
+    return registration;
+  }
+
+  @Override
+  public void onFenced() {
+    assertThat(closed).as("the log is closed when it is fenced").isTrue();
+    fenced = true;
+  }
+
+  void append(int bodyBytes) {
+    long lsn = ++lastLsn;
+    long startNanos = simulation.getNowNanos();
+    ByteBuf group = process.getNetwork().getAllocator().ioBuffer();
+    addRecord(group, RANGE_ID + 1, EPOCH, lsn, 0);
+    addRecord(group, RANGE_ID, EPOCH, lsn, bodyBytes);
+    addRecord(group, RANGE_ID, EPOCH - 1, lsn, 0);
+    Runnable onCommit =
+        () -> {
+          assertThat(lsn).isEqualTo(++committedLsn);
+          maxCommitNanos = Math.max(maxCommitNanos, simulation.getNowNanos() - startNanos);
+        };
+    assertThat(log.append(group, onCommit)).isEqualTo(lsn);
+  }
+
+  /** Appends groups one at a time, and waits for each. */
+  void commitGroups(int groupCount) {
+    for (int i = 0; i < groupCount; i++) {
+      append(1000);
+      awaitCommit();
+    }
+  }
+
+  void awaitCommit() {
+    simulation.runUntil(() -> committedLsn == lastLsn);
+  }
+
+  /** Commits one group, and waits until all spares are registered and pre-written. */
+  TestLog warmUp() {
+    commitGroups(1);
+    simulation.runFor(Duration.ofSeconds(1));
+    maxCommitNanos = 0;
+    return this;
+  }
+
+  CompletableFuture<Void> confirmOwnership() {
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    log.confirmOwnership(() -> confirmation.complete(null));
+    return confirmation;
+  }
+
+  /** Returns the segment that holds the first group. */
+  SegmentInfo getFirstSegment() {
+    for (SegmentInfo segment : manifest.getSegmentsList()) {
+      Server holder = getHolders(segment).get(0);
+      String name = holder.getFileName(segment.getFileId());
+      ByteBuffer file = ByteBuffer.wrap(holder.getDisk().readFile(name));
+      GroupFormat.Header header = GroupFormat.readHeader(file, ReplicaName.parse(name));
+      if (header != null && header.lsn() == 1) {
+        return segment;
+      }
+    }
+    throw new AssertionError("no segment starts with lsn=1");
+  }
+
+  /** Returns the servers of {@code segment}; the owner is the first if it is one of them. */
+  List<Server> getHolders(SegmentInfo segment) {
+    return segment.getReplicasList().stream()
+        .map(SegmentReplica::getServerId)
+        .map(cluster::getServer)
+        .toList();
+  }
+
+  /** Closes the log in metadata, without telling its owner. */
+  LogRecord close() {
+    closed = true;
+    return LogRecord.newBuilder()
+        .setLogId(logId)
+        .setServerId(owner.serverId)
+        .setClosed(true)
+        .setManifest(manifest)
+        .build();
+  }
+
+  /** Returns the LSNs of the recovered records, after checking their content. */
+  CompletableFuture<List<Long>> recover(Server server, long flushedLsn) {
+    return server
+        .service
+        .recover(close(), List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)))
+        .thenApply(records -> records.get(0).stream().map(TestLog::verifyRecord).toList());
+  }
+
+  /** Checks that a recovery returns consecutive groups, and among them every committed one. */
+  void assertRecoverable(Server server) {
+    assertComplete(simulation.await(recover(server, 0)));
+  }
+
+  void assertComplete(List<Long> recoveredLsns) {
+    long baseLsn = manifest.getReleasedLsn();
+    long endLsn = baseLsn + recoveredLsns.size();
+    assertThat(recoveredLsns)
+        .isEqualTo(LongStream.rangeClosed(baseLsn + 1, endLsn).boxed().toList());
+    assertThat(endLsn).isBetween(committedLsn, lastLsn);
+  }
+
+  private void commitManifest() {
+    if (closed) {
+      return;
+    }
+    if (!metadataAvailable) {
+      simulation.schedule(Duration.ofMillis(50), this::commitManifest);
+      return;
+    }
+    manifest = pendingManifest;
+    List<CompletableFuture<Void>> registrations = List.copyOf(pendingRegistrations);
+    pendingRegistrations.clear();
+    process.execute(() -> registrations.forEach(registration -> registration.complete(null)));
+  }
+
+  private static void addRecord(ByteBuf group, long rangeId, int epoch, long lsn, int bodyBytes) {
+    int offset = LogRecords.begin(group, rangeId, epoch);
+    group.writeLong(lsn).writeBytes(createBody(lsn, bodyBytes));
+    LogRecords.end(group, offset);
+  }
+
+  private static long verifyRecord(ByteBuf record) {
+    assertThat(LogRecords.getLength(record, 0)).isEqualTo(record.readableBytes());
+    assertThat(LogRecords.getRangeId(record, 0)).isEqualTo(RANGE_ID);
+    assertThat(LogRecords.getEpoch(record, 0)).isEqualTo(EPOCH);
+    ByteBuf body = record.slice().skipBytes(LogRecords.HEADER_BYTES);
+    long lsn = body.readLong();
+    assertThat(ByteBufUtil.getBytes(body)).isEqualTo(createBody(lsn, body.readableBytes()));
+    return lsn;
+  }
+
+  static byte[] createBody(long seed, int byteCount) {
+    byte[] body = new byte[byteCount];
+    new SplittableRandom(seed).nextBytes(body);
+    return body;
+  }
+}
