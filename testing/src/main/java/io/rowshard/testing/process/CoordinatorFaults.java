@@ -1,0 +1,96 @@
+package io.rowshard.testing.process;
+
+import io.rowshard.cli.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Scenarios in which coordinators crash, pause or lose their disks. */
+final class CoordinatorFaults {
+  /** Longer than an election, and than the wait for servers that do not report their version. */
+  private static final Duration ELECTION_OBSERVATION_TIME = Duration.ofSeconds(10);
+
+  private CoordinatorFaults() {}
+
+  /** A server dies too, so the successor must run a failover at once. */
+  static void killActiveCoordinator(FaultRun run) {
+    List<LocalNode> nodes = List.of(run.getCluster().waitForActiveCoordinator(), run.chooseOwner());
+    run.getCluster().kill(nodes);
+    run.waitUntilAvailable();
+    run.getCluster().start(nodes);
+  }
+
+  /** The coordinator resumes with stale metadata, after its successor has moved ranges. */
+  static void pauseActiveCoordinator(FaultRun run) {
+    TestCluster cluster = run.getCluster();
+    LocalNode coordinator = cluster.waitForActiveCoordinator();
+    LocalNode server = run.chooseOwner();
+    cluster.pause(coordinator);
+    cluster.kill(server);
+    run.waitUntilAvailable();
+    cluster.resume(coordinator);
+    cluster.start(server);
+    run.flushTables();
+  }
+
+  /** Reads and writes continue without coordinators; a failover waits for their return. */
+  static void killAllCoordinators(FaultRun run) {
+    TestCluster cluster = run.getCluster();
+    LocalNode server = run.chooseOwner();
+    cluster.kill(cluster.getCoordinators());
+    run.holdFault(3_000, 5_000);
+    run.waitUntilAvailable();
+    cluster.kill(server);
+    run.waitForWrites();
+    cluster.start(cluster.getCoordinators());
+    run.waitUntilAvailable();
+    cluster.start(server);
+  }
+
+  static void restartWithEmptyDisk(FaultRun run) {
+    LocalNode coordinator = run.getCluster().waitForActiveCoordinator();
+    loseCommittedMetadata(run, coordinator, run.getCluster()::eraseDisk);
+  }
+
+  static void restartWithOldDisk(FaultRun run) {
+    LocalNode coordinator = run.getCluster().waitForActiveCoordinator();
+    Path copy = run.getCluster().copyDisk(coordinator);
+    loseCommittedMetadata(run, coordinator, node -> run.getCluster().restoreDisk(node, copy));
+  }
+
+  /**
+   * Commits metadata on two coordinators, damages the disk of one, and leaves it alone with the
+   * third. Those two form a majority but lack the commits, so they must not elect a leader.
+   */
+  private static void loseCommittedMetadata(FaultRun run, LocalNode damaged, Consumer<LocalNode> damageDisk) {
+    TestCluster cluster = run.getCluster();
+    List<LocalNode> others = cluster.getCoordinators().stream().filter(node -> !node.equals(damaged)).toList();
+    LocalNode lagging = others.get(0);
+    LocalNode current = others.get(1);
+    cluster.kill(lagging);
+    Maintenance.splitAndMove(run, 4);
+    run.flushTables();
+
+    cluster.kill(List.of(damaged, current));
+    damageDisk.accept(damaged);
+    cluster.launch(List.of(damaged, lagging));
+    long endNanos = System.nanoTime() + ELECTION_OBSERVATION_TIME.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      cluster
+          .findActiveCoordinator()
+          .ifPresent(
+              active -> {
+                throw new AssertionError(active + " became active without the committed metadata");
+              });
+      run.waitForWrites();
+    }
+
+    // The damaged coordinator catches up, and can then replace the only other current one.
+    cluster.start(current);
+    cluster.waitUntilReady(cluster.getCoordinators());
+    cluster.kill(current);
+    ServerFaults.killServer(run);
+    cluster.start(current);
+  }
+}

@@ -1,0 +1,242 @@
+package io.rowshard.testing.process;
+
+import com.google.common.base.Suppliers;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.rowshard.testing.process.SocketOwners.PortPair;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards each port of {@link #HOST} to the same port of 127.0.0.1, and delays or blocks the bytes
+ * between chosen processes. Blocked bytes arrive after {@link #heal}, as they do with TCP, unless
+ * their connection is reset first. Linux only. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or connect closes the channel.
+final class FaultProxy implements AutoCloseable {
+  /** The loopback address that proxied nodes advertise. */
+  static final String HOST = "127.0.0.2";
+
+  private static final String TARGET_HOST = "127.0.0.1";
+  private static final Duration BLOCKED = Duration.ofDays(1);
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  /** Selects directed links by the names of the sending and the receiving process. */
+  interface LinkFilter extends BiPredicate<String, String> {}
+
+  /** Received bytes, or the end of the stream if {@code bytes} is null. */
+  private record Chunk(@Nullable ByteBuf bytes, long arrivalNanos) {}
+
+  private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final Supplier<Map<Long, String>> processNames;
+
+  // Confined to the group's only thread.
+  private final Set<Stream> streams = new LinkedHashSet<>();
+  private final Map<PortPair, String> callerNames = new HashMap<>();
+  private LinkFilter impairedLinks = (sender, receiver) -> false;
+  private Duration delay = Duration.ZERO;
+
+  /** {@code processNames} returns the name of each running process by its ID. */
+  FaultProxy(Supplier<Map<Long, String>> processNames) {
+    this.processNames = processNames;
+  }
+
+  void forwardPort(String processName, int port) {
+    new ServerBootstrap()
+        .group(group)
+        .channel(NioServerSocketChannel.class)
+        .childOption(ChannelOption.AUTO_READ, false)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel caller) {
+                connectTarget(caller, processName, port);
+              }
+            })
+        .bind(HOST, port)
+        .syncUninterruptibly();
+  }
+
+  /** Delays the bytes on {@code links}, and heals all others. */
+  void delayLinks(LinkFilter links, Duration newDelay) {
+    runOnLoop(
+        () -> {
+          impairedLinks = links;
+          delay = newDelay;
+          List.copyOf(streams).forEach(Stream::forwardDueChunks);
+        });
+  }
+
+  /** Holds the bytes on {@code links}, and heals all others. */
+  void blockLinks(LinkFilter links) {
+    delayLinks(links, BLOCKED);
+  }
+
+  void heal() {
+    delayLinks((sender, receiver) -> false, Duration.ZERO);
+  }
+
+  /** Closes the connections of {@code links} and drops their held bytes. */
+  void resetLinks(LinkFilter links) {
+    runOnLoop(() -> streams.stream().filter(stream -> stream.matches(links)).toList().forEach(Stream::abort));
+  }
+
+  /** Returns how many bytes a fault is holding back. */
+  long getHeldBytes() {
+    return group
+        .submit(() -> streams.stream().filter(stream -> !stream.chunks.isEmpty()).mapToLong(stream -> stream.queuedBytes).sum())
+        .syncUninterruptibly()
+        .getNow();
+  }
+
+  @Override
+  public void close() {
+    resetLinks((sender, receiver) -> true);
+    group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void runOnLoop(Runnable task) {
+    group.submit(task).syncUninterruptibly();
+  }
+
+  private void connectTarget(SocketChannel caller, String targetName, int port) {
+    PortPair ports = new PortPair(caller.remoteAddress().getPort(), port);
+    callerNames.remove(ports);
+    Supplier<String> callerName = Suppliers.memoize(() -> findCallerName(ports));
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(group)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(TARGET_HOST, port);
+    connection.addListener(
+        unused -> {
+          Channel target = connection.channel();
+          if (connection.isSuccess() && caller.isActive()) {
+            new Stream(caller, target, callerName, () -> targetName).start();
+            new Stream(target, caller, () -> targetName, callerName).start();
+          } else {
+            caller.close();
+            target.close();
+          }
+        });
+  }
+
+  /** Returns an empty name if the caller has already closed the connection. */
+  private String findCallerName(PortPair ports) {
+    if (!callerNames.containsKey(ports)) {
+      Map<Long, String> names = processNames.get();
+      SocketOwners.findOwners(names.keySet()).forEach((key, owner) -> callerNames.put(key, names.get(owner)));
+    }
+    return callerNames.getOrDefault(ports, "");
+  }
+
+  /** One direction of a proxied connection. */
+  private final class Stream extends ChannelInboundHandlerAdapter {
+    private final Channel source;
+    private final Channel sink;
+    private final Supplier<String> senderName;
+    private final Supplier<String> receiverName;
+    private final Queue<Chunk> chunks = new ArrayDeque<>();
+    private long queuedBytes;
+
+    Stream(Channel source, Channel sink, Supplier<String> senderName, Supplier<String> receiverName) {
+      this.source = source;
+      this.sink = sink;
+      this.senderName = senderName;
+      this.receiverName = receiverName;
+    }
+
+    void start() {
+      streams.add(this);
+      source.pipeline().addLast(this);
+      source.config().setAutoRead(true);
+    }
+
+    boolean matches(LinkFilter links) {
+      return links.test(senderName.get(), receiverName.get());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      addQueuedBytes(bytes.readableBytes());
+      enqueueChunk(bytes);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      enqueueChunk(null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      source.close();
+    }
+
+    void forwardDueChunks() {
+      long delayNanos = getDelayNanos();
+      while (!chunks.isEmpty() && System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos) {
+        ByteBuf bytes = chunks.remove().bytes();
+        if (bytes == null) {
+          streams.remove(this);
+          sink.writeAndFlush(sink.alloc().buffer(0)).addListener(unused -> sink.close());
+        } else {
+          int length = bytes.readableBytes();
+          sink.writeAndFlush(bytes).addListener(unused -> addQueuedBytes(-length));
+        }
+      }
+      if (!chunks.isEmpty() && !delay.equals(BLOCKED)) {
+        long waitNanos = chunks.element().arrivalNanos() + delayNanos - System.nanoTime();
+        group.schedule(this::forwardDueChunks, waitNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+
+    void abort() {
+      source.close();
+      sink.close();
+      forwardDueChunks(); // The closed sink releases them.
+    }
+
+    private void enqueueChunk(@Nullable ByteBuf bytes) {
+      chunks.add(new Chunk(bytes, System.nanoTime()));
+      if (chunks.size() == 1) {
+        forwardDueChunks();
+      }
+    }
+
+    /** Identifies the caller only while a fault is active, because the lookup is slow. */
+    private long getDelayNanos() {
+      return !delay.isZero() && sink.isActive() && matches(impairedLinks) ? delay.toNanos() : 0;
+    }
+
+    private void addQueuedBytes(long delta) {
+      queuedBytes += delta;
+      source.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.rowshard.testing.process;
+
+import io.rowshard.cli.LocalNode;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.rowshard.client.Admin;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.RangeLocation;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.testing.history.CheckReport;
+import io.rowshard.testing.history.Violation;
+import io.rowshard.testing.history.Workload;
+import io.rowshard.testing.history.WorkloadConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import com.google.common.base.Stopwatch;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** One run of a {@link FaultScenario}: a new cluster, a recorded load, and the steps that scenarios share. */
+final class FaultRun implements AutoCloseable {
+  private static final int SERVER_COUNT = 5;
+  private static final int CLIENT_COUNT = 4;
+  private static final int RANGES_PER_TABLE = 15;
+  private static final int PROGRESS_WRITE_COUNT = 500;
+  private static final WorkloadConfig WORKLOAD = new WorkloadConfig(List.of("first", "second"), 512, 1_024);
+
+  /** Owners take some time to notice a lost replica, during which their backlog is still zero. */
+  private static final Duration REPAIR_DETECTION_TIME = Duration.ofSeconds(5);
+
+  /** With these settings, flushes, compactions and splits overlap the faults. */
+  private static final Map<String, String> SMALL_SIZES = Map.of("server.max-log-size", "1MiB", "server.split-size", "256KiB");
+
+  private final TestCluster cluster;
+  private final Random random;
+  private final RowshardClient client;
+  private final RecordedLoad load;
+
+  private FaultRun(TestCluster cluster, long seed, int requestsPerSecond) {
+    this.cluster = cluster;
+    this.random = new Random(Long.rotateLeft(seed * 0x9E3779B97F4A7C15L, 32));
+    String bootstrapServers = cluster.getBootstrapServers();
+    client =
+        RowshardClient.connect(
+            ClientConfig.builder().bootstrapServers(bootstrapServers).deliveryTimeout(Duration.ofMinutes(1)).build());
+    WORKLOAD.tables().forEach(table -> getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
+    load = new RecordedLoad(bootstrapServers, new Workload(WORKLOAD, seed), CLIENT_COUNT, requestsPerSecond);
+  }
+
+  /**
+   * Runs {@code scenario} on a new cluster in {@code directory}.
+   *
+   * @return the report of a valid history
+   * @throws AssertionError if a promise was broken, a process failed or the cluster did not recover
+   */
+  static CheckReport runScenario(FaultScenario scenario, Path directory, int basePort, long seed, int requestsPerSecond) {
+    try (TestCluster cluster = TestCluster.start(directory, basePort, SERVER_COUNT, scenario.getRouting(), seed % 2 == 0 ? SMALL_SIZES : Map.of());
+        FaultRun run = new FaultRun(cluster, seed, requestsPerSecond)) {
+      return run.execute(scenario);
+    }
+  }
+
+  private CheckReport execute(FaultScenario scenario) {
+    CheckReport report;
+    try {
+      // The faults find data in runs as well as in the log.
+      waitForWrites();
+      flushTables();
+      waitForWrites();
+      scenario.injectFaults(this);
+      waitUntilAvailable();
+      report = load.finishAndCheck();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError(failure.getMessage() + "\nHistory so far: " + load.checkPartialHistory(), failure);
+    }
+    report.assertValid();
+    cluster.checkNoProcessFailed();
+    if (report.statistics().unverifiedWriteCount() > 0) {
+      throw new AssertionError("the final scan did not cover every saved write: " + report);
+    }
+    return report;
+  }
+
+  TestCluster getCluster() {
+    return cluster;
+  }
+
+  FaultProxy getProxy() {
+    return cluster.getProxy();
+  }
+
+  Admin getAdmin() {
+    return client.admin();
+  }
+
+  Random getRandom() {
+    return random;
+  }
+
+  String chooseTable() {
+    return WORKLOAD.tables().get(random.nextInt(WORKLOAD.tables().size()));
+  }
+
+  byte[] chooseKey() {
+    return Longs.toByteArray(random.nextLong());
+  }
+
+  /** Returns a random server that owns a range. */
+  LocalNode chooseOwner() {
+    return chooseOwners(1).get(0);
+  }
+
+  /** Returns {@code count} distinct random servers that own ranges. */
+  List<LocalNode> chooseOwners(int count) {
+    List<LocalNode> owners = new ArrayList<>();
+    Waits.waitUntil(
+        count + " running servers own ranges",
+        () -> {
+          owners.clear();
+          cluster.getServers().stream()
+              .filter(server -> cluster.isRunning(server) && !listRanges(server).isEmpty())
+              .forEach(owners::add);
+          return owners.size() >= count;
+        });
+    Collections.shuffle(owners, random);
+    return List.copyOf(owners.subList(0, count));
+  }
+
+  /** A range of the workload. */
+  record TableRange(String table, RangeLocation location) {}
+
+  List<TableRange> listRanges(LocalNode server) {
+    String address = cluster.getAddress(server);
+    return listAllRanges().filter(range -> address.equals(range.location().serverAddress())).toList();
+  }
+
+  /** Returns as soon as {@code range} is assigned to a server other than its listed one. */
+  LocalNode waitForNewOwner(TableRange range) {
+    RangeLocation listed = range.location();
+    String address =
+        Waits.waitForValue(
+            range + " is assigned again",
+            () ->
+                getAdmin().listRanges(range.table()).stream()
+                    .filter(location -> Arrays.equals(location.startKey(), listed.startKey()))
+                    .flatMap(location -> Stream.ofNullable(location.serverAddress()))
+                    .filter(candidate -> !candidate.equals(listed.serverAddress()))
+                    .findAny());
+    return cluster.getServers().get(cluster.getServerAddresses().indexOf(address));
+  }
+
+  void waitUntilRangesMoveOff(LocalNode server) {
+    Waits.waitUntil(server + " owns no range", () -> listRanges(server).isEmpty());
+  }
+
+  void flushTables() {
+    WORKLOAD.tables().forEach(table -> Waits.retryUntilSuccess(table + " is flushed", () -> getAdmin().flushTable(table)));
+  }
+
+  /** Waits until the load has saved more writes. */
+  void waitForWrites() {
+    long expectedCount = load.getSavedWriteCount() + PROGRESS_WRITE_COUNT;
+    Waits.waitUntil("saved_write_count reaches " + expectedCount, () -> load.getSavedWriteCount() >= expectedCount);
+  }
+
+  /** Waits until every range answers a read, which takes a working log, and writes are saved. */
+  void waitUntilAvailable() {
+    Waits.retryUntilSuccess(
+        "every range answers a get",
+        () -> listAllRanges().forEach(range -> client.get(range.table(), Bytes.concat(range.location().startKey(), new byte[1]))));
+    waitForWrites();
+  }
+
+  /** Waits until every file has three replicas again. */
+  void waitUntilRepaired() {
+    flushTables();
+    Stopwatch idleTime = Stopwatch.createStarted();
+    Waits.waitUntil(
+        "no server has runs to repair",
+        () -> {
+          if (getAdmin().getClusterStatus().getServersList().stream().anyMatch(server -> server.getRepairBacklogRunCount() > 0)) {
+            idleTime.reset().start();
+          }
+          return idleTime.elapsed().compareTo(REPAIR_DETECTION_TIME) > 0;
+        });
+  }
+
+  /** Lets a fault last for a time between the two bounds. */
+  void holdFault(long minMillis, long maxMillis) {
+    Waits.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis + 1)));
+  }
+
+  private Stream<TableRange> listAllRanges() {
+    return WORKLOAD.tables().stream()
+        .flatMap(table -> getAdmin().listRanges(table).stream().map(location -> new TableRange(table, location)));
+  }
+
+  @Override
+  public void close() {
+    load.close();
+    client.close();
+  }
+}

@@ -1,0 +1,58 @@
+package io.rowshard.testing.process;
+
+import static io.rowshard.testing.process.TestCluster.Routing.DIRECT;
+import static io.rowshard.testing.process.TestCluster.Routing.PROXIED;
+
+import java.util.function.Consumer;
+
+/**
+ * The scenarios of the fault suite. Each injects its faults while the load runs, and returns with
+ * the cluster able to recover; {@link FaultRun} then requires recovery and a valid history.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The method references have no state.
+enum FaultScenario {
+  KILL_SERVER(DIRECT, ServerFaults::killServer),
+  PAUSE_SERVER(DIRECT, ServerFaults::pauseServer),
+  STARVE_SERVER(DIRECT, ServerFaults::starveServer),
+  KILL_TWO_SERVERS(DIRECT, ServerFaults::killTwoServers),
+  KILL_NEW_OWNER(DIRECT, ServerFaults::killNewOwner),
+  RESTART_FOLLOWERS_OF_PAUSED_OWNER(DIRECT, ServerFaults::restartFollowersOfPausedOwner),
+  EMPTY_SERVER_DISK(DIRECT, ServerFaults::restartWithEmptyDisk),
+  OLD_SERVER_DISK(DIRECT, ServerFaults::restartWithOldDisk),
+  LOSE_EVERY_DISK_IN_TURN(DIRECT, ServerFaults::loseEveryDiskInTurn),
+  KILL_CLUSTER(DIRECT, ServerFaults::killCluster),
+
+  SLOW_LINKS(PROXIED, NetworkFaults::delayServer),
+  DROP_REPLIES(PROXIED, NetworkFaults::dropReplies),
+  DROP_REPLIES_THEN_KILL(PROXIED, NetworkFaults::dropRepliesThenKill),
+  ISOLATE_SERVER(PROXIED, NetworkFaults::isolateServer),
+  ISOLATE_SERVER_WITH_CLIENTS(PROXIED, NetworkFaults::isolateServerWithClients),
+  RANDOM_PARTITIONS(PROXIED, NetworkFaults::partitionRandomly),
+
+  KILL_ACTIVE_COORDINATOR(DIRECT, CoordinatorFaults::killActiveCoordinator),
+  PAUSE_ACTIVE_COORDINATOR(DIRECT, CoordinatorFaults::pauseActiveCoordinator),
+  KILL_ALL_COORDINATORS(DIRECT, CoordinatorFaults::killAllCoordinators),
+  EMPTY_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithEmptyDisk),
+  OLD_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithOldDisk),
+
+  ROLLING_RESTART(DIRECT, Maintenance::restartEveryNode),
+  GROW_AND_DECOMMISSION(DIRECT, Maintenance::growAndDecommission),
+  SPLIT_AND_MOVE(DIRECT, Maintenance::splitAndMove),
+  KILL_DURING_SPLITS_AND_MOVES(DIRECT, Maintenance::killDuringSplitsAndMoves);
+
+  private final TestCluster.Routing routing;
+  private final Consumer<FaultRun> faults;
+
+  FaultScenario(TestCluster.Routing routing, Consumer<FaultRun> faults) {
+    this.routing = routing;
+    this.faults = faults;
+  }
+
+  TestCluster.Routing getRouting() {
+    return routing;
+  }
+
+  void injectFaults(FaultRun run) {
+    faults.accept(run);
+  }
+}

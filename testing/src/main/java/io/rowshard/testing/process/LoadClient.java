@@ -1,0 +1,67 @@
+package io.rowshard.testing.process;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.testing.history.HistoryRecorder;
+import io.rowshard.testing.history.Workload;
+import io.rowshard.testing.history.WorkloadClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connected client and its recorded session. One thread at a time may use it. */
+final class LoadClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadClient.class);
+
+  /** Allows for a starved test process. The simulation checks deadlines without this allowance. */
+  private static final Duration SCHEDULING_ALLOWANCE = Duration.ofSeconds(20);
+
+  private static final int MAX_PENDING_REQUESTS = 5_000;
+
+  private final RowshardClient client;
+  private final WorkloadClient session;
+
+  LoadClient(ClientConfig config, Workload workload, HistoryRecorder recorder) {
+    client = RowshardClient.connect(config);
+    Duration outcomeTimeout = config.getDeliveryTimeout().plus(SCHEDULING_ALLOWANCE);
+    session = new WorkloadClient(new ClientStore(client), workload, recorder, outcomeTimeout);
+  }
+
+  /** Issues requests at a fixed rate, and resolves unknown writes as they occur, while {@code running}. */
+  void issueRequests(double requestsPerSecond, BooleanSupplier running) {
+    long intervalNanos = (long) (1e9 / requestsPerSecond);
+    CompletableFuture<Boolean> resolving = CompletableFuture.completedFuture(true);
+    for (long nextNanos = System.nanoTime(); running.getAsBoolean(); nextNanos += intervalNanos) {
+      LockSupport.parkNanos(nextNanos - System.nanoTime());
+      if (session.getPendingCount() < MAX_PENDING_REQUESTS) {
+        CompletableFuture<?> unused = session.issueRequest();
+      }
+      if (resolving.isDone()) {
+        resolving = session.resolveUnknownWrites();
+      }
+    }
+  }
+
+  void waitUntilSettled() {
+    Waits.waitUntil("every request has an outcome", () -> session.getPendingCount() == 0);
+    Waits.waitUntil("every unknown write is resolved", () -> session.resolveUnknownWrites().join());
+  }
+
+  void readAllRows() {
+    Waits.waitUntil("every table is scanned", () -> session.readAllRows().join());
+  }
+
+  /** Closes the client at once. Its pending writes must still receive truthful outcomes. */
+  @Override
+  public void close() {
+    try {
+      client.close(Duration.ZERO);
+    } catch (FlushException e) {
+      LOG.debug("The history holds each of the failures that close reported", e);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.rowshard.testing.process;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.testing.history.CheckReport;
+import io.rowshard.testing.history.HistoryRecorder;
+import io.rowshard.testing.history.Violation;
+import io.rowshard.testing.history.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Runs a workload on several clients, each with a thread of its own, and records the history.
+ *
+ * <p>The clients differ in linger, buffer and delivery timeout, so that one fault produces retries
+ * in some and {@code UNKNOWN} outcomes in others. One more client is closed and replaced every few
+ * seconds with writes in flight.
+ */
+final class RecordedLoad implements AutoCloseable {
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
+
+  private record Profile(Duration linger, Duration deliveryTimeout, long bufferBytes) {}
+
+  /** The first profile has the default timeout, and makes the final reads. */
+  private static final List<Profile> PROFILES =
+      List.of(
+          new Profile(Duration.ZERO, Duration.ofSeconds(30), 32 << 20),
+          new Profile(Duration.ofMillis(2), Duration.ofMillis(700), 32 << 20),
+          new Profile(Duration.ofMillis(200), Duration.ofSeconds(30), 32 << 20),
+          new Profile(Duration.ofMillis(20), Duration.ofSeconds(3), 256 << 10));
+
+  private final String bootstrapServers;
+  private final Workload workload;
+  private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
+  private final List<LoadClient> clients = new ArrayList<>();
+  private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private volatile boolean running = true;
+
+  /** Starts {@code clientCount} lasting clients that, with the restarted one, share {@code requestsPerSecond}. */
+  RecordedLoad(String bootstrapServers, Workload workload, int clientCount, int requestsPerSecond) {
+    this.bootstrapServers = bootstrapServers;
+    this.workload = workload;
+    double clientRate = (double) requestsPerSecond / (clientCount + 1);
+    for (int i = 0; i < clientCount; i++) {
+      LoadClient client = connectClient(i);
+      clients.add(client);
+      tasks.add(CompletableFuture.runAsync(() -> client.issueRequests(clientRate, () -> running), executor));
+    }
+    tasks.add(CompletableFuture.runAsync(() -> runRestartingClient(clientRate), executor));
+  }
+
+  long getSavedWriteCount() {
+    return recorder.getSavedWriteCount();
+  }
+
+  /** Checks the history so far, and allows writes to be pending. */
+  CheckReport checkPartialHistory() {
+    CheckReport report = recorder.checkHistory();
+    List<Violation> violations =
+        report.violations().stream().filter(violation -> violation.kind() != Violation.Kind.MISSING_OUTCOME).toList();
+    return new CheckReport(violations, report.statistics());
+  }
+
+  /**
+   * Stops the load, settles every write, reads every row and checks the history.
+   *
+   * @throws AssertionError if the cluster does not become available
+   */
+  CheckReport finishAndCheck() {
+    running = false;
+    tasks.forEach(CompletableFuture::join);
+    clients.forEach(LoadClient::waitUntilSettled);
+    clients.get(0).readAllRows();
+    return recorder.checkHistory();
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    executor.shutdown();
+    clients.forEach(LoadClient::close);
+  }
+
+  private void runRestartingClient(double requestsPerSecond) {
+    for (int restartCount = 0; running; restartCount++) {
+      long endNanos = System.nanoTime() + RESTART_INTERVAL.toNanos();
+      try (LoadClient client = connectClient(restartCount)) {
+        client.issueRequests(requestsPerSecond, () -> running && System.nanoTime() - endNanos < 0);
+      }
+    }
+  }
+
+  private LoadClient connectClient(int index) {
+    Profile profile = PROFILES.get(index % PROFILES.size());
+    ClientConfig config =
+        ClientConfig.builder()
+            .bootstrapServers(bootstrapServers)
+            .linger(profile.linger())
+            .deliveryTimeout(profile.deliveryTimeout())
+            .bufferBytes(profile.bufferBytes())
+            .build();
+    return new LoadClient(config, workload, recorder);
+  }
+}

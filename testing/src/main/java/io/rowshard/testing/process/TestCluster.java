@@ -1,0 +1,274 @@
+package io.rowshard.testing.process;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.rowshard.cli.LocalCluster;
+import io.rowshard.cli.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link LocalCluster} with the controls for injecting faults. It tracks which nodes should be
+ * running, so that a node that exits by itself fails the test.
+ */
+final class TestCluster implements AutoCloseable {
+  /** The name of this process in a {@link FaultProxy.LinkFilter}; nodes have their own names. */
+  static final String CLIENT = "client";
+
+  enum Routing {
+    /** A dead node refuses connections, as in production. */
+    DIRECT,
+    /** Traffic to and from servers passes through the {@link FaultProxy}. */
+    PROXIED
+  }
+
+  private interface IoCall<T> {
+    T call() throws IOException;
+  }
+
+  private final LocalCluster cluster;
+  private final @Nullable FaultProxy proxy;
+  private final Map<LocalNode, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final Thread shutdownHook = new Thread(this::killAllProcesses);
+
+  private TestCluster(LocalCluster cluster, Routing routing) {
+    this.cluster = cluster;
+    this.proxy = routing == Routing.PROXIED ? new FaultProxy(this::listProcessNames) : null;
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Starts a new cluster whose nodes have the given {@code settings} of the configuration file. */
+  static TestCluster start(Path directory, int basePort, int serverCount, Routing routing, Map<String, String> settings) {
+    LocalCluster.Builder builder =
+        LocalCluster.builder(directory).serverCount(serverCount).basePort(basePort).setting("memory", "512MiB");
+    settings.forEach(builder::setting);
+    if (routing == Routing.PROXIED) {
+      builder.advertisedHost(FaultProxy.HOST);
+    }
+    TestCluster cluster = new TestCluster(callUnchecked(builder::build), routing);
+    try {
+      cluster.getNodes().forEach(cluster::forwardPorts);
+      cluster.start(cluster.getNodes());
+      return cluster;
+    } catch (RuntimeException | Error e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  String getBootstrapServers() {
+    return cluster.getBootstrapServers();
+  }
+
+  List<LocalNode> getServers() {
+    return cluster.getServers();
+  }
+
+  List<LocalNode> getCoordinators() {
+    return cluster.getCoordinators();
+  }
+
+  List<LocalNode> getNodes() {
+    return cluster.getNodes();
+  }
+
+  List<String> getServerAddresses() {
+    return getServers().stream().map(this::getAddress).toList();
+  }
+
+  String getAddress(LocalNode node) {
+    return node.getAddress().toString();
+  }
+
+  FaultProxy getProxy() {
+    checkState(proxy != null, "the cluster has routing=DIRECT");
+    return proxy;
+  }
+
+  boolean isRunning(LocalNode node) {
+    return processes.containsKey(node);
+  }
+
+  Optional<LocalNode> findActiveCoordinator() {
+    return cluster.findActiveCoordinator();
+  }
+
+  LocalNode waitForActiveCoordinator() {
+    return Waits.waitForValue("a coordinator is active", this::findActiveCoordinator);
+  }
+
+  LocalNode addServer() {
+    LocalNode server = callUnchecked(cluster::addServer);
+    forwardPorts(server);
+    start(server);
+    return server;
+  }
+
+  void start(LocalNode node) {
+    start(List.of(node));
+  }
+
+  /** Starts {@code nodes} and waits until they are ready, which takes an active coordinator. */
+  void start(List<LocalNode> nodes) {
+    launch(nodes);
+    waitUntilReady(nodes);
+  }
+
+  /** Starts {@code nodes} without waiting for them. */
+  void launch(List<LocalNode> nodes) {
+    for (LocalNode node : nodes) {
+      checkState(callUnchecked(node::start), "%s is already running", node);
+      processes.put(node, callUnchecked(node::findProcess).orElseThrow());
+    }
+  }
+
+  void waitUntilReady(List<LocalNode> nodes) {
+    for (LocalNode node : nodes) {
+      Waits.waitUntil(
+          node + " is ready",
+          () -> {
+            checkNoProcessFailed();
+            return node.isReady();
+          });
+    }
+  }
+
+  void kill(LocalNode node) {
+    kill(List.of(node));
+  }
+
+  /** Sends SIGKILL to all of {@code nodes} before waiting for any. */
+  void kill(List<LocalNode> nodes) {
+    checkNoProcessFailed();
+    List<ProcessHandle> killed = nodes.stream().map(this::removeProcess).toList();
+    killed.forEach(ProcessHandle::destroyForcibly);
+    killed.forEach(TestCluster::waitForExit);
+  }
+
+  /** Sends SIGTERM, as a service manager does. */
+  void stop(LocalNode node) {
+    checkNoProcessFailed();
+    ProcessHandle process = removeProcess(node);
+    process.destroy();
+    waitForExit(process);
+  }
+
+  void pause(LocalNode node) {
+    sendSignal(node, "STOP");
+  }
+
+  void resume(LocalNode node) {
+    sendSignal(node, "CONT");
+  }
+
+  void eraseDisk(LocalNode node) {
+    checkState(!isRunning(node), "%s is running", node);
+    callUnchecked(
+        () -> {
+          MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+          return node;
+        });
+  }
+
+  /** Copies a running node's disk while the node is paused, like a snapshot of its volume. */
+  Path copyDisk(LocalNode node) {
+    Path copy = cluster.getDirectory().resolve(node + "-copy");
+    pause(node);
+    callUnchecked(() -> copyDirectory(node.getDataDirectory(), copy));
+    resume(node);
+    return copy;
+  }
+
+  void restoreDisk(LocalNode node, Path copy) {
+    eraseDisk(node);
+    callUnchecked(() -> Files.move(copy, node.getDataDirectory()));
+  }
+
+  /** Throws an {@link AssertionError} if a node has exited by itself. */
+  void checkNoProcessFailed() {
+    processes.forEach(
+        (node, process) -> {
+          if (!process.isAlive() && process.equals(processes.get(node))) {
+            throw new AssertionError(node + " exited by itself; see " + node.getLogFile());
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    killAllProcesses();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    if (proxy != null) {
+      proxy.close();
+    }
+  }
+
+  private void killAllProcesses() {
+    processes.values().forEach(ProcessHandle::destroyForcibly);
+    processes.values().forEach(TestCluster::waitForExit);
+  }
+
+  /** A server's first two ports are for clients and peers; a coordinator's first is for servers. */
+  private void forwardPorts(LocalNode node) {
+    if (proxy != null) {
+      for (int port : node.getPorts().subList(0, getServers().contains(node) ? 2 : 1)) {
+        proxy.forwardPort(node.toString(), port);
+      }
+    }
+  }
+
+  private Map<Long, String> listProcessNames() {
+    Map<Long, String> names = new HashMap<>();
+    names.put(ProcessHandle.current().pid(), CLIENT);
+    processes.forEach((node, process) -> names.put(process.pid(), node.toString()));
+    return names;
+  }
+
+  private ProcessHandle removeProcess(LocalNode node) {
+    ProcessHandle process = processes.remove(node);
+    checkState(process != null, "%s is not running", node);
+    return process;
+  }
+
+  private void sendSignal(LocalNode node, String signal) {
+    checkNoProcessFailed();
+    ProcessHandle process = processes.get(node);
+    checkState(process != null, "%s is not running", node);
+    String command = "kill -" + signal + " " + process.pid();
+    int exitCode = callUnchecked(new ProcessBuilder("sh", "-c", command)::start).onExit().join().exitValue();
+    checkState(exitCode == 0, "'%s' for %s exited with %s", command, node, exitCode);
+  }
+
+  private static void waitForExit(ProcessHandle process) {
+    process.onExit().join();
+  }
+
+  private static Path copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+    return target;
+  }
+
+  private static <T> T callUnchecked(IoCall<T> call) {
+    try {
+      return call.call();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.rowshard.testing.process;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.rowshard.client.RowshardException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+
+/** Waits for conditions that a correct cluster must reach. */
+final class Waits {
+  /** A condition that takes longer is taken to be unreachable, even on an overloaded machine. */
+  static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private Waits() {}
+
+  /**
+   * Polls {@code condition} until it holds. A {@link RowshardException} counts as false.
+   *
+   * @throws AssertionError after {@link #LIVENESS_TIMEOUT}
+   */
+  static void waitUntil(String description, BooleanSupplier condition) {
+    waitForValue(description, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
+  }
+
+  /** Like {@link #waitUntil}, and returns the first value that {@code supplier} provides. */
+  static <T> T waitForValue(String description, Supplier<Optional<T>> supplier) {
+    long deadlineNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
+    RowshardException lastFailure = null;
+    do {
+      try {
+        Optional<T> value = supplier.get();
+        if (value.isPresent()) {
+          return value.get();
+        }
+      } catch (RowshardException e) {
+        lastFailure = e;
+      }
+      sleep(POLL_INTERVAL);
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new AssertionError("timeout=" + LIVENESS_TIMEOUT + " expired before " + description, lastFailure);
+  }
+
+  /** Repeats {@code call} until it does not throw {@link RowshardException}. */
+  static void retryUntilSuccess(String description, Runnable call) {
+    waitUntil(
+        description,
+        () -> {
+          call.run();
+          return true;
+        });
+  }
+
+  static void sleep(Duration duration) {
+    Uninterruptibles.sleepUninterruptibly(duration);
+  }
+}
