@@ -15,6 +15,9 @@ public final class CheckCommand {
   private CheckCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new CheckCommand()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    System.exit(
+        new CommandLine(new CheckCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 }

@@ -24,7 +24,8 @@ record ClientStore(RowshardClient client) implements AsyncStore {
   }
 
   @Override
-  public CompletableFuture<RowPage> scanPage(String table, byte[] startKey, byte[] endKey, int rowLimit) {
+  public CompletableFuture<RowPage> scanPage(
+      String table, byte[] startKey, byte[] endKey, int rowLimit) {
     return client.scanPageAsync(table, startKey, endKey, rowLimit);
   }
 

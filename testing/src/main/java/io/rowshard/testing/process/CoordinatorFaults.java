@@ -63,9 +63,11 @@ final class CoordinatorFaults {
    * Commits metadata on two coordinators, damages the disk of one, and leaves it alone with the
    * third. Those two form a majority but lack the commits, so they must not elect a leader.
    */
-  private static void loseCommittedMetadata(FaultRun run, LocalNode damaged, Consumer<LocalNode> damageDisk) {
+  private static void loseCommittedMetadata(
+      FaultRun run, LocalNode damaged, Consumer<LocalNode> damageDisk) {
     TestCluster cluster = run.getCluster();
-    List<LocalNode> others = cluster.getCoordinators().stream().filter(node -> !node.equals(damaged)).toList();
+    List<LocalNode> others =
+        cluster.getCoordinators().stream().filter(node -> !node.equals(damaged)).toList();
     LocalNode lagging = others.get(0);
     LocalNode current = others.get(1);
     cluster.kill(lagging);

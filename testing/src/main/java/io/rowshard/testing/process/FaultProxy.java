@@ -50,7 +50,8 @@ final class FaultProxy implements AutoCloseable {
   /** Received bytes, or the end of the stream if {@code bytes} is null. */
   private record Chunk(@Nullable ByteBuf bytes, long arrivalNanos) {}
 
-  private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Supplier<Map<Long, String>> processNames;
 
   // Confined to the group's only thread.
@@ -101,13 +102,23 @@ final class FaultProxy implements AutoCloseable {
 
   /** Closes the connections of {@code links} and drops their held bytes. */
   void resetLinks(LinkFilter links) {
-    runOnLoop(() -> streams.stream().filter(stream -> stream.matches(links)).toList().forEach(Stream::abort));
+    runOnLoop(
+        () ->
+            streams.stream()
+                .filter(stream -> stream.matches(links))
+                .toList()
+                .forEach(Stream::abort));
   }
 
   /** Returns how many bytes a fault is holding back. */
   long getHeldBytes() {
     return group
-        .submit(() -> streams.stream().filter(stream -> !stream.chunks.isEmpty()).mapToLong(stream -> stream.queuedBytes).sum())
+        .submit(
+            () ->
+                streams.stream()
+                    .filter(stream -> !stream.chunks.isEmpty())
+                    .mapToLong(stream -> stream.queuedBytes)
+                    .sum())
         .syncUninterruptibly()
         .getNow();
   }
@@ -150,7 +161,8 @@ final class FaultProxy implements AutoCloseable {
   private String findCallerName(PortPair ports) {
     if (!callerNames.containsKey(ports)) {
       Map<Long, String> names = processNames.get();
-      SocketOwners.findOwners(names.keySet()).forEach((key, owner) -> callerNames.put(key, names.get(owner)));
+      SocketOwners.findOwners(names.keySet())
+          .forEach((key, owner) -> callerNames.put(key, names.get(owner)));
     }
     return callerNames.getOrDefault(ports, "");
   }
@@ -164,7 +176,8 @@ final class FaultProxy implements AutoCloseable {
     private final Queue<Chunk> chunks = new ArrayDeque<>();
     private long queuedBytes;
 
-    Stream(Channel source, Channel sink, Supplier<String> senderName, Supplier<String> receiverName) {
+    Stream(
+        Channel source, Channel sink, Supplier<String> senderName, Supplier<String> receiverName) {
       this.source = source;
       this.sink = sink;
       this.senderName = senderName;
@@ -200,7 +213,8 @@ final class FaultProxy implements AutoCloseable {
 
     void forwardDueChunks() {
       long delayNanos = getDelayNanos();
-      while (!chunks.isEmpty() && System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos) {
+      while (!chunks.isEmpty()
+          && System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos) {
         ByteBuf bytes = chunks.remove().bytes();
         if (bytes == null) {
           streams.remove(this);

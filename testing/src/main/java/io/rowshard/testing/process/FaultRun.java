@@ -1,14 +1,14 @@
 package io.rowshard.testing.process;
 
-import io.rowshard.cli.LocalNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.rowshard.cli.LocalNode;
 import io.rowshard.client.Admin;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.history.CheckReport;
-import io.rowshard.testing.history.Violation;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.nio.file.Path;
@@ -18,24 +18,27 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import com.google.common.base.Stopwatch;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** One run of a {@link FaultScenario}: a new cluster, a recorded load, and the steps that scenarios share. */
+/**
+ * One run of a {@link FaultScenario}: a new cluster, a recorded load, and the steps that scenarios
+ * share.
+ */
 final class FaultRun implements AutoCloseable {
   private static final int SERVER_COUNT = 5;
   private static final int CLIENT_COUNT = 4;
   private static final int RANGES_PER_TABLE = 15;
   private static final int PROGRESS_WRITE_COUNT = 500;
-  private static final WorkloadConfig WORKLOAD = new WorkloadConfig(List.of("first", "second"), 512, 1_024);
+  private static final WorkloadConfig WORKLOAD =
+      new WorkloadConfig(List.of("first", "second"), 512, 1_024);
 
   /** Owners take some time to notice a lost replica, during which their backlog is still zero. */
   private static final Duration REPAIR_DETECTION_TIME = Duration.ofSeconds(5);
 
   /** With these settings, flushes, compactions and splits overlap the faults. */
-  private static final Map<String, String> SMALL_SIZES = Map.of("server.max-log-size", "1MiB", "server.split-size", "256KiB");
+  private static final Map<String, String> SMALL_SIZES =
+      Map.of("server.max-log-size", "1MiB", "server.split-size", "256KiB");
 
   private final TestCluster cluster;
   private final Random random;
@@ -48,9 +51,18 @@ final class FaultRun implements AutoCloseable {
     String bootstrapServers = cluster.getBootstrapServers();
     client =
         RowshardClient.connect(
-            ClientConfig.builder().bootstrapServers(bootstrapServers).deliveryTimeout(Duration.ofMinutes(1)).build());
-    WORKLOAD.tables().forEach(table -> getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
-    load = new RecordedLoad(bootstrapServers, new Workload(WORKLOAD, seed), CLIENT_COUNT, requestsPerSecond);
+            ClientConfig.builder()
+                .bootstrapServers(bootstrapServers)
+                .deliveryTimeout(Duration.ofMinutes(1))
+                .build());
+    WORKLOAD
+        .tables()
+        .forEach(
+            table ->
+                getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
+    load =
+        new RecordedLoad(
+            bootstrapServers, new Workload(WORKLOAD, seed), CLIENT_COUNT, requestsPerSecond);
   }
 
   /**
@@ -59,8 +71,15 @@ final class FaultRun implements AutoCloseable {
    * @return the report of a valid history
    * @throws AssertionError if a promise was broken, a process failed or the cluster did not recover
    */
-  static CheckReport runScenario(FaultScenario scenario, Path directory, int basePort, long seed, int requestsPerSecond) {
-    try (TestCluster cluster = TestCluster.start(directory, basePort, SERVER_COUNT, scenario.getRouting(), seed % 2 == 0 ? SMALL_SIZES : Map.of());
+  static CheckReport runScenario(
+      FaultScenario scenario, Path directory, int basePort, long seed, int requestsPerSecond) {
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory,
+                basePort,
+                SERVER_COUNT,
+                scenario.getRouting(),
+                seed % 2 == 0 ? SMALL_SIZES : Map.of());
         FaultRun run = new FaultRun(cluster, seed, requestsPerSecond)) {
       return run.execute(scenario);
     }
@@ -77,7 +96,8 @@ final class FaultRun implements AutoCloseable {
       waitUntilAvailable();
       report = load.finishAndCheck();
     } catch (AssertionError | RuntimeException failure) {
-      throw new AssertionError(failure.getMessage() + "\nHistory so far: " + load.checkPartialHistory(), failure);
+      throw new AssertionError(
+          failure.getMessage() + "\nHistory so far: " + load.checkPartialHistory(), failure);
     }
     report.assertValid();
     cluster.checkNoProcessFailed();
@@ -137,7 +157,9 @@ final class FaultRun implements AutoCloseable {
 
   List<TableRange> listRanges(LocalNode server) {
     String address = cluster.getAddress(server);
-    return listAllRanges().filter(range -> address.equals(range.location().serverAddress())).toList();
+    return listAllRanges()
+        .filter(range -> address.equals(range.location().serverAddress()))
+        .toList();
   }
 
   /** Returns as soon as {@code range} is assigned to a server other than its listed one. */
@@ -160,20 +182,32 @@ final class FaultRun implements AutoCloseable {
   }
 
   void flushTables() {
-    WORKLOAD.tables().forEach(table -> Waits.retryUntilSuccess(table + " is flushed", () -> getAdmin().flushTable(table)));
+    WORKLOAD
+        .tables()
+        .forEach(
+            table ->
+                Waits.retryUntilSuccess(table + " is flushed", () -> getAdmin().flushTable(table)));
   }
 
   /** Waits until the load has saved more writes. */
   void waitForWrites() {
     long expectedCount = load.getSavedWriteCount() + PROGRESS_WRITE_COUNT;
-    Waits.waitUntil("saved_write_count reaches " + expectedCount, () -> load.getSavedWriteCount() >= expectedCount);
+    Waits.waitUntil(
+        "saved_write_count reaches " + expectedCount,
+        () -> load.getSavedWriteCount() >= expectedCount);
   }
 
   /** Waits until every range answers a read, which takes a working log, and writes are saved. */
   void waitUntilAvailable() {
     Waits.retryUntilSuccess(
         "every range answers a get",
-        () -> listAllRanges().forEach(range -> client.get(range.table(), Bytes.concat(range.location().startKey(), new byte[1]))));
+        () ->
+            listAllRanges()
+                .forEach(
+                    range ->
+                        client.get(
+                            range.table(),
+                            Bytes.concat(range.location().startKey(), new byte[1]))));
     waitForWrites();
   }
 
@@ -184,7 +218,8 @@ final class FaultRun implements AutoCloseable {
     Waits.waitUntil(
         "no server has runs to repair",
         () -> {
-          if (getAdmin().getClusterStatus().getServersList().stream().anyMatch(server -> server.getRepairBacklogRunCount() > 0)) {
+          if (getAdmin().getClusterStatus().getServersList().stream()
+              .anyMatch(server -> server.getRepairBacklogRunCount() > 0)) {
             idleTime.reset().start();
           }
           return idleTime.elapsed().compareTo(REPAIR_DETECTION_TIME) > 0;
@@ -198,7 +233,10 @@ final class FaultRun implements AutoCloseable {
 
   private Stream<TableRange> listAllRanges() {
     return WORKLOAD.tables().stream()
-        .flatMap(table -> getAdmin().listRanges(table).stream().map(location -> new TableRange(table, location)));
+        .flatMap(
+            table ->
+                getAdmin().listRanges(table).stream()
+                    .map(location -> new TableRange(table, location)));
   }
 
   @Override

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "faults",
-    description = "Runs fault scenarios, each on a new local cluster under load. Exits with 1 if any fails.")
+    description =
+        "Runs fault scenarios, each on a new local cluster under load. Exits with 1 if any fails.")
 final class FaultsCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
@@ -25,7 +26,10 @@ final class FaultsCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER)
   private List<FaultScenario> scenarios = new ArrayList<>();
 
-  @Option(names = "--seed", description = "Chooses the requests, the nodes that fail and the durations of faults. An even seed shrinks the log and the split size.")
+  @Option(
+      names = "--seed",
+      description =
+          "Chooses the requests, the nodes that fail and the durations of faults. An even seed shrinks the log and the split size.")
   private long seed = 1;
 
   @Option(names = "--rate", description = "Requests per second.")
@@ -34,13 +38,16 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--base-port", description = "The first of 2,000 loopback ports.")
   private int basePort = 24_000;
 
-  @Option(names = "--dir", description = "The parent of the clusters' directories. Those of failed scenarios are kept.")
+  @Option(
+      names = "--dir",
+      description = "The parent of the clusters' directories. Those of failed scenarios are kept.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Override
   public Integer call() throws IOException {
     List<FaultScenario> failedScenarios = new ArrayList<>();
-    for (FaultScenario scenario : scenarios.isEmpty() ? List.of(FaultScenario.values()) : scenarios) {
+    for (FaultScenario scenario :
+        scenarios.isEmpty() ? List.of(FaultScenario.values()) : scenarios) {
       if (!runScenario(scenario)) {
         failedScenarios.add(scenario);
       }
@@ -50,10 +57,12 @@ final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean runScenario(FaultScenario scenario) throws IOException {
-    Path clusterDirectory = Files.createTempDirectory(Files.createDirectories(directory), scenario + "-" + seed + "-");
+    Path clusterDirectory =
+        Files.createTempDirectory(Files.createDirectories(directory), scenario + "-" + seed + "-");
     long startNanos = System.nanoTime();
     try {
-      CheckReport report = FaultRun.runScenario(scenario, clusterDirectory, basePort, seed, requestsPerSecond);
+      CheckReport report =
+          FaultRun.runScenario(scenario, clusterDirectory, basePort, seed, requestsPerSecond);
       long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
       System.out.printf("PASS %s in %d s: %s%n", scenario, seconds, report.statistics());
     } catch (AssertionError | RuntimeException failure) {

@@ -22,7 +22,10 @@ final class HistoryCommand implements Callable<Integer> {
   private static final int EXIT_VIOLATION = 4;
   private static final int EXIT_INCOMPLETE = 5;
 
-  @Option(names = "--bootstrap-servers", required = true, description = "host:port,... of any servers.")
+  @Option(
+      names = "--bootstrap-servers",
+      required = true,
+      description = "host:port,... of any servers.")
   private String bootstrapServers = "";
 
   @Option(names = "--duration", description = "Seconds of load.")
@@ -31,7 +34,9 @@ final class HistoryCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Chooses the requests.")
   private long seed = 1;
 
-  @Option(names = "--rate", description = "Requests per second. The history takes about 250 bytes of heap for each.")
+  @Option(
+      names = "--rate",
+      description = "Requests per second. The history takes about 250 bytes of heap for each.")
   private int requestsPerSecond = 3_000;
 
   @Option(names = "--clients", description = "Lasting clients; one more restarts every 3 seconds.")
@@ -45,10 +50,16 @@ final class HistoryCommand implements Callable<Integer> {
     String prefix = "history-" + System.currentTimeMillis();
     WorkloadConfig config = new WorkloadConfig(List.of(prefix + "-a", prefix + "-b"), 2_048, 1_024);
     try (RowshardClient client = RowshardClient.connect(bootstrapServers)) {
-      config.tables().forEach(table -> client.admin().createTable(table, WorkloadConfig.createSplitKeys(rangeCount)));
+      config
+          .tables()
+          .forEach(
+              table ->
+                  client.admin().createTable(table, WorkloadConfig.createSplitKeys(rangeCount)));
     }
     System.out.printf("Loading tables=%s%n", config.tables());
-    try (RecordedLoad load = new RecordedLoad(bootstrapServers, new Workload(config, seed), clientCount, requestsPerSecond)) {
+    try (RecordedLoad load =
+        new RecordedLoad(
+            bootstrapServers, new Workload(config, seed), clientCount, requestsPerSecond)) {
       printProgress(load);
       return checkHistory(load);
     }

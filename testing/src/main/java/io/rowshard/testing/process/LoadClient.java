@@ -31,7 +31,10 @@ final class LoadClient implements AutoCloseable {
     session = new WorkloadClient(new ClientStore(client), workload, recorder, outcomeTimeout);
   }
 
-  /** Issues requests at a fixed rate, and resolves unknown writes as they occur, while {@code running}. */
+  /**
+   * Issues requests at a fixed rate, and resolves unknown writes as they occur, while {@code
+   * running}.
+   */
   void issueRequests(double requestsPerSecond, BooleanSupplier running) {
     long intervalNanos = (long) (1e9 / requestsPerSecond);
     CompletableFuture<Boolean> resolving = CompletableFuture.completedFuture(true);

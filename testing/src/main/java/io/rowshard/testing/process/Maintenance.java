@@ -40,7 +40,8 @@ final class Maintenance {
     Waits.waitUntil(added + " receives a range", () -> !run.listRanges(added).isEmpty());
     for (LocalNode server : leaving) {
       Waits.retryUntilSuccess(
-          server + " is decommissioned", () -> run.getAdmin().decommissionServer(cluster.getAddress(server)));
+          server + " is decommissioned",
+          () -> run.getAdmin().decommissionServer(cluster.getAddress(server)));
       cluster.kill(server);
       cluster.eraseDisk(server);
     }
@@ -68,7 +69,8 @@ final class Maintenance {
     TestCluster cluster = run.getCluster();
     AtomicBoolean running = new AtomicBoolean(true);
     CompletableFuture<Void> commands =
-        CompletableFuture.runAsync(() -> repeatSplitsAndMoves(run, running), task -> new Thread(task).start());
+        CompletableFuture.runAsync(
+            () -> repeatSplitsAndMoves(run, running), task -> new Thread(task).start());
     try {
       for (int round = 0; round < 6; round++) {
         List<LocalNode> candidates = List.of(run.chooseOwner(), cluster.waitForActiveCoordinator());

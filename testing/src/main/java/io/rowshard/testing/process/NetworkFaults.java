@@ -1,8 +1,8 @@
 package io.rowshard.testing.process;
 
-import io.rowshard.cli.LocalNode;
 import static io.rowshard.testing.process.TestCluster.CLIENT;
 
+import io.rowshard.cli.LocalNode;
 import io.rowshard.testing.process.FaultProxy.LinkFilter;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +14,8 @@ final class NetworkFaults {
   /** Everything that one server sends is late, but not late enough to count as silence. */
   static void delayServer(FaultRun run) {
     LocalNode server = run.chooseOwner();
-    run.getProxy().delayLinks((sender, receiver) -> sender.equals(server.toString()), Duration.ofMillis(600));
+    run.getProxy()
+        .delayLinks((sender, receiver) -> sender.equals(server.toString()), Duration.ofMillis(600));
     run.waitUntilRangesMoveOff(server);
     run.waitUntilAvailable();
     run.getProxy().heal();
@@ -31,11 +32,14 @@ final class NetworkFaults {
     }
   }
 
-  /** The retries reach a new owner, which knows the first attempts only from the log or the runs. */
+  /**
+   * The retries reach a new owner, which knows the first attempts only from the log or the runs.
+   */
   static void dropRepliesThenKill(FaultRun run) {
     for (int round = 0; round < 2; round++) {
       LocalNode server = run.chooseOwner();
-      LinkFilter replies = (sender, receiver) -> sender.equals(server.toString()) && receiver.equals(CLIENT);
+      LinkFilter replies =
+          (sender, receiver) -> sender.equals(server.toString()) && receiver.equals(CLIENT);
       run.getProxy().blockLinks(replies);
       run.holdFault(300, 1_000);
       run.getCluster().kill(server);
@@ -58,7 +62,8 @@ final class NetworkFaults {
     LinkFilter links = selectLinksOf(run.chooseOwner());
     run.getProxy()
         .blockLinks(
-            (sender, receiver) -> links.test(sender, receiver) && !sender.equals(CLIENT) && !receiver.equals(CLIENT));
+            (sender, receiver) ->
+                links.test(sender, receiver) && !sender.equals(CLIENT) && !receiver.equals(CLIENT));
     run.waitUntilAvailable();
     run.getProxy().heal();
   }
@@ -77,7 +82,8 @@ final class NetworkFaults {
             case 1 -> (sender, receiver) -> receiver.equals(first);
             case 2 -> (sender, receiver) -> pair.contains(sender) && pair.contains(receiver);
             case 3 -> (sender, receiver) -> pair.contains(sender) != pair.contains(receiver);
-            case 4 -> (sender, receiver) -> sender.equals(first) && receiver.startsWith("coordinator");
+            case 4 ->
+                (sender, receiver) -> sender.equals(first) && receiver.startsWith("coordinator");
             default -> (sender, receiver) -> sender.startsWith("coordinator");
           };
       run.getProxy().blockLinks(links);

@@ -40,7 +40,10 @@ final class RecordedLoad implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private volatile boolean running = true;
 
-  /** Starts {@code clientCount} lasting clients that, with the restarted one, share {@code requestsPerSecond}. */
+  /**
+   * Starts {@code clientCount} lasting clients that, with the restarted one, share {@code
+   * requestsPerSecond}.
+   */
   RecordedLoad(String bootstrapServers, Workload workload, int clientCount, int requestsPerSecond) {
     this.bootstrapServers = bootstrapServers;
     this.workload = workload;
@@ -48,7 +51,9 @@ final class RecordedLoad implements AutoCloseable {
     for (int i = 0; i < clientCount; i++) {
       LoadClient client = connectClient(i);
       clients.add(client);
-      tasks.add(CompletableFuture.runAsync(() -> client.issueRequests(clientRate, () -> running), executor));
+      tasks.add(
+          CompletableFuture.runAsync(
+              () -> client.issueRequests(clientRate, () -> running), executor));
     }
     tasks.add(CompletableFuture.runAsync(() -> runRestartingClient(clientRate), executor));
   }
@@ -61,7 +66,9 @@ final class RecordedLoad implements AutoCloseable {
   CheckReport checkPartialHistory() {
     CheckReport report = recorder.checkHistory();
     List<Violation> violations =
-        report.violations().stream().filter(violation -> violation.kind() != Violation.Kind.MISSING_OUTCOME).toList();
+        report.violations().stream()
+            .filter(violation -> violation.kind() != Violation.Kind.MISSING_OUTCOME)
+            .toList();
     return new CheckReport(violations, report.statistics());
   }
 

@@ -4,7 +4,6 @@ import io.rowshard.cli.LocalNode;
 import io.rowshard.testing.process.FaultRun.TableRange;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Scenarios in which servers crash, pause or lose their disks. */
 final class ServerFaults {
@@ -43,7 +42,9 @@ final class ServerFaults {
     run.getCluster().start(servers);
   }
 
-  /** Kills a range's new owner as soon as it is assigned, which is during or just after recovery. */
+  /**
+   * Kills a range's new owner as soon as it is assigned, which is during or just after recovery.
+   */
   static void killNewOwner(FaultRun run) {
     for (int round = 0; round < 3; round++) {
       LocalNode owner = run.chooseOwner();
@@ -61,7 +62,8 @@ final class ServerFaults {
   static void restartFollowersOfPausedOwner(FaultRun run) {
     TestCluster cluster = run.getCluster();
     LocalNode owner = run.chooseOwner();
-    List<LocalNode> others = cluster.getServers().stream().filter(server -> !server.equals(owner)).toList();
+    List<LocalNode> others =
+        cluster.getServers().stream().filter(server -> !server.equals(owner)).toList();
     cluster.pause(owner);
     run.waitUntilAvailable();
     cluster.kill(others);
@@ -77,8 +79,8 @@ final class ServerFaults {
   }
 
   /**
-   * All servers crash, so no replica is authoritative alone, and one returns with a copy of its disk
-   * that lacks the later part of each log.
+   * All servers crash, so no replica is authoritative alone, and one returns with a copy of its
+   * disk that lacks the later part of each log.
    */
   static void restartWithOldDisk(FaultRun run) {
     TestCluster cluster = run.getCluster();

@@ -35,7 +35,9 @@ final class SocketOwners {
         Long owner = ownersByLink.get("socket:[" + fields.get(INODE_FIELD) + "]");
         if (owner != null) {
           owners.put(
-              new PortPair(parsePort(fields.get(LOCAL_ADDRESS_FIELD)), parsePort(fields.get(REMOTE_ADDRESS_FIELD))),
+              new PortPair(
+                  parsePort(fields.get(LOCAL_ADDRESS_FIELD)),
+                  parsePort(fields.get(REMOTE_ADDRESS_FIELD))),
               owner);
         }
       }

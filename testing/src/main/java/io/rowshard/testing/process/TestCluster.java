@@ -9,7 +9,6 @@ import io.rowshard.cli.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -50,9 +49,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts a new cluster whose nodes have the given {@code settings} of the configuration file. */
-  static TestCluster start(Path directory, int basePort, int serverCount, Routing routing, Map<String, String> settings) {
+  static TestCluster start(
+      Path directory,
+      int basePort,
+      int serverCount,
+      Routing routing,
+      Map<String, String> settings) {
     LocalCluster.Builder builder =
-        LocalCluster.builder(directory).serverCount(serverCount).basePort(basePort).setting("memory", "512MiB");
+        LocalCluster.builder(directory)
+            .serverCount(serverCount)
+            .basePort(basePort)
+            .setting("memory", "512MiB");
     settings.forEach(builder::setting);
     if (routing == Routing.PROXIED) {
       builder.advertisedHost(FaultProxy.HOST);
@@ -177,7 +184,8 @@ final class TestCluster implements AutoCloseable {
     checkState(!isRunning(node), "%s is running", node);
     callUnchecked(
         () -> {
-          MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+          MoreFiles.deleteRecursively(
+              node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
           return node;
         });
   }
@@ -247,7 +255,8 @@ final class TestCluster implements AutoCloseable {
     ProcessHandle process = processes.get(node);
     checkState(process != null, "%s is not running", node);
     String command = "kill -" + signal + " " + process.pid();
-    int exitCode = callUnchecked(new ProcessBuilder("sh", "-c", command)::start).onExit().join().exitValue();
+    int exitCode =
+        callUnchecked(new ProcessBuilder("sh", "-c", command)::start).onExit().join().exitValue();
     checkState(exitCode == 0, "'%s' for %s exited with %s", command, node, exitCode);
   }
 

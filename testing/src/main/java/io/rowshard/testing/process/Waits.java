@@ -4,8 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.RowshardException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Waits for conditions that a correct cluster must reach. */
 final class Waits {
@@ -22,7 +22,8 @@ final class Waits {
    * @throws AssertionError after {@link #LIVENESS_TIMEOUT}
    */
   static void waitUntil(String description, BooleanSupplier condition) {
-    waitForValue(description, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
+    waitForValue(
+        description, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
   }
 
   /** Like {@link #waitUntil}, and returns the first value that {@code supplier} provides. */
@@ -40,7 +41,8 @@ final class Waits {
       }
       sleep(POLL_INTERVAL);
     } while (System.nanoTime() - deadlineNanos < 0);
-    throw new AssertionError("timeout=" + LIVENESS_TIMEOUT + " expired before " + description, lastFailure);
+    throw new AssertionError(
+        "timeout=" + LIVENESS_TIMEOUT + " expired before " + description, lastFailure);
   }
 
   /** Repeats {@code call} until it does not throw {@link RowshardException}. */

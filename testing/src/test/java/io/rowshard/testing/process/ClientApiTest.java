@@ -79,7 +79,8 @@ class ClientApiTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.DIRECT, Map.of());
+    cluster =
+        TestCluster.start(directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.DIRECT, Map.of());
   }
 
   @AfterAll
@@ -104,11 +105,14 @@ class ClientApiTest {
   @Test
   void putReplacesOnlyItsOwnCells() {
     client.write(new Put(table, KEY).add("größe", toBytes("old")).add("kept", toBytes("kept")));
-    client.write(new Put(table, KEY).add(toBytes("größe"), toBytes("new")).add("empty", new byte[0])).join();
+    client
+        .write(new Put(table, KEY).add(toBytes("größe"), toBytes("new")).add("empty", new byte[0]))
+        .join();
 
     Row row = getRow();
     assertThat(row.getKey()).isEqualTo(KEY);
-    assertThat(row.getColumns()).containsExactly(toBytes("empty"), toBytes("größe"), toBytes("kept"));
+    assertThat(row.getColumns())
+        .containsExactly(toBytes("empty"), toBytes("größe"), toBytes("kept"));
     assertThat(row.getValue("größe")).isEqualTo(toBytes("new"));
     assertThat(row.getValue(toBytes("kept"))).isEqualTo(toBytes("kept"));
     assertThat(row.getValue("empty")).isEmpty();
@@ -161,11 +165,13 @@ class ClientApiTest {
 
   @Test
   void scanHonorsBoundsAndLimitAcrossRanges() {
-    Stream.of("z", "a", "g", "p", "h", "é").forEach(key -> client.write(new Put(table, toBytes(key)).add("c", KEY)));
+    Stream.of("z", "a", "g", "p", "h", "é")
+        .forEach(key -> client.write(new Put(table, toBytes(key)).add("c", KEY)));
     client.flush();
 
     // The first byte of "é" is negative as a signed byte.
-    assertThat(readKeys(client.scan(table, UNBOUNDED, UNBOUNDED))).containsExactly("a", "g", "h", "p", "z", "é");
+    assertThat(readKeys(client.scan(table, UNBOUNDED, UNBOUNDED)))
+        .containsExactly("a", "g", "h", "p", "z", "é");
     assertThat(readKeys(client.scan(table, toBytes("g"), toBytes("p")))).containsExactly("g", "h");
     assertThat(readKeys(client.scan(table, UNBOUNDED, toBytes("g")))).containsExactly("a");
     assertThat(readKeys(client.scan(table, toBytes("h"), UNBOUNDED, 2))).containsExactly("h", "p");
@@ -192,8 +198,10 @@ class ClientApiTest {
 
   @Test
   void idempotencyKeySuppressesReplayByAnotherClient() {
-    Increment increment = new Increment(table, KEY).add("count", 3).idempotencyKey(toBytes("event-1"));
-    Append append = new Append(table, KEY).add("log", toBytes("x")).idempotencyKey(toBytes("event-2"));
+    Increment increment =
+        new Increment(table, KEY).add("count", 3).idempotencyKey(toBytes("event-1"));
+    Append append =
+        new Append(table, KEY).add("log", toBytes("x")).idempotencyKey(toBytes("event-2"));
     client.write(increment);
     client.write(append).join();
     client.admin().splitRange(table, KEY);
@@ -211,7 +219,8 @@ class ClientApiTest {
       restarted.write(increment).join();
       assertThat(client.get(table, KEY)).isEmpty();
 
-      Increment otherRow = new Increment(table, toBytes("other")).add("count", 7).idempotencyKey(toBytes("event-1"));
+      Increment otherRow =
+          new Increment(table, toBytes("other")).add("count", 7).idempotencyKey(toBytes("event-1"));
       assertThat(restarted.write(otherRow).join().getLong("count")).isEqualTo(7);
     }
   }
@@ -222,21 +231,32 @@ class ClientApiTest {
         createCase("row key", "empty", name -> new Put(name, new byte[0]).add("c", KEY)),
         createCase("column name", "1025", name -> new Put(name, KEY).add(new byte[1025], KEY)),
         createCase("cell", "10485761", name -> new Put(name, KEY).add("c", new byte[10 * MIB + 1])),
-        createCase("mutation", "16777216", name -> new Put(name, KEY).add("c", new byte[9 * MIB]).add("d", new byte[9 * MIB])),
+        createCase(
+            "mutation",
+            "16777216",
+            name -> new Put(name, KEY).add("c", new byte[9 * MIB]).add("d", new byte[9 * MIB])),
         createCase("no column", "Put", name -> new Put(name, KEY)),
         createCase("no-such-table", "table", name -> new Put("no-such-table", KEY).add("c", KEY)),
-        createCase("overflow", "Increment", name -> new Increment(name, KEY).add("a", 1).add("count", Long.MAX_VALUE)),
+        createCase(
+            "overflow",
+            "Increment",
+            name -> new Increment(name, KEY).add("a", 1).add("count", Long.MAX_VALUE)),
         createCase("3 bytes", "text", name -> new Increment(name, KEY).add("a", 1).add("text", 1)),
-        createCase("cell", "10485763", name -> new Append(name, KEY).add("a", KEY).add("text", new byte[10 * MIB])));
+        createCase(
+            "cell",
+            "10485763",
+            name -> new Append(name, KEY).add("a", KEY).add("text", new byte[10 * MIB])));
   }
 
-  private static Arguments createCase(String cause, String detail, Function<String, Mutation> factory) {
+  private static Arguments createCase(
+      String cause, String detail, Function<String, Mutation> factory) {
     return argumentSet(cause + ", " + detail, cause, detail, factory);
   }
 
   @ParameterizedTest
   @MethodSource("provideInvalidMutations")
-  void invalidMutationFailsAloneAndNamesItsCause(String cause, String detail, Function<String, Mutation> factory) {
+  void invalidMutationFailsAloneAndNamesItsCause(
+      String cause, String detail, Function<String, Mutation> factory) {
     Mutation invalid = factory.apply(table);
     client.write(new Put(table, KEY).add("text", KEY));
     client.write(new Increment(table, KEY).add("count", 1));
@@ -265,7 +285,8 @@ class ClientApiTest {
     client.write(new Put(table, key).add(column, value)).join();
     client.admin().flushTable(table);
 
-    assertThat(Arrays.mismatch(client.get(table, key).orElseThrow().getValue(column), value)).isEqualTo(-1);
+    assertThat(Arrays.mismatch(client.get(table, key).orElseThrow().getValue(column), value))
+        .isEqualTo(-1);
   }
 
   @Test
@@ -291,7 +312,8 @@ class ClientApiTest {
     lingering.get(table, KEY);
     List<CompletableFuture<WriteResult>> writes =
         IntStream.range(0, 26)
-            .mapToObj(i -> lingering.write(new Put(table, new byte[] {(byte) ('a' + i)}).add("c", KEY)))
+            .mapToObj(
+                i -> lingering.write(new Put(table, new byte[] {(byte) ('a' + i)}).add("c", KEY)))
             .toList();
 
     lingering.close();
@@ -307,7 +329,8 @@ class ClientApiTest {
   @Test
   void incrementsFromManyThreadsCountExactlyOnceDuringFlushes() {
     Queue<CompletableFuture<WriteResult>> writes = new ConcurrentLinkedQueue<>();
-    try (RowshardClient shared = RowshardClient.connect(createConfig().bufferBytes(16 << 10).build())) {
+    try (RowshardClient shared =
+        RowshardClient.connect(createConfig().bufferBytes(16 << 10).build())) {
       Runnable writer =
           () -> {
             for (int i = 1; i <= 1_000; i++) {
@@ -317,7 +340,10 @@ class ClientApiTest {
               }
             }
           };
-      IntStream.range(0, 8).mapToObj(i -> CompletableFuture.runAsync(writer, NEW_THREAD)).toList().forEach(CompletableFuture::join);
+      IntStream.range(0, 8)
+          .mapToObj(i -> CompletableFuture.runAsync(writer, NEW_THREAD))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
 
     assertThat(writes.stream().mapToLong(write -> write.join().getLong("count")).sorted().toArray())
@@ -342,7 +368,8 @@ class ClientApiTest {
 
   @Test
   void bulkLoadIsBlockedInsteadOfFailed() {
-    try (RowshardClient bulk = RowshardClient.connect(createConfig().bufferBytes(256 << 10).build())) {
+    try (RowshardClient bulk =
+        RowshardClient.connect(createConfig().bufferBytes(256 << 10).build())) {
       for (long i = 0; i < 30_000; i++) {
         bulk.write(new Put(table, Longs.toByteArray(i)).add("c", new byte[1_000]));
       }
@@ -354,9 +381,15 @@ class ClientApiTest {
   void listsRangesAndRejectsUnknownOrExistingTables() {
     List<RangeLocation> ranges = client.admin().listRanges(table);
 
-    assertThat(ranges).extracting(RangeLocation::startKey).containsExactly(UNBOUNDED, toBytes("g"), toBytes("p"));
-    assertThat(ranges).extracting(RangeLocation::endKey).containsExactly(toBytes("g"), toBytes("p"), UNBOUNDED);
-    assertThat(ranges).extracting(RangeLocation::serverAddress).isSubsetOf(cluster.getServerAddresses());
+    assertThat(ranges)
+        .extracting(RangeLocation::startKey)
+        .containsExactly(UNBOUNDED, toBytes("g"), toBytes("p"));
+    assertThat(ranges)
+        .extracting(RangeLocation::endKey)
+        .containsExactly(toBytes("g"), toBytes("p"), UNBOUNDED);
+    assertThat(ranges)
+        .extracting(RangeLocation::serverAddress)
+        .isSubsetOf(cluster.getServerAddresses());
     assertThatThrownBy(() -> client.admin().createTable(table, List.of()))
         .isInstanceOf(RowshardException.class)
         .hasMessageContaining(table);
@@ -372,9 +405,11 @@ class ClientApiTest {
     Set<SocketOwners.PortPair> earlierSockets = listOwnSockets();
     try (ClientResources resources = ClientResources.create(1);
         RowshardClient first = RowshardClient.connect(createConfig().resources(resources).build());
-        RowshardClient second = RowshardClient.connect(createConfig().resources(resources).build())) {
+        RowshardClient second =
+            RowshardClient.connect(createConfig().resources(resources).build())) {
       for (RowshardClient sharing : List.of(first, second)) {
-        Stream.of("a", "h", "z").forEach(key -> sharing.write(new Put(table, toBytes(key)).add("c", KEY)));
+        Stream.of("a", "h", "z")
+            .forEach(key -> sharing.write(new Put(table, toBytes(key)).add("c", KEY)));
         sharing.flush();
         assertThat(readRows(sharing.scan(table, UNBOUNDED, UNBOUNDED))).hasSize(3);
         assertThat(sharing.admin().listRanges(table)).hasSize(3);
@@ -387,7 +422,8 @@ class ClientApiTest {
               .toList();
       assertThat(peers).isSubsetOf(cluster.getServerAddresses());
       assertThat(cluster.getServerAddresses())
-          .allSatisfy(address -> assertThat(peers).filteredOn(address::equals).hasSizeLessThanOrEqualTo(2));
+          .allSatisfy(
+              address -> assertThat(peers).filteredOn(address::equals).hasSizeLessThanOrEqualTo(2));
       assertThat(peers).filteredOn(findOwner(KEY)::equals).hasSize(2);
     }
   }
@@ -408,13 +444,15 @@ class ClientApiTest {
     client.write(new Increment(table, KEY).add("count", 1)).join();
     String owner = findOwner(KEY);
 
-    try (Socket socket = new Socket("127.0.0.1", Integer.parseInt(owner.substring(owner.indexOf(':') + 1)))) {
+    try (Socket socket =
+        new Socket("127.0.0.1", Integer.parseInt(owner.substring(owner.indexOf(':') + 1)))) {
       socket.setSoTimeout((int) Waits.LIVENESS_TIMEOUT.toMillis());
       socket.getOutputStream().write(HexFormat.of().parseHex(frame));
       assertThat(isClosedByPeer(socket)).isTrue();
     }
 
-    assertThat(client.write(new Increment(table, KEY).add("count", 1)).join().getLong("count")).isEqualTo(2);
+    assertThat(client.write(new Increment(table, KEY).add("count", 1)).join().getLong("count"))
+        .isEqualTo(2);
     cluster.checkNoProcessFailed();
   }
 
@@ -483,7 +521,10 @@ class ClientApiTest {
 
   private void moveRange(byte[] key) {
     List<String> addresses = cluster.getServerAddresses();
-    client.admin().moveRange(table, key, addresses.get((addresses.indexOf(findOwner(key)) + 1) % addresses.size()));
+    client
+        .admin()
+        .moveRange(
+            table, key, addresses.get((addresses.indexOf(findOwner(key)) + 1) % addresses.size()));
   }
 
   private static ClientConfig.Builder createConfig() {
@@ -493,6 +534,9 @@ class ClientApiTest {
   /** Returns a client that sends nothing during a test unless it is flushed or closed. */
   private static RowshardClient connectLingering() {
     return RowshardClient.connect(
-        createConfig().linger(Duration.ofMinutes(10)).deliveryTimeout(Duration.ofMinutes(20)).build());
+        createConfig()
+            .linger(Duration.ofMinutes(10))
+            .deliveryTimeout(Duration.ofMinutes(20))
+            .build());
   }
 }

@@ -1,6 +1,5 @@
 package io.rowshard.testing.process;
 
-import io.rowshard.cli.LocalNode;
 import static io.rowshard.testing.process.Fixtures.awaitFailure;
 import static io.rowshard.testing.process.Fixtures.findOwner;
 import static io.rowshard.testing.process.Fixtures.toBytes;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.rowshard.cli.LocalNode;
 import io.rowshard.client.Append;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Delete;
@@ -26,8 +26,8 @@ import io.rowshard.testing.process.FaultProxy.LinkFilter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -58,7 +58,8 @@ class ClientFailureApiTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.PROXIED, Map.of());
+    cluster =
+        TestCluster.start(directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.PROXIED, Map.of());
     proxy = cluster.getProxy();
   }
 
@@ -87,8 +88,10 @@ class ClientFailureApiTest {
   void retryAfterLostReplyReturnsOriginalResult() {
     connect(Waits.LIVENESS_TIMEOUT);
     proxy.blockLinks(REPLIES);
-    CompletableFuture<WriteResult> increment = client.write(new Increment(table, KEY).add("count", 5));
-    CompletableFuture<WriteResult> append = client.write(new Append(table, KEY).add("log", toBytes("a")));
+    CompletableFuture<WriteResult> increment =
+        client.write(new Increment(table, KEY).add("count", 5));
+    CompletableFuture<WriteResult> append =
+        client.write(new Append(table, KEY).add("log", toBytes("a")));
     Waits.waitUntil("a reply is held", () -> proxy.getHeldBytes() > 0);
     dropHeldBytes();
 
@@ -103,7 +106,9 @@ class ClientFailureApiTest {
   void resolveFindsIncrementWhoseReplyWasLost() {
     connect(SHORT_TIMEOUT);
     WriteException failure = failAsUnknown(REPLIES, new Increment(table, KEY).add("count", 5));
-    assertThat(client.resolve(failure)).as("while the range is unreachable").isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(client.resolve(failure))
+        .as("while the range is unreachable")
+        .isEqualTo(WriteStatus.UNKNOWN);
     dropHeldBytes();
     saveMutation(new Put(table, KEY).add("later", KEY));
 
@@ -137,10 +142,13 @@ class ClientFailureApiTest {
     connect(SHORT_TIMEOUT);
     proxy.blockLinks(REQUESTS);
 
-    assertThatThrownBy(() -> client.get(table, KEY)).isInstanceOf(RowshardException.class).hasMessageContaining(table);
+    assertThatThrownBy(() -> client.get(table, KEY))
+        .isInstanceOf(RowshardException.class)
+        .hasMessageContaining(table);
     assertThatThrownBy(() -> Fixtures.readRows(client.scan(table, KEY, Fixtures.UNBOUNDED)))
         .isInstanceOf(RowshardException.class);
-    assertThatThrownBy(() -> client.admin().flushTable(table)).isInstanceOf(RowshardException.class);
+    assertThatThrownBy(() -> client.admin().flushTable(table))
+        .isInstanceOf(RowshardException.class);
   }
 
   @Test
@@ -149,9 +157,11 @@ class ClientFailureApiTest {
     proxy.blockLinks(REPLIES);
     CompletableFuture<WriteResult> sent = client.write(new Increment(table, KEY).add("count", 1));
     Waits.waitUntil("a reply is held", () -> proxy.getHeldBytes() > 0);
-    CompletableFuture<WriteResult> queued = client.write(new Increment(table, KEY).add("count", 10));
+    CompletableFuture<WriteResult> queued =
+        client.write(new Increment(table, KEY).add("count", 10));
 
-    FlushException failure = catchThrowableOfType(FlushException.class, () -> client.close(Duration.ofMillis(100)));
+    FlushException failure =
+        catchThrowableOfType(FlushException.class, () -> client.close(Duration.ofMillis(100)));
     proxy.heal();
 
     assertThat(failure.getFailureCount()).isEqualTo(2);
@@ -173,11 +183,14 @@ class ClientFailureApiTest {
 
     // Four times the buffer: without a bound on the server's share, write would block.
     List<CompletableFuture<WriteResult>> slowWrites =
-        IntStream.range(0, 1_000).mapToObj(i -> client.write(new Put(table, KEY).add("c", new byte[1_024]))).toList();
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> client.write(new Put(table, KEY).add("c", new byte[1_024])))
+            .toList();
     for (int i = 0; i < 1_000; i++) {
       client.write(new Increment(table, healthyKey).add("count", 1));
     }
-    long count = client.write(new Increment(table, healthyKey).add("count", 1)).join().getLong("count");
+    long count =
+        client.write(new Increment(table, healthyKey).add("count", 1)).join().getLong("count");
 
     assertThat(count).isEqualTo(1_001);
     assertThat(slowWrites.get(0)).isNotDone();
@@ -194,7 +207,8 @@ class ClientFailureApiTest {
 
     cluster.kill(follower);
     try {
-      assertThat(awaitFailure(client.write(new Put(table, KEY).add("c", KEY))).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+      assertThat(awaitFailure(client.write(new Put(table, KEY).add("c", KEY))).getCode())
+          .isEqualTo(ErrorCode.TIMEOUT);
     } finally {
       cluster.start(follower);
     }
@@ -216,7 +230,9 @@ class ClientFailureApiTest {
 
   /** Repeats an idempotent mutation, because a slow machine may exceed {@link #SHORT_TIMEOUT}. */
   private void saveMutation(Mutation mutation) {
-    Waits.waitUntil("a write is saved", () -> client.write(mutation).handle((result, error) -> error == null).join());
+    Waits.waitUntil(
+        "a write is saved",
+        () -> client.write(mutation).handle((result, error) -> error == null).join());
   }
 
   private WriteException failAsUnknown(LinkFilter blockedLinks, Mutation mutation) {

@@ -18,9 +18,12 @@ class FaultSuiteTest {
   private static final int REQUESTS_PER_SECOND = 500;
 
   @ParameterizedTest
-  @EnumSource(names = {"PAUSE_SERVER", "DROP_REPLIES_THEN_KILL", "KILL_ACTIVE_COORDINATOR", "KILL_CLUSTER"})
-  void keepsPromises(FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    CheckReport report = FaultRun.runScenario(scenario, directory, TestPorts.BASE_PORT, SEED, REQUESTS_PER_SECOND);
+  @EnumSource(
+      names = {"PAUSE_SERVER", "DROP_REPLIES_THEN_KILL", "KILL_ACTIVE_COORDINATOR", "KILL_CLUSTER"})
+  void keepsPromises(
+      FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    CheckReport report =
+        FaultRun.runScenario(scenario, directory, TestPorts.BASE_PORT, SEED, REQUESTS_PER_SECOND);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.statistics().savedWriteCount()).isGreaterThan(1_000);

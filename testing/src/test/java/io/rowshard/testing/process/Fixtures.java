@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.ImmutableList;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
+import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
-import java.util.List;
 import java.util.Arrays;
-import io.rowshard.client.RowshardClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Helpers for tests of the public API. */
