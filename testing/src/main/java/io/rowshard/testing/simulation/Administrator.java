@@ -1,0 +1,126 @@
+package io.rowshard.testing.simulation;
+
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.internal.AsyncAdmin;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.testing.history.WorkloadConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Issues administrative commands that race with the load and the faults. Any may time out. */
+final class Administrator {
+  private static final Logger LOG = LoggerFactory.getLogger(Administrator.class);
+
+  /** A kind of command. */
+  enum Command {
+    MOVE,
+    SPLIT,
+    FLUSH,
+    DRAIN,
+    DECOMMISSION,
+    ADD_SERVER,
+    CREATE_AND_DROP_TABLE
+  }
+
+  private final SimulatedCluster cluster;
+  private final Choices choices;
+  private final List<String> tables;
+  private final ClientCore client;
+  private final AsyncAdmin admin;
+
+  // A command that timed out may still take effect. One fixed target for each kind of command keeps
+  // enough servers in service whatever the outcomes are.
+  private final Node drainTarget;
+  private final Node decommissionTarget;
+  private int createdTableCount;
+
+  Administrator(SimulatedCluster cluster, List<String> tables) {
+    this.cluster = cluster;
+    this.choices = new Choices(cluster.getSimulation().getRandom());
+    this.tables = tables;
+    this.client =
+        SimulatedCluster.createClient(
+            cluster.getSimulation().addMachine("administrator").startProcess(),
+            cluster.getServers(),
+            ClientConfig.builder(),
+            ClientTuning.defaults());
+    this.admin = client.getAdmin();
+    this.drainTarget = cluster.getServers().get(0);
+    this.decommissionTarget = cluster.getServers().get(1);
+  }
+
+  CompletableFuture<Void> createTable(String table, int rangeCount) {
+    return admin.createTable(table, WorkloadConfig.createSplitKeys(rangeCount));
+  }
+
+  /** Schedules up to {@code maxCount} commands, of a random subset of the kinds. */
+  void scheduleCommands(Duration period, int maxCount) {
+    List<Command> commands = choices.chooseSubset(List.of(Command.values()), 0.5);
+    int count = commands.isEmpty() ? 0 : choices.chooseInt(1, maxCount);
+    for (int index = 0; index < count; index++) {
+      Command command = choices.chooseElement(commands);
+      Duration delay = Duration.ofNanos(choices.random().nextLong(period.toNanos()));
+      cluster.getSimulation().schedule(delay, () -> runCommand(command));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
+  private void runCommand(Command command) {
+    LOG.info("Command {}", command);
+    String name = "command." + command.name().toLowerCase(Locale.ROOT);
+    startCommand(command)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                cluster.getCounts().increment(name);
+              } else if (Throwables.getCausalChain(failure).stream()
+                  .noneMatch(Administrator::isExpectedFailure)) {
+                cluster.getSimulation().fail(command + " failed: " + failure, failure);
+              }
+            });
+  }
+
+  private static boolean isExpectedFailure(Throwable failure) {
+    return failure instanceof RowshardException known && known.getCode() != ErrorCode.INTERNAL;
+  }
+
+  private CompletableFuture<?> startCommand(Command command) {
+    String table = choices.chooseElement(tables);
+    byte[] key = Longs.toByteArray(choices.random().nextLong());
+    return switch (command) {
+      case MOVE ->
+          admin.moveRange(
+              table,
+              key,
+              SimulatedCluster.getClientAddress(choices.chooseElement(cluster.getServers())));
+      case SPLIT -> admin.splitRange(table, key);
+      case FLUSH -> admin.flushTable(table);
+      case DRAIN -> {
+        String address = SimulatedCluster.getClientAddress(drainTarget);
+        yield admin.drainServer(address).thenCompose(drained -> admin.undrainServer(address));
+      }
+      case DECOMMISSION ->
+          admin
+              .decommissionServer(SimulatedCluster.getClientAddress(decommissionTarget))
+              .thenRun(decommissionTarget::retire);
+      case ADD_SERVER -> CompletableFuture.completedFuture(cluster.addServer(""));
+      case CREATE_AND_DROP_TABLE -> {
+        String name = "temporary" + createdTableCount++;
+        yield createTable(name, choices.chooseCount(1, 4))
+            .thenCompose(created -> client.write(new Put(name, key).add("column", key)))
+            .thenCompose(saved -> admin.flushTable(name))
+            .thenCompose(flushed -> admin.dropTable(name));
+      }
+    };
+  }
+}

@@ -1,0 +1,257 @@
+package io.rowshard.testing.simulation;
+
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.CheckReport;
+import io.rowshard.testing.history.HistoryRecorder;
+import io.rowshard.testing.history.Workload;
+import io.rowshard.testing.history.WorkloadClient;
+import io.rowshard.testing.history.WorkloadConfig;
+import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed: a cluster with random settings takes load, commands and faults. After the faults are
+ * healed it must serve every client again, and the recorded history must keep every promise.
+ */
+public final class ClusterSimulation {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
+  private static final int MIN_SAVED_WRITE_COUNT = 1_000;
+  private static final int PROBE_REQUEST_COUNT = 15;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Covers two forward clock jumps, for whose length a range may refuse writes. */
+  private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Duration FILE_MAINTENANCE_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * The outcome of a seed that passed.
+   *
+   * @param traceHash differs between executions that differ in any event or frame
+   */
+  public record Result(long traceHash, Counts counts) {}
+
+  private final Simulation simulation;
+  private final Choices choices;
+  private final SimulatedCluster cluster;
+  private final HistoryRecorder recorder;
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  private ClusterSimulation(long seed) {
+    simulation = new Simulation(seed);
+    choices = new Choices(simulation.getRandom());
+    cluster = new SimulatedCluster(simulation, RandomSettings.chooseClusterSettings(choices));
+    recorder = new HistoryRecorder(simulation::getNowNanos);
+  }
+
+  /**
+   * Runs one seed on the calling thread.
+   *
+   * @throws AssertionError if a check fails or a node aborts
+   */
+  public static Result runSeed(long seed) {
+    return new ClusterSimulation(seed).run();
+  }
+
+  private Result run() {
+    Administrator administrator = startCluster();
+    runFaultyLoad(administrator);
+    verifyLiveness();
+    if (choices.isChosen(0.3)) {
+      restartAfterPowerLoss();
+    }
+    repeatUntilSuccessful(
+        "resolve", clients, client -> client.getWorkloadClient().resolveUnknownWrites());
+    if (choices.isChosen(0.3)) {
+      cluster.getCounts().increment("check.file_maintenance");
+      waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
+    }
+    repeatUntilSuccessful(
+        "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
+    verifyHistory();
+    cluster.getCounts().add("simulation.events", simulation.getEventCount());
+    cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
+    Counts counts = cluster.collectCounts();
+    if (counts.get("rowshard.coordinator.commits.invalid") > 0) {
+      fail("the coordinator refused a commit as a defect of its server");
+    }
+    return new Result(simulation.getTraceHash(), counts);
+  }
+
+  private Administrator startCluster() {
+    Duration minLatency = Duration.ofNanos(choices.chooseLong(20_000, 500_000));
+    simulation
+        .getNetwork()
+        .setLatency(minLatency, minLatency.multipliedBy(choices.chooseInt(2, 8)));
+    simulation.getNetwork().setSocketBufferBytes(choices.chooseInt(4 << 10, 256 << 10));
+    int rackCount = choices.chooseCount(0, 4);
+    int serverCount = choices.chooseCount(5, 7);
+    for (int index = 0; index < serverCount; index++) {
+      Node server = cluster.addServer(rackCount == 0 ? "" : "rack-" + index % rackCount);
+      server.getMachine().jumpWallClock(Duration.ofMillis(choices.chooseCount(-200, 200)));
+    }
+    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
+
+    List<String> tables =
+        IntStream.range(0, choices.chooseCount(1, 2)).mapToObj(index -> "table" + index).toList();
+    Administrator administrator = new Administrator(cluster, tables);
+    for (String table : tables) {
+      simulation.await(administrator.createTable(table, choices.chooseInt(1, 10)));
+    }
+    WorkloadConfig config =
+        new WorkloadConfig(tables, choices.chooseInt(8, 200), choices.chooseInt(16, 1_000));
+    Workload workload = new Workload(config, choices.random().nextLong());
+    for (int index = choices.chooseCount(3, 5); index > 0; index--) {
+      clients.add(new SimulatedClient(cluster, "client-" + clients.size(), workload, recorder));
+    }
+    return administrator;
+  }
+
+  private void runFaultyLoad(Administrator administrator) {
+    Duration period = choices.chooseDuration(3_000, 25_000);
+    double requestsPerSecond = choices.chooseCount(1_400, 2_200) * 1e9 / period.toNanos();
+    clients.forEach(client -> client.startLoad(requestsPerSecond / clients.size()));
+    FaultInjector faults = new FaultInjector(cluster, clients);
+    faults.scheduleFaults(period, 20);
+    administrator.scheduleCommands(period, 12);
+    simulation.runFor(period);
+    if (faults.getFaultCount() == 0) {
+      faults.injectFault(FaultType.SERVER_POWER_LOSS);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    clients.forEach(SimulatedClient::stopLoad);
+    faults.heal();
+  }
+
+  private void verifyLiveness() {
+    // Delayed frames and crashes that were already scheduled take effect within this second.
+    simulation.runFor(Duration.ofSeconds(1));
+    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
+    waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
+    do {
+      repeatUntilSuccessful(
+          "a burst of requests", clients, client -> client.issueRequests(PROBE_REQUEST_COUNT));
+    } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
+  }
+
+  private void restartAfterPowerLoss() {
+    LOG.info("Cutting the power of the healed cluster");
+    cluster.getCounts().increment("check.final_power_loss");
+    cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    cluster.getNodes().forEach(Node::start);
+    simulation.runFor(POLL_INTERVAL);
+    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
+  }
+
+  private void verifyHistory() {
+    CheckReport report = recorder.checkHistory();
+    CheckReport.Statistics statistics = report.statistics();
+    if (!report.isValid() || statistics.unverifiedWriteCount() > 0) {
+      fail("the history violates a promise: " + report);
+    }
+    Counts counts = cluster.getCounts();
+    counts.add("history.writes.saved", statistics.savedWriteCount());
+    counts.add("history.writes.not_applied", statistics.notAppliedWriteCount());
+    counts.add("history.writes.unknown", statistics.unknownWriteCount());
+    counts.add("history.writes.resolved", statistics.resolvedWriteCount());
+    counts.add("history.writes.replayed", statistics.replayedWriteCount());
+    counts.add("history.gets", statistics.getCount());
+    counts.add("history.scans", statistics.scanCount());
+    counts.add("history.reads.failed", statistics.failedReadCount());
+  }
+
+  private @Nullable String findUnavailability() {
+    for (Node server : cluster.getServers()) {
+      if (!cluster.isReady(server)) {
+        return server + " has not joined the cluster";
+      }
+    }
+    CommittedMetadata metadata = cluster.getMetadata();
+    for (RangeRecord range : metadata.getRanges()) {
+      Node owner = cluster.findNode(metadata.findOwnerHost(range));
+      if (!metadata.isOpen(range) || owner == null || owner.isRetired()) {
+        return "a range is not open: range=%d owner=%s".formatted(range.getRangeId(), owner);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findPendingCalls() {
+    for (SimulatedClient client : clients) {
+      WorkloadClient workloadClient = client.getWorkloadClient();
+      if (workloadClient.getPendingCount() > 0) {
+        return "calls of " + client.getMachine() + " have no outcome";
+      }
+    }
+    return null;
+  }
+
+  /** Checks that repair restores three replicas of each run, and that all garbage is deleted. */
+  private @Nullable String findFileProblem() {
+    Set<Replica> referencedReplicas = cluster.getMetadata().getReferencedReplicas();
+    Set<Replica> storedReplicas = new HashSet<>();
+    for (Node server : cluster.getServers()) {
+      for (Replica replica : ReplicaFiles.listReplicas(server.getMachine())) {
+        if (!referencedReplicas.contains(replica)) {
+          return "garbage is not deleted: " + replica;
+        }
+        storedReplicas.add(replica);
+      }
+    }
+    for (Replica replica : cluster.getMetadata().listRunReplicas()) {
+      if (!storedReplicas.contains(replica)) {
+        return "a lost run replica is not repaired: " + replica;
+      }
+    }
+    return null;
+  }
+
+  private void waitUntilAbsent(Supplier<@Nullable String> problemFinder, Duration timeout) {
+    long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
+    for (String problem = problemFinder.get(); problem != null; problem = problemFinder.get()) {
+      if (simulation.getNowNanos() > deadlineNanos) {
+        fail("no liveness within timeout=" + timeout + ": " + problem);
+      }
+      simulation.runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Runs {@code attempt} on all {@code targets} at once, until it has succeeded on each. */
+  private void repeatUntilSuccessful(
+      String description,
+      List<SimulatedClient> targets,
+      Function<SimulatedClient, CompletableFuture<Boolean>> attempt) {
+    List<SimulatedClient> remaining = new ArrayList<>(targets);
+    waitUntilAbsent(
+        () -> {
+          List<CompletableFuture<Boolean>> results = remaining.stream().map(attempt).toList();
+          for (int index = results.size() - 1; index >= 0; index--) {
+            if (simulation.await(results.get(index), CLIENT_TIMEOUT)) {
+              remaining.remove(index);
+            }
+          }
+          return remaining.isEmpty()
+              ? null
+              : description + " keeps failing on " + remaining.get(0).getMachine();
+        },
+        CLIENT_TIMEOUT);
+  }
+
+  private void fail(String message) {
+    simulation.fail(message, null);
+    simulation.runFor(Duration.ZERO);
+  }
+}

@@ -1,0 +1,217 @@
+package io.rowshard.testing.simulation;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.rowshard.coordinator.MetadataKeys;
+import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.runtime.Address;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An independent decoding of what coordinators have committed. It verifies the invariants of ranges
+ * and logs at each commit, and that no server deletes a file that is or becomes referenced.
+ */
+final class CommittedMetadata {
+  /** One server's copy of a file. */
+  record Replica(long fileId, String host) {
+    @Override
+    public String toString() {
+      return "file %016x on %s".formatted(fileId, host);
+    }
+  }
+
+  private final Map<Long, String> hostsByServerId = new HashMap<>();
+  private final Map<Long, LogRecord> logs = new HashMap<>();
+  private final Map<Long, RangeRecord> ranges = new TreeMap<>();
+  private final Multiset<Long> dataLogIds = HashMultiset.create();
+  private final Multiset<Replica> references = HashMultiset.create();
+  private final Set<Replica> deletedReplicas = new HashSet<>();
+  private Consumer<RangeRecord> transitionListener = range -> {};
+
+  /** Sets the listener for each assignment and each open of a range. */
+  void setTransitionListener(Consumer<RangeRecord> listener) {
+    transitionListener = listener;
+  }
+
+  Collection<RangeRecord> getRanges() {
+    return ranges.values();
+  }
+
+  Set<Replica> getReferencedReplicas() {
+    return references.elementSet();
+  }
+
+  @Nullable String findOwnerHost(RangeRecord range) {
+    LogRecord log = logs.get((long) range.getOwnerLogId());
+    return log == null || log.getClosed() ? null : getHost(log.getServerId());
+  }
+
+  boolean isOpen(RangeRecord range) {
+    return range.getDataEpoch() == range.getEpoch() && findOwnerHost(range) != null;
+  }
+
+  void recordDeletion(Replica replica) {
+    verify(!references.contains(replica), "%s was deleted while metadata references it", replica);
+    deletedReplicas.add(replica);
+  }
+
+  void applyCommit(List<Write> writes) {
+    forEachRecord(writes, MetadataKeys.SERVER, ServerInfo.parser(), this::applyServer);
+    List<RangeRecord> transitions = new ArrayList<>();
+    List<RangeRecord> changedRanges = new ArrayList<>();
+    forEachRecord(
+        writes,
+        MetadataKeys.RANGE,
+        RangeRecord.parser(),
+        (id, range) -> {
+          if (applyRange(id, range) && range != null) {
+            transitions.add(range);
+          }
+          if (range != null) {
+            changedRanges.add(range);
+          }
+        });
+    forEachRecord(writes, MetadataKeys.LOG, LogRecord.parser(), this::applyLog);
+    changedRanges.forEach(this::verifyDataLog);
+    transitions.forEach(transitionListener);
+  }
+
+  private void applyServer(long id, @Nullable ServerInfo server) {
+    hostsByServerId.put(id, Address.parse(requireNonNull(server).getClientAddress()).host());
+  }
+
+  /** Returns whether the range was assigned or opened. */
+  private boolean applyRange(long id, @Nullable RangeRecord range) {
+    RangeRecord previous = range == null ? ranges.remove(id) : ranges.put(id, range);
+    if (previous != null) {
+      dataLogIds.remove((long) previous.getDataLogId());
+      listReplicas(previous).forEach(references::remove);
+    }
+    if (range != null) {
+      dataLogIds.add((long) range.getDataLogId());
+      listReplicas(range).forEach(this::addReference);
+    }
+    if (previous == null || range == null) {
+      return true;
+    }
+    verify(
+        range.getEpoch() > previous.getEpoch()
+            || (range.getEpoch() == previous.getEpoch()
+                && (range.getOwnerLogId() == previous.getOwnerLogId()
+                    || range.getOwnerLogId() == 0)),
+        "range %s changed its owner without a higher epoch",
+        id);
+    return range.getEpoch() != previous.getEpoch()
+        || range.getDataEpoch() != previous.getDataEpoch();
+  }
+
+  private void applyLog(long id, @Nullable LogRecord log) {
+    LogRecord previous = log == null ? logs.remove(id) : logs.put(id, log);
+    if (previous != null) {
+      listReplicas(previous).forEach(references::remove);
+    }
+    if (log == null) {
+      verify(!dataLogIds.contains(id), "log %s was deleted while a range needs it", id);
+      return;
+    }
+    listReplicas(log).forEach(this::addReference);
+    verify(
+        previous == null
+            || !previous.getClosed()
+            || (log.getClosed() && log.getManifest().equals(previous.getManifest())),
+        "log %s changed after it was closed",
+        id);
+  }
+
+  private void verifyDataLog(RangeRecord range) {
+    if (range.getDataLogId() != 0) {
+      LogRecord log = logs.get((long) range.getDataLogId());
+      verify(
+          log != null && (log.getClosed() || range.getDataLogId() == range.getOwnerLogId()),
+          "range %s depends on log %s, which is missing or open on another server",
+          range.getRangeId(),
+          range.getDataLogId());
+    }
+  }
+
+  private void addReference(Replica replica) {
+    verify(!deletedReplicas.contains(replica), "%s is referenced after its deletion", replica);
+    references.add(replica);
+  }
+
+  private List<Replica> listReplicas(RangeRecord range) {
+    List<Replica> replicas = new ArrayList<>();
+    for (RunInfo run : range.getManifest().getRunsList()) {
+      replicas.addAll(listReplicas(run.getFile().getFileId(), run.getFile().getServerIdsList()));
+    }
+    return replicas;
+  }
+
+  private List<Replica> listReplicas(LogRecord log) {
+    List<Replica> replicas = new ArrayList<>();
+    for (SegmentInfo segment : log.getManifest().getSegmentsList()) {
+      List<Integer> serverIds =
+          segment.getReplicasList().stream().map(SegmentReplica::getServerId).toList();
+      replicas.addAll(listReplicas(segment.getFileId(), serverIds));
+    }
+    return replicas;
+  }
+
+  private List<Replica> listReplicas(long fileId, List<Integer> serverIds) {
+    List<Replica> replicas =
+        serverIds.stream().distinct().map(id -> new Replica(fileId, getHost(id))).toList();
+    verify(replicas.size() == 3, "a file has the replicas %s, expected 3", replicas);
+    return replicas;
+  }
+
+  /** Returns the replicas of every run. */
+  List<Replica> listRunReplicas() {
+    return ranges.values().stream().flatMap(range -> listReplicas(range).stream()).toList();
+  }
+
+  private String getHost(int serverId) {
+    return requireNonNull(hostsByServerId.get((long) serverId));
+  }
+
+  private interface RecordConsumer<T> {
+    /** {@code value} is null for a deletion. */
+    void accept(long id, @Nullable T value);
+  }
+
+  private static <T> void forEachRecord(
+      List<Write> writes, String prefix, Parser<T> parser, RecordConsumer<T> consumer) {
+    for (Write write : writes) {
+      if (write.key().startsWith(prefix)) {
+        ByteString value = write.value();
+        try {
+          consumer.accept(
+              Long.parseLong(write.key().substring(prefix.length())),
+              value == null ? null : parser.parseFrom(value));
+        } catch (InvalidProtocolBufferException e) {
+          throw new IllegalArgumentException("the value of " + write.key() + " is malformed", e);
+        }
+      }
+    }
+  }
+}

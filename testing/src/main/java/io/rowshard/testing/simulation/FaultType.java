@@ -1,0 +1,40 @@
+package io.rowshard.testing.simulation;
+
+/** The faults that {@link FaultInjector} injects. Each ends by itself, except a lost server. */
+public enum FaultType {
+  SERVER_KILL,
+  SERVER_POWER_LOSS,
+  /** A kill or power loss between two disk operations of one background task. */
+  CRASH_IN_DISK_TASK,
+  /** A crash of the new owner or the coordinator just after a range is assigned or opened. */
+  CRASH_IN_RANGE_TRANSITION,
+  TWO_SERVER_POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  SERVER_PAUSE,
+  /** A server and its disk never return. */
+  SERVER_LOSS,
+  EMPTY_DISK,
+  OLD_DISK,
+  BIT_FLIPS,
+  DISK_ERRORS,
+  FULL_DISK,
+  SLOW_DISK,
+  COORDINATOR_CRASH,
+  COORDINATOR_PAUSE,
+  ALL_COORDINATORS_CRASH,
+  /** Another coordinator is elected while the active one keeps running. */
+  TERM_LOSS,
+  METADATA_UNKNOWN_RESULTS,
+  SLOW_METADATA,
+  /** A server is cut off from all other nodes, but not from every client. */
+  SERVER_ISOLATION,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  SLOW_NETWORK,
+  CONNECTION_RESETS,
+  /** Connections from one machine silently stop delivering, which loses requests and replies. */
+  FRAME_LOSS,
+  CLOCK_JUMP,
+  CLIENT_CRASH,
+  CLIENT_PAUSE
+}

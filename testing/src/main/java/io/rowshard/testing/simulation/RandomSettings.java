@@ -1,0 +1,97 @@
+package io.rowshard.testing.simulation;
+
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.runtime.Disk;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.storage.StorageConfig;
+import java.util.SplittableRandom;
+
+/**
+ * Chooses sizes so small that a few thousand writes cause flushes, compactions, segment rolls and
+ * splits, and intervals so short that repair and garbage collection follow within seconds.
+ */
+final class RandomSettings {
+  private RandomSettings() {}
+
+  /** Returns settings that are the same on all nodes of a role. */
+  static SimulatedCluster.Settings chooseClusterSettings(Choices choices) {
+    long seed = choices.random().nextLong();
+    return new SimulatedCluster.Settings(
+        builder -> configureCoordinator(builder, new Choices(new SplittableRandom(seed))),
+        builder -> configureServer(builder, new Choices(new SplittableRandom(~seed))));
+  }
+
+  static ClientTuning chooseClientTuning(Choices choices) {
+    return ClientTuning.defaults().toBuilder()
+        .batchBytes(choices.chooseInt(256, 64 << 10))
+        .maxRequestBytes(choices.chooseInt(256, 64 << 10))
+        .maxInFlightRequests(choices.chooseCount(1, 4))
+        .lateNanos(choices.chooseNanos(100, 500))
+        .requestTimeoutNanos(choices.chooseNanos(200, 3_000))
+        .maxScanPageBytes(choices.chooseInt(512, 64 << 10))
+        .build();
+  }
+
+  private static void configureCoordinator(CoordinatorConfig.Builder builder, Choices choices) {
+    builder
+        .balancingEnabled(choices.isChosen(0.8))
+        .silenceTimeoutNanos(choices.chooseNanos(800, 1_500))
+        .startupGraceNanos(choices.chooseNanos(1_000, 10_000))
+        .slowTimeoutNanos(choices.chooseNanos(2_000, 10_000))
+        .quarantineNanos(choices.chooseNanos(500, 10_000))
+        .balanceIntervalNanos(choices.chooseNanos(300, 2_000))
+        .commitIntervalNanos(choices.chooseNanos(1, 100));
+  }
+
+  private static void configureServer(ServerConfig.Builder builder, Choices choices) {
+    builder
+        .memoryBytes(choices.chooseLong(512 << 10, 8 << 20))
+        .groupIntervalNanos(choices.chooseNanos(1, 30))
+        .maxLogBytes(choices.chooseLong(8 << 10, 256 << 10))
+        .splitBytes(choices.chooseLong(24 << 10, 1 << 20))
+        .splitRowsPerSecond(choices.chooseLong(10, 1_000))
+        .tickNanos(choices.chooseNanos(100, 250))
+        .commitIntervalNanos(choices.chooseNanos(20, 1_000))
+        .garbageScanIntervalNanos(choices.chooseNanos(500, 10_000))
+        .segment(chooseSegmentConfig(choices))
+        .storage(chooseStorageConfig(choices));
+  }
+
+  private static SegmentConfig chooseSegmentConfig(Choices choices) {
+    return SegmentConfig.builder()
+        .segmentBytes(Disk.BLOCK_BYTES * choices.chooseInt(8, 64))
+        .minSpareCount(choices.chooseCount(1, 3))
+        .maxSealedCount(choices.chooseInt(4, 40))
+        .runChunkBytes(Disk.BLOCK_BYTES * choices.chooseInt(1, 8))
+        .lateLogNanos(choices.chooseNanos(5, 50))
+        .lateRunNanos(choices.chooseNanos(50, 200))
+        .hedgeNanos(choices.chooseNanos(2, 20))
+        .rpcTimeoutNanos(choices.chooseNanos(1_000, 5_000))
+        .avoidNanos(choices.chooseNanos(500, 10_000))
+        .quorumWaitNanos(choices.chooseNanos(100, 1_000))
+        .reprotectDelayNanos(choices.chooseNanos(500, 5_000))
+        .repairDelayNanos(choices.chooseNanos(1_000, 10_000))
+        .checkIntervalNanos(choices.chooseNanos(2_000, 10_000))
+        .recoveryCacheBytes(choices.chooseLong(4 << 10, 4 << 20))
+        .build();
+  }
+
+  private static StorageConfig chooseStorageConfig(Choices choices) {
+    int fanIn = choices.chooseInt(2, 8);
+    return StorageConfig.builder(choices.chooseLong(1 << 10, 1 << 20))
+        .memtableChunkBytes(1 << choices.chooseCount(8, 11))
+        .blockBytes(choices.chooseInt(128, 4 << 10))
+        .partitionBytes(choices.chooseInt(64, 4 << 10))
+        .ioBytes(choices.chooseInt(2 << 10, 32 << 10))
+        .compactionFanIn(fanIn)
+        .minRunBytes(choices.chooseLong(256, 16 << 10))
+        .maxRunCount(fanIn * choices.chooseCount(1, 4))
+        .compactionConcurrency(choices.chooseCount(1, 3))
+        .compactionBytesPerSecond(choices.chooseLong(128 << 10, 16 << 20))
+        .repairBytesPerSecond(choices.chooseLong(128 << 10, 16 << 20))
+        .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
+        .build();
+  }
+}

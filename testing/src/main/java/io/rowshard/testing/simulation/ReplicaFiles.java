@@ -1,0 +1,30 @@
+package io.rowshard.testing.simulation;
+
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Recognizes complete log and run replicas by their file names. */
+final class ReplicaFiles {
+  private static final int FILE_ID_DIGITS = 16;
+
+  private ReplicaFiles() {}
+
+  static boolean isReplica(String fileName) {
+    return fileName.endsWith(".log") || fileName.endsWith(".run");
+  }
+
+  static Replica parseReplica(SimulatedMachine machine, String fileName) {
+    return new Replica(
+        HexFormat.fromHexDigitsToLong(fileName, 0, FILE_ID_DIGITS), machine.getHost());
+  }
+
+  static List<String> listFileNames(SimulatedMachine machine) {
+    return machine.getDisk().listFiles().stream().filter(ReplicaFiles::isReplica).toList();
+  }
+
+  static List<Replica> listReplicas(SimulatedMachine machine) {
+    return listFileNames(machine).stream().map(name -> parseReplica(machine, name)).toList();
+  }
+}

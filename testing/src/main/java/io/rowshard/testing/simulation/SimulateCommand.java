@@ -1,0 +1,130 @@
+package io.rowshard.testing.simulation;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.io.PrintStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a range of seeds on a pool of threads. Exits with 1 if any seed fails. */
+@Command(
+    name = "simulate",
+    description = "Runs the cluster simulation for a range of seeds.",
+    showDefaultValues = true,
+    subcommands = {})
+public final class SimulateCommand implements Callable<Integer> {
+  private static final int SEED_TIMEOUT_MINUTES = 5;
+  private static final int QUEUED_SEEDS_PER_THREAD = 64;
+  private static final int PROGRESS_INTERVAL = 1_000;
+
+  private record RunningSeed(long seed, Future<ClusterSimulation.Result> result) {}
+
+  @Option(names = "--first-seed", description = "The first seed.")
+  private long firstSeed = 1;
+
+  @Option(names = "--count", description = "How many consecutive seeds to run.")
+  private long seedCount = 1;
+
+  @Option(names = "--threads", description = "How many seeds run at once.")
+  private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--trace",
+      description = "Prints the nodes' logs and the faults, in virtual time.")
+  private boolean isTracing;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  @SuppressWarnings("UnusedVariable") // Read by picocli.
+  private boolean isHelpRequested;
+
+  private final PrintStream out = System.out;
+  private final Counts totals = new Counts();
+  private final Counts reachingSeedCounts = new Counts();
+  private long finishedCount;
+  private long failedCount;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    configureLogging(isTracing);
+    long startNanos = System.nanoTime();
+    ExecutorService pool =
+        Executors.newFixedThreadPool(
+            threadCount, new ThreadFactoryBuilder().setDaemon(true).build());
+    Queue<RunningSeed> runningSeeds = new ArrayDeque<>();
+    for (long index = 0; index < seedCount; index++) {
+      long seed = firstSeed + index;
+      runningSeeds.add(new RunningSeed(seed, pool.submit(() -> ClusterSimulation.runSeed(seed))));
+      if (runningSeeds.size() > threadCount * QUEUED_SEEDS_PER_THREAD) {
+        awaitSeed(runningSeeds.remove());
+      }
+    }
+    while (!runningSeeds.isEmpty()) {
+      awaitSeed(runningSeeds.remove());
+    }
+    out.printf("%-56s %16s %8s%n", "counter", "total", "seeds");
+    totals
+        .asMap()
+        .forEach(
+            (name, total) ->
+                out.printf("%-56s %16d %8d%n", name, total, reachingSeedCounts.get(name)));
+    out.printf(
+        "first_seed=%d passed=%d failed=%d elapsed_seconds=%.1f%n",
+        firstSeed,
+        finishedCount - failedCount,
+        failedCount,
+        (System.nanoTime() - startNanos) / 1e9);
+    return failedCount == 0 ? 0 : 1;
+  }
+
+  /** Must precede the first use of a logger. */
+  static void configureLogging(boolean isTracing) {
+    System.setProperty("rowshard.simulator.trace", String.valueOf(isTracing));
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", isTracing ? "info" : "off");
+    System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+    System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
+    System.setProperty("org.slf4j.simpleLogger.showShortLogName", "true");
+    System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+  }
+
+  private void awaitSeed(RunningSeed running) throws InterruptedException {
+    try {
+      running.result.get(SEED_TIMEOUT_MINUTES, MINUTES).counts().asMap().forEach(this::addCount);
+    } catch (ExecutionException e) {
+      failedCount++;
+      String details = Throwables.getStackTraceAsString(e.getCause());
+      out.printf(
+          "FAILED seed=%d %s%n",
+          running.seed, seedCount == 1 ? details : details.lines().findFirst().orElse(""));
+    } catch (TimeoutException e) {
+      failedCount++;
+      out.printf("FAILED seed=%d no result after %d minutes%n", running.seed, SEED_TIMEOUT_MINUTES);
+    }
+    if (++finishedCount % PROGRESS_INTERVAL == 0) {
+      out.printf("progress: finished=%d failed=%d%n", finishedCount, failedCount);
+    }
+  }
+
+  private void addCount(String name, long amount) {
+    totals.add(name, amount);
+    reachingSeedCounts.add(name, Long.signum(amount));
+  }
+}

@@ -1,0 +1,150 @@
+package io.rowshard.testing.simulation;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowPage;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.testing.history.AsyncStore;
+import io.rowshard.testing.history.HistoryRecorder;
+import io.rowshard.testing.history.Workload;
+import io.rowshard.testing.history.WorkloadClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A machine that runs one client session at a time and issues requests in an open loop. */
+final class SimulatedClient {
+  /** How long after its delivery timeout a write's outcome may reach the caller. */
+  private static final Duration OUTCOME_SLACK = Duration.ofMillis(100);
+
+  private static final double RESOLVE_PROBABILITY = 0.05;
+
+  private record Session(SimulatedProcess process, WorkloadClient client) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedMachine machine;
+  private final Workload workload;
+  private final HistoryRecorder recorder;
+  private final Choices choices;
+  private Session session;
+  private long meanIntervalNanos;
+
+  SimulatedClient(
+      SimulatedCluster cluster, String host, Workload workload, HistoryRecorder recorder) {
+    this.cluster = cluster;
+    this.machine = cluster.getSimulation().addMachine(host);
+    this.workload = workload;
+    this.recorder = recorder;
+    this.choices = new Choices(cluster.getSimulation().getRandom());
+    this.session = startSession();
+  }
+
+  SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  WorkloadClient getWorkloadClient() {
+    return session.client;
+  }
+
+  void startLoad(double requestsPerSecond) {
+    meanIntervalNanos = (long) (1e9 / requestsPerSecond);
+    scheduleBurst(session);
+  }
+
+  void stopLoad() {
+    meanIntervalNanos = 0;
+  }
+
+  /** Issues {@code count} requests at once, and returns whether all succeed. */
+  CompletableFuture<Boolean> issueRequests(int count) {
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      requests.add(session.client.issueRequest());
+    }
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> requests.stream().allMatch(each -> Boolean.TRUE.equals(each.join())));
+  }
+
+  /** Kills the process with its writes in flight, and starts a new session. */
+  void restart() {
+    session.client.recordCrash();
+    session.process.kill();
+    session = startSession();
+    scheduleBurst(session);
+  }
+
+  /** Pauses the process, and returns the action that resumes it. */
+  Runnable pause(Duration maxDuration) {
+    session.client.recordPause(maxDuration);
+    session.process.pause();
+    return session.process::resume;
+  }
+
+  private Session startSession() {
+    Duration deliveryTimeout = choices.chooseDuration(1_000, 30_000);
+    ClientConfig.Builder config =
+        ClientConfig.builder()
+            .deliveryTimeout(deliveryTimeout)
+            .linger(choices.isChosen(0.3) ? Duration.ZERO : choices.chooseDuration(2, 200))
+            .bufferBytes(choices.chooseLong(32 << 10, 4 << 20));
+    SimulatedProcess process = machine.startProcess();
+    ClientCore core =
+        SimulatedCluster.createClient(
+            process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
+    return new Session(
+        process,
+        new WorkloadClient(
+            new CoreStore(core), workload, recorder, deliveryTimeout.plus(OUTCOME_SLACK)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
+  private void scheduleBurst(Session current) {
+    if (meanIntervalNanos == 0) {
+      return;
+    }
+    int burstSize = choices.chooseInt(1, 12);
+    current.process.schedule(
+        choices.random().nextLong(2 * meanIntervalNanos * burstSize),
+        () -> {
+          if (meanIntervalNanos != 0) {
+            issueRequests(burstSize);
+            if (choices.isChosen(RESOLVE_PROBABILITY)) {
+              current.client.resolveUnknownWrites();
+            }
+            scheduleBurst(current);
+          }
+        });
+  }
+
+  private record CoreStore(ClientCore core) implements AsyncStore {
+    @Override
+    public CompletableFuture<WriteResult> write(Mutation mutation) {
+      return core.tryWrite(mutation);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Row>> get(String table, byte[] rowKey) {
+      return core.get(table, rowKey);
+    }
+
+    @Override
+    public CompletableFuture<RowPage> scanPage(
+        String table, byte[] startKey, byte[] endKey, int rowLimit) {
+      return core.scanPage(table, startKey, endKey, rowLimit);
+    }
+
+    @Override
+    public CompletableFuture<WriteStatus> resolve(WriteException failure) {
+      return core.resolve(failure);
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.rowshard.testing.simulation;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.VerifyException;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.coordinator.Coordinator;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.runtime.Address;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.server.StorageServer;
+import io.rowshard.simulator.SimulatedDisk.Operation;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Three coordinators and any number of servers, each on its own simulated machine. */
+final class SimulatedCluster {
+  private static final int COORDINATOR_COUNT = 3;
+  private static final int CLIENT_PORT = 7400;
+  private static final int PEER_PORT = 7401;
+  private static final int COORDINATOR_PORT = 7500;
+
+  /** Overrides of the production defaults. */
+  record Settings(
+      Consumer<CoordinatorConfig.Builder> coordinator, Consumer<ServerConfig.Builder> server) {}
+
+  private final Simulation simulation;
+  private final Settings settings;
+  private final Counts counts = new Counts();
+  private final CommittedMetadata metadata = new CommittedMetadata();
+  private final SimulatedMetadataStore store;
+  private final List<Address> coordinatorAddresses;
+  private final List<Node> coordinators = new ArrayList<>();
+  private final List<Node> servers = new ArrayList<>();
+  private final Map<String, Node> nodesByHost = new HashMap<>();
+  private final Map<String, StorageServer> storageServersByHost = new HashMap<>();
+  private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
+
+  /** Starts the coordinators. */
+  SimulatedCluster(Simulation simulation, Settings settings) {
+    this.simulation = simulation;
+    this.settings = settings;
+    List<SimulatedMachine> machines =
+        IntStream.range(0, COORDINATOR_COUNT)
+            .mapToObj(index -> simulation.addMachine("coordinator-" + index))
+            .toList();
+    coordinatorAddresses =
+        machines.stream().map(machine -> machine.getAddress(COORDINATOR_PORT)).toList();
+    store = new SimulatedMetadataStore(simulation, machines, metadata::applyCommit, counts);
+    machines.forEach(this::addCoordinator);
+  }
+
+  /** Starts a server on a new machine. {@code rack} may be empty. */
+  Node addServer(String rack) {
+    SimulatedMachine machine = simulation.addMachine("server-" + servers.size());
+    ServerConfig.Builder builder =
+        ServerConfig.builder(
+                machine.getAddress(CLIENT_PORT),
+                machine.getAddress(PEER_PORT),
+                coordinatorAddresses)
+            .rack(rack);
+    settings.server.accept(builder);
+    ServerConfig config = builder.build();
+    machine.getDisk().setInterceptor((operation, name) -> inspectDisk(machine, operation, name));
+    return addNode(
+        servers,
+        machine,
+        (process, registry) ->
+            storageServersByHost.put(
+                machine.getHost(),
+                StorageServer.start(
+                    config, process, process.getNetwork(), process.getDisk(), registry)));
+  }
+
+  /** Creates a client whose bootstrap list is {@code bootstrapServers}. */
+  static ClientCore createClient(
+      SimulatedProcess process,
+      List<Node> bootstrapServers,
+      ClientConfig.Builder config,
+      ClientTuning tuning) {
+    config.bootstrapServers(
+        bootstrapServers.stream().map(SimulatedCluster::getClientAddress).collect(joining(",")));
+    return new ClientCore(
+        config.build(),
+        tuning,
+        process,
+        process.getNetwork(),
+        new CallbackDispatcher(process, process));
+  }
+
+  static String getClientAddress(Node server) {
+    return server.getMachine().getAddress(CLIENT_PORT).toString();
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  SimulatedMetadataStore getStore() {
+    return store;
+  }
+
+  CommittedMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the counts of the simulation's own events, to which callers may add. */
+  Counts getCounts() {
+    return counts;
+  }
+
+  List<Node> getCoordinators() {
+    return Collections.unmodifiableList(coordinators);
+  }
+
+  /** Returns the servers that are not retired. */
+  List<Node> getServers() {
+    return servers.stream().filter(server -> !server.isRetired()).toList();
+  }
+
+  /** Returns the coordinators and the servers that are not retired. */
+  List<Node> getNodes() {
+    return Stream.concat(coordinators.stream(), getServers().stream()).toList();
+  }
+
+  @Nullable Node findNode(@Nullable String host) {
+    return nodesByHost.get(host);
+  }
+
+  @Nullable Node findActiveCoordinator() {
+    SimulatedMachine leader = store.findLeader();
+    return leader == null ? null : findNode(leader.getHost());
+  }
+
+  boolean isReady(Node server) {
+    StorageServer storageServer = storageServersByHost.get(server.getMachine().getHost());
+    return server.isRunning() && storageServer != null && storageServer.isReady();
+  }
+
+  /** Sets a listener that runs before each disk operation of a server. */
+  void setDiskListener(BiConsumer<SimulatedMachine, Operation> listener) {
+    diskListener = listener;
+  }
+
+  /** Returns the simulation's own counts and the sum of all nodes' counters. */
+  Counts collectCounts() {
+    Counts total = new Counts();
+    counts.asMap().forEach(total::add);
+    nodesByHost.values().forEach(node -> node.getCounts().asMap().forEach(total::add));
+    return total;
+  }
+
+  private void addCoordinator(SimulatedMachine machine) {
+    CoordinatorConfig.Builder builder =
+        CoordinatorConfig.builder(coordinators.size(), coordinatorAddresses);
+    settings.coordinator.accept(builder);
+    CoordinatorConfig config = builder.build();
+    addNode(
+        coordinators,
+        machine,
+        (process, registry) ->
+            Coordinator.start(
+                config, process, process.getNetwork(), store.connect(process), registry));
+  }
+
+  private Node addNode(List<Node> group, SimulatedMachine machine, Node.Program program) {
+    Node node = new Node(simulation, machine, program);
+    group.add(node);
+    nodesByHost.put(machine.getHost(), node);
+    node.start();
+    return node;
+  }
+
+  /** Never injects an error. A log replica is deleted by a rename, so that it can be recycled. */
+  private boolean inspectDisk(SimulatedMachine machine, Operation operation, String fileName) {
+    if ((operation == Operation.DELETE || operation == Operation.RENAME)
+        && ReplicaFiles.isReplica(fileName)) {
+      try {
+        metadata.recordDeletion(ReplicaFiles.parseReplica(machine, fileName));
+      } catch (VerifyException e) {
+        simulation.fail(String.valueOf(e.getMessage()), e);
+      }
+    }
+    diskListener.accept(machine, operation);
+    return false;
+  }
+}
