@@ -171,6 +171,11 @@
         <version>1.87</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.hbase</groupId>
+        <artifactId>hbase-shaded-client</artifactId>
+        <version>2.6.4-hadoop3</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
@@ -335,6 +340,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the HBase back end of the benchmark. -->
+    <profile>
+      <id>compare</id>
+      <modules>
+        <module>benchmark-hbase</module>
+      </modules>
+    </profile>
     <!-- Static analysis and the format check. Every warning is an error. -->
     <profile>
       <id>check</id>

@@ -67,12 +67,6 @@ public final class BenchCommand extends AbstractBenchCommand {
 
   private ClientConfig.Builder createConfig() {
     ClientConfig.Builder config = ClientConfig.builder().bootstrapServers(bootstrapServers);
-    return tlsDirectory == null
-        ? config
-        : config.tls(
-            new TlsSettings(
-                tlsDirectory.resolve("ca.crt"),
-                tlsDirectory.resolve("tls.crt"),
-                tlsDirectory.resolve("tls.key")));
+    return tlsDirectory == null ? config : config.tls(TlsSettings.fromDirectory(tlsDirectory));
   }
 }
