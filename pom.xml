@@ -29,6 +29,8 @@
     <module>benchmark</module>
     <module>cli</module>
     <module>testing</module>
+    <module>hbase</module>
+    <module>ycsb</module>
   </modules>
 
   <properties>

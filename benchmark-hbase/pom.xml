@@ -19,6 +19,11 @@
       <artifactId>rowshard-benchmark</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-ycsb</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.hbase</groupId>
       <artifactId>hbase-shaded-client</artifactId>
     </dependency>

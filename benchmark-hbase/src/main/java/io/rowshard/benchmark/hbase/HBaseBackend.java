@@ -82,6 +82,18 @@ final class HBaseBackend implements Backend {
     admin = adminConnection.getAdmin();
   }
 
+  static TableDescriptor describeTable(TableName name, Duration timeToLive) {
+    return TableDescriptorBuilder.newBuilder(name)
+        .setDurability(Durability.FSYNC_WAL)
+        .setColumnFamily(
+            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                .setCompressionType(Compression.Algorithm.SNAPPY)
+                .setTimeToLive(
+                    timeToLive.isZero() ? HConstants.FOREVER : (int) timeToLive.toSeconds())
+                .build())
+        .build();
+  }
+
   @Override
   public String getName() {
     return "HBase";
@@ -98,16 +110,7 @@ final class HBaseBackend implements Backend {
     if (admin.tableExists(name).join()) {
       return;
     }
-    TableDescriptor descriptor =
-        TableDescriptorBuilder.newBuilder(name)
-            .setDurability(Durability.FSYNC_WAL)
-            .setColumnFamily(
-                ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
-                    .setCompressionType(Compression.Algorithm.SNAPPY)
-                    .setTimeToLive(
-                        timeToLive.isZero() ? HConstants.FOREVER : (int) timeToLive.toSeconds())
-                    .build())
-            .build();
+    TableDescriptor descriptor = describeTable(name, timeToLive);
     (splitKeys.isEmpty()
             ? admin.createTable(descriptor)
             : admin.createTable(descriptor, splitKeys.toArray(byte[][]::new)))
@@ -148,7 +151,10 @@ final class HBaseBackend implements Backend {
     try (Stream<Path> files = Files.list(peerDirectory.resolve("pids"))) {
       for (Path file : files.toList()) {
         long pid = Long.parseLong(Files.readString(file).trim());
+        // The pid of a process that has ended may have been reused.
+        String marker = "/" + file.getFileName() + " -Dpeer.index=";
         ProcessHandle.of(pid)
+            .filter(process -> process.info().commandLine().orElse("").contains(marker))
             .flatMap(process -> process.info().totalCpuDuration())
             .ifPresent(
                 cpu ->

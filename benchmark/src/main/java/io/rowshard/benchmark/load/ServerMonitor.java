@@ -42,7 +42,7 @@ public final class ServerMonitor {
 
   /** Flushes the tables, stops sampling and returns what the servers used. */
   public ServerUsage finish(Findings findings) {
-    double flushStartSecond = clock.getElapsedSeconds();
+    double flushStartSecond = CompletableFuture.supplyAsync(this::sampleNodes, scheduler).join();
     try {
       WriteKind[] kinds = WriteKind.values();
       Threads.runInParallel(
@@ -53,13 +53,11 @@ public final class ServerMonitor {
     } catch (RuntimeException e) {
       findings.reportIncomplete("the final flush failed: " + e);
     }
-    long flushMillis = Math.round((clock.getElapsedSeconds() - flushStartSecond) * 1e3);
     return CompletableFuture.supplyAsync(
             () -> {
               scheduler.shutdownNow();
               Thread.interrupted(); // shutdownNow interrupts this thread too.
-              sampleNodes();
-              return computeUsage(flushMillis);
+              return computeUsage(flushStartSecond, sampleNodes());
             },
             scheduler)
         .join();
@@ -76,7 +74,8 @@ public final class ServerMonitor {
             NANOSECONDS);
   }
 
-  private void sampleNodes() {
+  /** Returns the time of the sample. */
+  private double sampleNodes() {
     // Healthy nodes answer at once, even if the call then waits for one that does not.
     double second = clock.getElapsedSeconds();
     try {
@@ -86,9 +85,10 @@ public final class ServerMonitor {
     } catch (RuntimeException e) {
       listener.onStatus("could not sample the servers: " + e);
     }
+    return second;
   }
 
-  private ServerUsage computeUsage(long flushMillis) {
+  private ServerUsage computeUsage(double flushStartSecond, double flushEndSecond) {
     Phases phases = workload.phases();
     SortedMap<String, NodeCounters> measured = new TreeMap<>();
     nodes.forEach(
@@ -98,8 +98,9 @@ public final class ServerMonitor {
     return new ServerUsage(
         measured,
         nodes.values().stream().mapToInt(NodeSeries::getRestartCount).sum(),
-        sumCpuMillis(phases.getEndSecond(), Double.MAX_VALUE),
-        flushMillis,
+        sumCpuMillis(phases.getEndSecond(), flushStartSecond),
+        sumCpuMillis(flushStartSecond, flushEndSecond),
+        Math.round((flushEndSecond - flushStartSecond) * 1e3),
         IntStream.range(0, phases.getEndSecond())
             .mapToObj(second -> sumCpuMillis(second, second + 1))
             .toList(),

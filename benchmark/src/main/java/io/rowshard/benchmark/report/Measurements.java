@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * holds those of watch i.
  */
 public final class Measurements {
-  private static final int MAX_MESSAGE_COUNT = 5;
+  private static final int MAX_MESSAGE_COUNT = 3;
 
   private LatencyHistogram writeLatency = LatencyHistogram.createPrecise();
   private LatencyHistogram getLatency = LatencyHistogram.createPrecise();
@@ -58,7 +58,7 @@ public final class Measurements {
 
   public void recordErrorMessage(Throwable cause) {
     if (errorMessages.size() < MAX_MESSAGE_COUNT) {
-      errorMessages.add(Ascii.truncate(cause.toString(), 400, "..."));
+      errorMessages.add(Ascii.truncate(cause.toString().replace('\n', ' '), 400, "..."));
     }
   }
 

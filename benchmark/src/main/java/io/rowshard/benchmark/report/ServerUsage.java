@@ -8,13 +8,14 @@ import java.util.SortedMap;
  * Server-side measurements, taken by the run's first process.
  *
  * @param nodes the work of each node during the measured phase
- * @param flushCpuMillis CPU of all nodes from the end of the load to the end of the final flush
+ * @param drainCpuMillis CPU of all nodes from the end of that phase to the start of the final flush
  * @param busiestLocationShares for each watch, the largest fraction of the window's location
  *     requests that one node served
  */
 public record ServerUsage(
     SortedMap<String, NodeCounters> nodes,
     int restartCount,
+    long drainCpuMillis,
     long flushCpuMillis,
     long flushMillis,
     List<Long> cpuMillisBySecond,

@@ -110,9 +110,7 @@ public record Summary(
         divide(measured.locationRequestCount(), result.getClientCount()),
         divide(measured.cpuMillis() * 1_000, measured.savedCount()),
         divide(measured.allocatedKibibytes() * 1_024, measured.savedCount()),
-        usage == null
-            ? null
-            : summarizeServers(usage, phases.measuredSeconds(), measured.savedCount(), savedCount),
+        usage == null ? null : summarizeServers(usage, phases, measurements, savedCount),
         IntStream.range(0, result.workload().checks().watches().size())
             .mapToObj(index -> summarizeWatch(result, index))
             .toList(),
@@ -120,14 +118,19 @@ public record Summary(
   }
 
   private static Server summarizeServers(
-      ServerUsage usage, int seconds, long measuredCount, long savedCount) {
+      ServerUsage usage, Phases phases, Measurements measurements, long savedCount) {
+    int seconds = phases.measuredSeconds();
+    // Rows and CPU both count from the start of the measured phase until the last outcome.
+    long rowCount =
+        savedCount - measurements.sumCounters(0, phases.getMeasurementStartSecond()).savedCount();
     Collection<NodeCounters> nodes = usage.nodes().values();
     NodeCounters total = nodes.stream().reduce(NodeCounters.ZERO, NodeCounters::plus);
+    long cpuMillis = total.cpuMillis() + usage.drainCpuMillis();
     // The final flush also writes the rows of the ramp and warm-up, which are not counted.
-    long flushShareMillis = Math.round(usage.flushCpuMillis() * divide(measuredCount, savedCount));
+    long flushShareMillis = Math.round(usage.flushCpuMillis() * divide(rowCount, savedCount));
     return new Server(
-        divide(measuredCount * 1_000, total.cpuMillis() + flushShareMillis),
-        divide(measuredCount * 1_000, total.cpuMillis()),
+        divide(rowCount * 1_000, cpuMillis + flushShareMillis),
+        divide(rowCount * 1_000, cpuMillis),
         divide(total.cpuMillis(), seconds * 1_000L),
         divide(usage.flushCpuMillis(), 1_000),
         divide(total.groupCount(), seconds),

@@ -1,0 +1,79 @@
+package io.rowshard.hbase;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HBaseIOException;
+import org.apache.hadoop.hbase.TableExistsException;
+import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
+
+/** Converts Rowshard's unchecked exceptions to HBase's. The original is always the cause. */
+final class Failures {
+  private Failures() {}
+
+  static <T> T call(Supplier<T> operation) throws IOException {
+    try {
+      return operation.get();
+    } catch (RowshardException e) {
+      throw toIoException(e);
+    }
+  }
+
+  static void run(Runnable operation) throws IOException {
+    try {
+      operation.run();
+    } catch (RowshardException e) {
+      throw toIoException(e);
+    }
+  }
+
+  static <T> T await(CompletableFuture<T> future) throws IOException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw toIoException(requireNonNullElse(e.getCause(), e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted; the operation may still take effect");
+    }
+  }
+
+  static IOException toIoException(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return toIoException(failure.getCause());
+    }
+    if (failure instanceof IOException exception) {
+      return exception;
+    }
+    IOException converted = createException(failure);
+    converted.initCause(failure);
+    return converted;
+  }
+
+  private static IOException createException(Throwable failure) {
+    String message = failure.getMessage();
+    // Repeating a write of unknown outcome could apply it twice.
+    if (!(failure instanceof RowshardException exception)
+        || (failure instanceof WriteException write && write.getStatus() == WriteStatus.UNKNOWN)) {
+      return new DoNotRetryIOException(message);
+    }
+    return switch (exception.getCode()) {
+      case TABLE_NOT_FOUND -> new TableNotFoundException(message);
+      case TABLE_EXISTS -> new TableExistsException(message);
+      case PERMISSION_DENIED -> new AccessDeniedException(message);
+      case INTERRUPTED -> new InterruptedIOException(message);
+      case INVALID_ARGUMENT, CLIENT_CLOSED, INTERNAL -> new DoNotRetryIOException(message);
+      default -> new HBaseIOException(message);
+    };
+  }
+}

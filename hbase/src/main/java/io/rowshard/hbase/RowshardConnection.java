@@ -1,0 +1,204 @@
+package io.rowshard.hbase;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ClientResources;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.TlsSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableBuilder;
+import org.apache.hadoop.hbase.security.User;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HBase connection to a Rowshard cluster. Select it by setting {@code
+ * hbase.client.connection.impl} to this class's name. Thread-safe.
+ */
+public final class RowshardConnection implements Connection {
+  /** Required: {@code host:port,host:port} of any storage servers. */
+  public static final String BOOTSTRAP_SERVERS_KEY = "rowshard.bootstrap.servers";
+
+  /** Optional: the directory with {@code ca.crt}, {@code tls.crt} and {@code tls.key}. */
+  public static final String TLS_DIRECTORY_KEY = "rowshard.tls.dir";
+
+  /** Optional: the longest wait of a row in a {@link BufferedMutator}, in milliseconds. */
+  public static final String LINGER_KEY = "rowshard.mutator.linger.ms";
+
+  private static final int DEFAULT_LINGER_MILLIS = 100;
+  private static final int DEFAULT_OPERATION_TIMEOUT_MILLIS = 30_000;
+
+  private final Configuration configuration;
+  private final int operationTimeoutMillis;
+  private final int lingerMillis;
+  private final ClientResources resources;
+  private final RowshardClient directClient;
+  private final RowshardClient bufferedClient;
+  private final Schemas schemas;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Called by {@code ConnectionFactory} since HBase 2.6. */
+  public RowshardConnection(
+      Configuration configuration,
+      @Nullable ExecutorService pool,
+      @Nullable User user,
+      @Nullable Map<String, byte[]> attributes)
+      throws IOException {
+    Unsupported.rejectIf(attributes != null && !attributes.isEmpty(), "connection attributes");
+    this.configuration = configuration;
+    operationTimeoutMillis =
+        configuration.getInt(
+            HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, DEFAULT_OPERATION_TIMEOUT_MILLIS);
+    lingerMillis = configuration.getInt(LINGER_KEY, DEFAULT_LINGER_MILLIS);
+    ClientConfig.Builder config = createConfig();
+    resources = ClientResources.create(1);
+    try {
+      config.resources(resources);
+      ClientConfig bufferedConfig = config.linger(Duration.ofMillis(lingerMillis)).build();
+      directClient = RowshardClient.connect(config.linger(Duration.ZERO).build());
+      bufferedClient = RowshardClient.connect(bufferedConfig);
+    } catch (RowshardException | IllegalArgumentException e) {
+      resources.close();
+      throw Failures.toIoException(e);
+    }
+    schemas = new Schemas(directClient);
+  }
+
+  /** Called by {@code ConnectionFactory} before HBase 2.6. */
+  public RowshardConnection(
+      Configuration configuration, @Nullable ExecutorService pool, @Nullable User user)
+      throws IOException {
+    this(configuration, pool, user, null);
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  @Override
+  public TableBuilder getTableBuilder(TableName name, @Nullable ExecutorService pool) {
+    return new TableBuilder() {
+      @Override
+      public TableBuilder setOperationTimeout(int timeoutMillis) {
+        throw Unsupported.create(
+            "a timeout for one table; set " + HConstants.HBASE_CLIENT_OPERATION_TIMEOUT);
+      }
+
+      @Override
+      public TableBuilder setRpcTimeout(int timeoutMillis) {
+        return setOperationTimeout(timeoutMillis);
+      }
+
+      @Override
+      public TableBuilder setReadRpcTimeout(int timeoutMillis) {
+        return setOperationTimeout(timeoutMillis);
+      }
+
+      @Override
+      public TableBuilder setWriteRpcTimeout(int timeoutMillis) {
+        return setOperationTimeout(timeoutMillis);
+      }
+
+      @Override
+      public TableBuilder setRequestAttribute(String key, byte[] value) {
+        throw Unsupported.create("request attributes");
+      }
+
+      @Override
+      public Table build() {
+        return new RowshardTable(name, configuration, directClient, schemas);
+      }
+    };
+  }
+
+  @Override
+  public BufferedMutator getBufferedMutator(TableName name) {
+    return getBufferedMutator(new BufferedMutatorParams(name));
+  }
+
+  @Override
+  public BufferedMutator getBufferedMutator(BufferedMutatorParams parameters) {
+    return new RowshardBufferedMutator(
+        parameters, configuration, bufferedClient, lingerMillis, schemas);
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return PartialImplementation.create(
+        Admin.class,
+        new RowshardAdmin(this, directClient.admin(), schemas, operationTimeoutMillis));
+  }
+
+  @Override
+  public RegionLocator getRegionLocator(TableName name) {
+    throw Unsupported.create("RegionLocator");
+  }
+
+  /** Does nothing, because servers keep the client's range map current. */
+  @Override
+  public void clearRegionLocationCache() {}
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      closeClient(bufferedClient);
+      closeClient(directClient);
+      resources.close();
+    }
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed.get();
+  }
+
+  @Override
+  public void abort(String reason, @Nullable Throwable cause) {
+    close();
+  }
+
+  @Override
+  public boolean isAborted() {
+    return isClosed();
+  }
+
+  private ClientConfig.Builder createConfig() throws IOException {
+    String bootstrapServers = configuration.get(BOOTSTRAP_SERVERS_KEY);
+    if (bootstrapServers == null) {
+      throw new DoNotRetryIOException(
+          BOOTSTRAP_SERVERS_KEY + " is not set; expected host:port,host:port");
+    }
+    ClientConfig.Builder config =
+        ClientConfig.builder()
+            .bootstrapServers(bootstrapServers)
+            .deliveryTimeout(Duration.ofMillis(operationTimeoutMillis));
+    String tlsDirectory = configuration.get(TLS_DIRECTORY_KEY);
+    return tlsDirectory == null
+        ? config
+        : config.tls(TlsSettings.fromDirectory(Path.of(tlsDirectory)));
+  }
+
+  private static void closeClient(RowshardClient client) {
+    try {
+      client.close();
+    } catch (FlushException e) {
+      // The table or mutator that made each failed write reports it.
+    }
+  }
+}

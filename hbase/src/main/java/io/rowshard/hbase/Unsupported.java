@@ -1,0 +1,86 @@
+package io.rowshard.hbase;
+
+import java.util.Set;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeepDeletedCells;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.OperationWithAttributes;
+import org.apache.hadoop.hbase.client.Query;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.TimeRange;
+
+/** Rejects the HBase features that Rowshard lacks, so that none is ignored. */
+final class Unsupported {
+  /** The attributes behind {@code setReturnResults} and {@code setId}, a label for logs. */
+  private static final Set<String> SUPPORTED_ATTRIBUTES =
+      Set.of("_rr_", OperationWithAttributes.ID_ATRIBUTE);
+
+  private Unsupported() {}
+
+  static UnsupportedOperationException create(String feature) {
+    return new UnsupportedOperationException("Rowshard does not support " + feature);
+  }
+
+  static void rejectIf(boolean used, String feature) {
+    if (used) {
+      throw create(feature);
+    }
+  }
+
+  /** Cell time to live, ACLs, visibility labels, raw scans and scan metrics are all attributes. */
+  static void rejectAttributes(OperationWithAttributes operation) {
+    for (String name : operation.getAttributesMap().keySet()) {
+      if (!SUPPORTED_ATTRIBUTES.contains(name)) {
+        throw create("the operation attribute " + name);
+      }
+    }
+  }
+
+  static void rejectTimeRange(TimeRange range) {
+    rejectIf(!range.isAllTime(), "time ranges");
+  }
+
+  static void rejectOptions(Get get) {
+    rejectQueryOptions(get, get.getMaxVersions(), get.getTimeRange());
+    rejectIf(
+        get.getMaxResultsPerColumnFamily() >= 0 || get.getRowOffsetPerColumnFamily() > 0,
+        "column limits and offsets");
+  }
+
+  static void rejectOptions(Scan scan) {
+    rejectQueryOptions(scan, scan.getMaxVersions(), scan.getTimeRange());
+    rejectIf(
+        scan.getMaxResultsPerColumnFamily() >= 0 || scan.getRowOffsetPerColumnFamily() > 0,
+        "column limits and offsets");
+    rejectIf(scan.isReversed(), "reversed scans");
+    rejectIf(scan.getBatch() > 0, "Scan.setBatch");
+    rejectIf(scan.isNeedCursorResult(), "cursor results");
+  }
+
+  static void rejectOptions(TableDescriptor table) {
+    rejectIf(!table.getCoprocessorDescriptors().isEmpty(), "coprocessors");
+    rejectIf(table.getRegionReplication() > 1, "region replicas");
+    rejectIf(table.isReadOnly(), "read-only tables");
+    for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
+      rejectIf(family.getMaxVersions() > 1 || family.getMinVersions() > 0, "cell versions");
+      rejectIf(family.getKeepDeletedCells() != KeepDeletedCells.FALSE, "keeping deleted cells");
+      rejectIf(
+          family.getScope() != HConstants.REPLICATION_SCOPE_LOCAL, "replication to other clusters");
+      rejectIf(family.getEncryptionType() != null, "encryption at rest");
+      rejectIf(
+          family.getTimeToLive() != table.getColumnFamilies()[0].getTimeToLive(),
+          "a different time to live for each family");
+    }
+  }
+
+  private static void rejectQueryOptions(Query query, int maxVersions, TimeRange timeRange) {
+    rejectAttributes(query);
+    rejectIf(query.getFilter() != null, "filters");
+    rejectIf(maxVersions > 1, "cell versions");
+    rejectIf(query.getReplicaId() > 0, "region replicas");
+    rejectTimeRange(timeRange);
+    query.getColumnFamilyTimeRange().values().forEach(Unsupported::rejectTimeRange);
+  }
+}
