@@ -1,0 +1,121 @@
+package io.rowshard.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+/** Enforces the module boundaries and the injection rule of {@code docs/architecture.md}. */
+final class ArchitectureTest {
+  private static final String ROOT_PACKAGE = "io.rowshard.";
+
+  /** The modules that each module may use, itself included. */
+  private static final ImmutableSetMultimap<String, String> ALLOWED_MODULES =
+      ImmutableSetMultimap.<String, String>builder()
+          .putAll("runtime", "runtime")
+          .putAll("simulator", "simulator", "runtime")
+          .putAll("protocol", "protocol", "runtime")
+          .putAll("client", "client", "protocol", "runtime")
+          .putAll("segment", "segment", "protocol", "runtime")
+          .putAll("storage", "storage", "segment", "protocol", "runtime")
+          .putAll("server", "server", "storage", "segment", "protocol", "runtime")
+          .putAll("coordinator", "coordinator", "protocol", "runtime")
+          .putAll("benchmark", "benchmark", "client", "protocol")
+          .putAll(
+              "cli", "cli", "benchmark", "coordinator", "server", "client", "protocol", "runtime")
+          .build();
+
+  private static final String[] STATE_MACHINE_PACKAGES = {
+    "io.rowshard.protocol..",
+    "io.rowshard.segment..",
+    "io.rowshard.storage..",
+    "io.rowshard.server..",
+    "io.rowshard.coordinator"
+  };
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("/protocol/proto/"))
+          .importPackages(ALLOWED_MODULES.keySet().stream().map(ROOT_PACKAGE::concat).toList());
+
+  @Test
+  void modulesUseOnlyTheirAllowedModules() {
+    assertThat(CLASSES.stream().map(ArchitectureTest::getModule).distinct())
+        .containsExactlyInAnyOrderElementsOf(ALLOWED_MODULES.keySet());
+    List<String> violations =
+        CLASSES.stream()
+            .flatMap(origin -> origin.getDirectDependenciesFromSelf().stream())
+            .filter(
+                dependency -> dependency.getTargetClass().getPackageName().startsWith(ROOT_PACKAGE))
+            .filter(
+                dependency ->
+                    !ALLOWED_MODULES.containsEntry(
+                        getModule(dependency.getOriginClass()),
+                        getModule(dependency.getTargetClass())))
+            .map(Dependency::getDescription)
+            .toList();
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void clientInternalsStayInTheClient() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.rowshard.client..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.rowshard.client.internal..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void zooKeeperStaysBehindTheMetadataStore() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.rowshard.coordinator.zookeeper")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.zookeeper..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesUseOnlyInjectedTimeThreadsRandomnessAndIo() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(STATE_MACHINE_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class, Executors.class, ThreadLocalRandom.class, SecureRandom.class, Files.class)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty.channel..", "java.nio.channels..")
+        .check(CLASSES);
+  }
+
+  private static String getModule(JavaClass type) {
+    return type.getPackageName().substring(ROOT_PACKAGE.length()).replaceFirst("\\..*", "");
+  }
+}
