@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Waits for the state of other processes. */
 final class Polling {
-  private static final long INTERVAL_MILLIS = 50;
+  private static final long INTERVAL_MILLIS = 100;
 
   /** A condition whose evaluation may fail. */
   interface Condition {

@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
+      WaitReadyCommand.class,
       BenchCommand.class,
       CertsCommand.class,
       ClasspathCommand.class,

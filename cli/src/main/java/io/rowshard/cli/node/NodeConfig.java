@@ -57,7 +57,7 @@ public final class NodeConfig {
       throw new ConfigException(
           "other nodes cannot connect to " + advertisedHost + "; use it only as listen-host");
     }
-    if (!isLoopback() && getTlsDirectory().isEmpty() && !values.get(Settings.INSECURE)) {
+    if (getTlsDirectory().isEmpty() && !values.get(Settings.INSECURE) && !isLoopback()) {
       throw new ConfigException(
           getListenHost()
               + " is not a loopback address: set --tls-dir (see 'rowshard certs'), or pass"

@@ -1,0 +1,115 @@
+package io.rowshard.cli;
+
+import static io.rowshard.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.rowshard.client.Increment;
+import io.rowshard.client.RowshardClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the {@code cluster} commands against real processes. */
+@Timeout(300)
+final class LocalClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void clusterKeepsItsDataThroughEveryCommand() throws IOException {
+    try (LocalCluster cluster = TestPorts.buildCluster(LocalCluster.builder(directory))) {
+      assertThat(runClusterCommand("start")).contains(cluster.getBootstrapServers());
+      List<String> pids = runClusterCommand("pids").lines().toList();
+      assertThat(pids)
+          .hasSize(6)
+          .allMatch(line -> line.matches("(server|coordinator) [012] \\d+( active)?"));
+      assertThat(pids).filteredOn(line -> line.endsWith(" active")).hasSize(1);
+      try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+        client.admin().createTable("counters", List.of());
+      }
+      assertThat(incrementCounter(cluster)).isEqualTo(1);
+      assertAlertRulesUseExportedMetrics(cluster);
+
+      runClusterCommand("stop");
+      assertThat(runClusterCommand("pids")).isEmpty();
+      assertThat(runClusterCommand("start-server", "1")).contains("waits to join");
+      assertThat(runClusterCommand("pids")).matches("server 1 \\d+\n");
+      assertThat(runCommand("cluster", "start", "--dir", directory, "--base-port=2000").error())
+          .contains("differs from");
+
+      runClusterCommand("start");
+      assertThat(incrementCounter(cluster)).isEqualTo(2);
+
+      LocalNode coordinator = cluster.findActiveCoordinator().orElseThrow();
+      coordinator.kill();
+      MoreFiles.deleteRecursively(
+          coordinator.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+      runClusterCommand("start-coordinator", String.valueOf(coordinator.getIndex()));
+      assertThat(runCommand("wait-ready", getHttpAddress(coordinator)).exitCode()).isZero();
+      assertThat(incrementCounter(cluster)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void reusedPidIsNotMistakenForANode() throws IOException {
+    LocalCluster cluster = TestPorts.buildCluster(LocalCluster.builder(directory));
+    Files.createDirectories(directory.resolve("pids"));
+    Files.writeString(directory.resolve("pids/server-0.pid"), ProcessHandle.current().pid() + "\n");
+    assertThat(cluster.getServers().get(0).findProcess()).isEmpty();
+  }
+
+  private static void assertAlertRulesUseExportedMetrics(LocalCluster cluster) throws IOException {
+    List<String> exported = new ArrayList<>();
+    for (LocalNode node : cluster.getNodes()) {
+      try (InputStream body =
+          URI.create("http://" + getHttpAddress(node) + "/metrics").toURL().openStream()) {
+        exported.addAll(findMetricNames(new String(body.readAllBytes(), UTF_8)));
+      }
+    }
+    exported.add("rowshard_certificate_expiry_seconds"); // Only with TLS.
+    assertThat(findMetricNames(Files.readString(Path.of("../deploy/alerts.yml"))))
+        .isNotEmpty()
+        .isSubsetOf(exported);
+  }
+
+  private static List<String> findMetricNames(String text) {
+    return Pattern.compile("\\b(rowshard|process|jvm)_\\w+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+
+  private static String getHttpAddress(LocalNode node) {
+    return "127.0.0.1:" + node.getPorts().get(node.getPorts().size() - 1);
+  }
+
+  private static long incrementCounter(LocalCluster cluster) {
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      return client
+          .write(new Increment("counters", new byte[] {1}).add("n", 1))
+          .join()
+          .getLong("n");
+    }
+  }
+
+  private String runClusterCommand(String... arguments) {
+    List<Object> command = new ArrayList<>(List.of("cluster"));
+    command.addAll(List.of(arguments));
+    command.add("--dir=" + directory);
+    CommandResult result = runCommand(command.toArray());
+    assertThat(result.exitCode()).as(result.error()).isZero();
+    return result.output();
+  }
+}

@@ -1,0 +1,29 @@
+package io.rowshard.cli;
+
+import java.io.IOException;
+import java.net.BindException;
+
+/** Places test clusters on free ports below the ephemeral range. */
+final class TestPorts {
+  private static final int FIRST_BASE_PORT = Integer.getInteger("rowshard.test.basePort", 8_000);
+  private static final int STRIDE = 30;
+  private static final int MAX_ATTEMPTS = 15;
+
+  private TestPorts() {}
+
+  /** Builds the cluster on the first base port at which all its ports are free. */
+  static LocalCluster buildCluster(LocalCluster.Builder builder) throws IOException {
+    builder
+        .setting("memory", "256MiB")
+        .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return builder.basePort(FIRST_BASE_PORT + attempt * STRIDE).build();
+      } catch (BindException e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+# Example Prometheus rules for one cluster, scraped as job "rowshard".
+# docs/deployment.md says what to do about each alert.
+groups:
+  - name: rowshard
+    rules:
+      - alert: RowshardNodeDown
+        expr: up{job="rowshard"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: RowshardNodeNotReady
+        expr: rowshard_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not joined the cluster"
+
+      - alert: RowshardNoActiveCoordinator
+        expr: absent(rowshard_coordinator_active == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator is active, so failover and log truncation have stopped
+
+      - alert: RowshardRangesUnavailable
+        expr: rowshard_coordinator_ranges_unavailable > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges are unavailable"
+
+      - alert: RowshardSlowServers
+        expr: rowshard_coordinator_servers_slow > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers are far slower than their peers"
+
+      - alert: RowshardFrequentEvictions
+        expr: sum(increase(rowshard_coordinator_evictions_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: Servers repeatedly lose their ranges
+
+      - alert: RowshardWriteLatencyHigh
+        expr: >-
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(rowshard_server_write_latency_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of write latency on {{ $labels.instance }} is above 100 ms"
+
+      - alert: RowshardWritesRefused
+        expr: rate(rowshard_server_write_refusals_total[5m]) > 0.01 * rate(rowshard_server_write_requests_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} asks clients to retry more than 1% of their writes"
+
+      - alert: RowshardDiskSpaceLow
+        expr: rowshard_disk_free_bytes / rowshard_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk free"
+
+      - alert: RowshardDiskFull
+        expr: rowshard_segment_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} accepts no new runs"
+
+      - alert: RowshardCorruptReplicas
+        expr: increase(rowshard_segment_corrupt_replicas_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found replicas with a wrong checksum"
+
+      - alert: RowshardDescriptorsLow
+        expr: process_open_fds{job="rowshard"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 80% of its file descriptors"
+
+      - alert: RowshardCertificateExpiring
+        expr: rowshard_certificate_expiry_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
