@@ -66,6 +66,7 @@ final class SegmentRecovery {
   private final List<Holder> holders = new ArrayList<>();
 
   private int activeReadCount;
+  private long lastResponseNanos;
   private long lastProgressNanos;
 
   private SegmentRecovery(
@@ -75,6 +76,7 @@ final class SegmentRecovery {
     this.segment = segment;
     this.selection = selection;
     this.startNanos = context.getNowNanos();
+    this.lastResponseNanos = startNanos;
     this.lastProgressNanos = startNanos;
     for (SegmentReplica replica : segment.getReplicasList()) {
       holders.add(new Holder(replica.getServerId()));
@@ -111,6 +113,7 @@ final class SegmentRecovery {
         response -> {
           holder.response = response;
           holder.failure = null;
+          lastResponseNanos = context.getNowNanos();
           advance();
         },
         failure -> {
@@ -178,8 +181,9 @@ final class SegmentRecovery {
     for (Holder holder : holders) {
       FenceResponse response = holder.response;
       if (response == null) {
-        if (holder.failure == null && nowNanos - startNanos < context.config().lateLogNanos()) {
-          return null; // A preferred holder is about to respond.
+        if (holder.failure == null
+            && nowNanos - lastResponseNanos < context.config().lateLogNanos()) {
+          return null; // A preferred holder is not late against the others yet.
         }
       } else if (!holder.readStarted
           && response.getState() != State.MISSING
