@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class LocalDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
   private static final long POLL_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_DELETE_RETRY_NANOS = SECONDS.toNanos(60);
 
   /** A blocking operation without a result. */
   interface Task {
@@ -69,14 +70,25 @@ final class LocalDisk {
             });
   }
 
-  /** Deletes a file in the background. After a failure, the next process finds the file again. */
+  /** Deletes a file in the background. Nothing else remembers the file, so a failure is retried. */
   void deleteFile(ReplicaName name) {
+    deleteFile(name, POLL_NANOS);
+  }
+
+  private void deleteFile(ReplicaName name, long retryNanos) {
     context
         .loop()
         .observe(
             submit(Pool.FLUSH, () -> files.delete(name.toString())),
             deleted -> {},
-            failure -> LOG.warn("Cannot delete {}: {}", name, failure.toString()));
+            failure -> {
+              LOG.warn("Cannot delete {}: {}", name, failure.toString());
+              context
+                  .loop()
+                  .schedule(
+                      retryNanos,
+                      () -> deleteFile(name, Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS)));
+            });
   }
 
   private void measureSpace() {

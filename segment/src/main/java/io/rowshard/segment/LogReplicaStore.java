@@ -83,6 +83,15 @@ final class LogReplicaStore {
     return context
         .loop()
         .submit(Pool.LOG, () -> createFile(name, freeFile))
+        .whenComplete(
+            (appender, failure) -> {
+              if (failure != null) {
+                disk.deleteFile(name);
+                if (freeFile != null) {
+                  disk.deleteFile(freeFile);
+                }
+              }
+            })
         .thenApply(
             appender -> {
               replicas.put(fileId, new Replica(name, appender));
@@ -179,11 +188,8 @@ final class LogReplicaStore {
       return new LogAppender(context, disk, name, file, file.getLength());
     } catch (IOException e) {
       try (file) {
-        disk.files.delete(name.toString());
-      } catch (IOException cleanupFailure) {
-        e.addSuppressed(cleanupFailure);
+        throw e;
       }
-      throw e;
     }
   }
 

@@ -146,7 +146,7 @@ final class RunReplicaStore {
               upload.abort(),
               deleted -> {},
               failure ->
-                  LOG.warn("Cannot delete {}: {}", upload.getFinalName(), failure.toString()));
+                  LOG.warn("Cannot close {}: {}", upload.getFinalName(), failure.toString()));
     }
   }
 

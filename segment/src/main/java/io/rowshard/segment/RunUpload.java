@@ -70,20 +70,16 @@ final class RunUpload {
 
   /** Deletes the file, under either name, after the operations in progress. */
   CompletableFuture<Void> abort() {
-    ReplicaName finalName = getFinalName();
-    LocalDisk.Task task =
-        () -> {
-          try {
-            disk.files.delete(partialName.toString());
-            disk.files.delete(finalName.toString());
-          } finally {
-            closeFile();
-          }
-        };
+
     // The callers of write have received any earlier failure.
     return lastOperation
         .exceptionally(failure -> null)
-        .thenCompose(previous -> disk.submit(Pool.FLUSH, task));
+        .thenCompose(
+            previous -> {
+              disk.deleteFile(partialName);
+              disk.deleteFile(getFinalName());
+              return disk.submit(Pool.FLUSH, this::closeFile);
+            });
   }
 
   private void writeBlocks(ByteBuffer blocks, long firstBlockIndex) throws IOException {

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.segment.Peers.Traffic;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -118,7 +119,12 @@ final class SegmentRecovery {
         },
         failure -> {
           holder.failure = failure;
-          context.loop().schedule(FENCE_RETRY_NANOS, () -> fence(holder));
+          if (RpcException.getCode(failure) == RpcException.Code.CORRUPT) {
+            // The replica is fenced and has lost groups, so waiting for it adds no evidence.
+            holder.response = FenceResponse.newBuilder().setState(State.MISSING).build();
+          } else {
+            context.loop().schedule(FENCE_RETRY_NANOS, () -> fence(holder));
+          }
           advance();
         });
   }

@@ -178,6 +178,18 @@ class LogRecoveryTest {
   }
 
   @Test
+  void usesARestartedReplicaWhenTheOthersAreEmptyAndDamaged() {
+    log.commitGroups(5);
+    holders.get(0).restart(holders.get(0).getDisk()::erase);
+    corruptThirdGroup(holders.get(1));
+    holders.get(2).machine.cutPower();
+    assertRecoveryFails("no replica can be read");
+
+    holders.get(2).start();
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
   void failsWhenASealedSegmentIsCorruptEverywhere() {
     log.commitGroups(40);
     holders.forEach(this::corruptThirdGroup);
