@@ -59,6 +59,7 @@ final class StorageBenchmark {
       System.out.println(round == 0 ? "Warm-up" : "Measurement");
       benchmark.measureIngest(round == 0 ? RANGE_COUNT / 10 : RANGE_COUNT);
       benchmark.measureReads();
+      benchmark.measureHotRange();
       benchmark.measureHotRow();
       benchmark.measureRecovery();
     }
@@ -233,6 +234,27 @@ final class StorageBenchmark {
     }
     long cpuNanos = readCpuNanosByThread().get("benchmark") - startNanos;
     System.out.printf("  %s: %.0f us of event loop CPU%n", name, cpuNanos / 1e3 / count);
+  }
+
+  /** Fills one memtable with 60,000 rows, with a short scan after every 2,000. */
+  private void measureHotRange() throws IOException {
+    RangeStore store = openStore();
+    int batchCount = 30;
+    int batchRows = 2_000;
+    long writeNanos = 0;
+    long scanNanos = 0;
+    for (int batch = 0; batch < batchCount; batch++) {
+      long startNanos = System.nanoTime();
+      await(() -> writePuts(store, batchRows));
+      long middleNanos = System.nanoTime();
+      await(() -> store.scan(getKey(getNextPut()), new byte[0], 10, 1 << 20)).release();
+      writeNanos += middleNanos - startNanos;
+      scanNanos += System.nanoTime() - middleNanos;
+    }
+    System.out.printf(
+        "  hot range: %.2f us per put, %.0f us per scan%n",
+        writeNanos / 1e3 / batchCount / batchRows, scanNanos / 1e3 / batchCount);
+    closeStores(List.of(store));
   }
 
   private void measureHotRow() throws IOException {
