@@ -9,22 +9,22 @@ import io.rowshard.storage.entry.Slice;
 public final class MemtableSource implements EntrySource {
   private final Memtable memtable;
   private final Memtable.Workspace workspace;
-  private final int[] sortedIds;
+  private final KeyTable keys;
   private final ByteBuilder batch = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
   private final Slice key = new Slice();
-  private int nextIndex;
-  private int endIndex;
+  private int nextNode;
+  private int endNode;
 
-  /** Sorts the memtable's new keys. Until a {@link #snapshot}, the memtable must not change. */
+  /** Until a {@link #snapshot}, the memtable must not change. */
   public MemtableSource(
       Memtable memtable, byte[] startKey, byte[] endKey, Memtable.Workspace workspace) {
     this.memtable = memtable;
     this.workspace = workspace;
-    KeyTable keys = memtable.getKeys();
-    sortedIds = keys.getSortedIds();
-    nextIndex = keys.findLowerBound(sortedIds, 0, Slice.of(startKey));
-    endIndex = keys.findLowerBound(sortedIds, nextIndex, Slice.of(endKey));
+    keys = memtable.getKeys();
+    nextNode = keys.seek(Slice.of(startKey), false);
+    endNode =
+        Slice.of(startKey).compare(endKey) < 0 ? keys.seek(Slice.of(endKey), false) : nextNode;
   }
 
   /**
@@ -35,20 +35,19 @@ public final class MemtableSource implements EntrySource {
    */
   public byte[] snapshot(int entryLimit, int byteLimit, byte[] endKey) {
     copyBatch(entryLimit, byteLimit);
-    boolean isCut =
-        nextIndex < endIndex
-            && memtable.getKeys().sliceKey(sortedIds[nextIndex], key).compare(endKey) < 0;
-    endIndex = nextIndex;
+    boolean isCut = nextNode != endNode && keys.sliceNodeKey(nextNode, key).compare(endKey) < 0;
+    endNode = nextNode;
     return isCut ? key.toByteArray() : endKey;
   }
 
   private void copyBatch(int entryLimit, int byteLimit) {
     batch.clear();
     for (int count = 0;
-        count < entryLimit && batch.getLength() < byteLimit && nextIndex < endIndex;
+        count < entryLimit && batch.getLength() < byteLimit && nextNode != endNode;
         count++) {
-      int id = sortedIds[nextIndex++];
-      EntryCursor.append(batch, memtable.getKeys().sliceKey(id, key), memtable.read(id, workspace));
+      EntryCursor.append(
+          batch, keys.sliceNodeKey(nextNode, key), memtable.read(keys.getId(nextNode), workspace));
+      nextNode = keys.getNextNode(nextNode);
     }
     entry.wrap(batch.getArray(), 0, batch.getLength());
   }
