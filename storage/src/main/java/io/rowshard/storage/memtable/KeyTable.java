@@ -3,98 +3,128 @@ package io.rowshard.storage.memtable;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
- * Gives each distinct key a consecutive ID, and keeps the keys in order in a skip list. A node is
- * {@code id keyOffset keyLength next*} in one array of integers, with no object per key.
+ * Gives each distinct key a consecutive ID. Lookups use a hash table, and the keys are sorted only
+ * when a scan or a flush asks for their order.
  */
 final class KeyTable {
   static final int NOT_FOUND = -1;
 
-  /** The head node, which also marks the end of each level. */
-  static final int END_NODE = 0;
-
-  private static final int MAX_HEIGHT = 12;
-  private static final int NODE_HEADER_INTS = 3;
-
   private final ByteBuilder keys = new ByteBuilder();
-  private final IntArrayList nodes = new IntArrayList(new int[NODE_HEADER_INTS + MAX_HEIGHT]);
-  private final IntArrayList nodesById = new IntArrayList();
-  private final int[] predecessors = new int[MAX_HEIGHT];
-  private int height = 1;
+
+  /** Key {@code id} lies between elements {@code id} and {@code id + 1}. */
+  private final IntArrayList keyOffsets = IntArrayList.of(0);
+
+  /** Open addressing. A slot holds {@code hash:32 (id + 1):32}, or 0 if it is free. */
+  private long[] slots = new long[4];
+
+  /** The IDs below this array's length, in key order. It is replaced, never changed. */
+  private int[] sortedIds = IntArrays.EMPTY_ARRAY;
 
   int getKeyCount() {
-    return nodesById.size();
+    return keyOffsets.size() - 1;
   }
 
   long getHeapBytes() {
     return keys.getArray().length
-        + (long) Integer.BYTES * (nodes.elements().length + nodesById.elements().length);
+        + (long) Long.BYTES * slots.length
+        + 2L * Integer.BYTES * keyOffsets.elements().length;
   }
 
   Slice sliceKey(int id, Slice view) {
-    return sliceNodeKey(nodesById.getInt(id), view);
+    int offset = keyOffsets.getInt(id);
+    return view.wrap(keys.getArray(), offset, keyOffsets.getInt(id + 1) - offset);
   }
 
-  Slice sliceNodeKey(int node, Slice view) {
-    return view.wrap(keys.getArray(), nodes.getInt(node + 1), nodes.getInt(node + 2));
+  int find(Slice key, long hash) {
+    return (int) slots[findSlot(key, (int) hash)] - 1;
   }
 
-  int getId(int node) {
-    return nodes.getInt(node);
-  }
-
-  int getNextNode(int node) {
-    return nodes.getInt(node + NODE_HEADER_INTS);
-  }
-
-  int find(Slice key) {
-    int node = seek(key, false);
-    return node != END_NODE && compare(key, node) == 0 ? getId(node) : NOT_FOUND;
-  }
-
-  /** Takes the node's height from {@code hash}, so that it is deterministic. */
   int findOrAdd(Slice key, long hash) {
-    int found = seek(key, true);
-    if (found != END_NODE && compare(key, found) == 0) {
-      return getId(found);
+    int slot = findSlot(key, (int) hash);
+    if (slots[slot] != 0) {
+      return (int) slots[slot] - 1;
     }
-    int node = nodes.size();
-    nodes.add(getKeyCount());
-    nodes.add(keys.getLength());
-    nodes.add(key.getLength());
-    keys.append(key);
-    nodesById.add(node);
-    int nodeHeight = Math.min(MAX_HEIGHT, 1 + Long.numberOfTrailingZeros(hash) / 2);
-    for (int level = 0; level < nodeHeight; level++) {
-      int predecessor = level < height ? predecessors[level] : END_NODE;
-      nodes.add(nodes.set(predecessor + NODE_HEADER_INTS + level, node));
+    keyOffsets.add(keys.append(key).getLength());
+    slots[slot] = (hash << Integer.SIZE) | getKeyCount();
+    if (getKeyCount() > slots.length / 4 * 3) {
+      growSlots();
     }
-    height = Math.max(height, nodeHeight);
-    return getId(node);
+    return getKeyCount() - 1;
   }
 
-  /** Returns the first node whose key is at least {@code key}. */
-  int seek(Slice key, boolean recordsPredecessors) {
-    int[] array = nodes.elements();
-    int node = END_NODE;
-    int next = END_NODE;
-    for (int level = height - 1; level >= 0; level--) {
-      int bound = next;
-      next = array[node + NODE_HEADER_INTS + level];
-      while (next != bound && compare(key, next) > 0) {
-        node = next;
-        next = array[node + NODE_HEADER_INTS + level];
-      }
-      if (recordsPredecessors) {
-        predecessors[level] = node;
+  /** Returns the slot that holds {@code key}, or the free slot where it belongs. */
+  private int findSlot(Slice key, int hash) {
+    int mask = slots.length - 1;
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+      long element = slots[slot];
+      if (element == 0
+          || ((int) (element >>> Integer.SIZE) == hash && compare(key, (int) element - 1) == 0)) {
+        return slot;
       }
     }
-    return next;
   }
 
-  private int compare(Slice key, int node) {
-    int[] array = nodes.elements();
-    return key.compare(keys.getArray(), array[node + 1], array[node + 2]);
+  private void growSlots() {
+    long[] grown = new long[slots.length * 2];
+    int mask = grown.length - 1;
+    for (long element : slots) {
+      if (element != 0) {
+        int slot = (int) (element >>> Integer.SIZE) & mask;
+        while (grown[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        grown[slot] = element;
+      }
+    }
+    slots = grown;
+  }
+
+  /**
+   * Returns all IDs in key order, sorting only the keys added since the last call. Synchronized
+   * because a flush and a scan may both ask a frozen memtable.
+   */
+  synchronized int[] getSortedIds() {
+    int oldCount = sortedIds.length;
+    if (oldCount == getKeyCount()) {
+      return sortedIds;
+    }
+    int[] newIds = new int[getKeyCount() - oldCount];
+    Arrays.setAll(newIds, index -> oldCount + index);
+    Slice key = new Slice();
+    IntArrays.mergeSort(newIds, (left, right) -> compare(sliceKey(left, key), right));
+    int[] merged = new int[getKeyCount()];
+    int oldIndex = 0;
+    for (int index = 0; index < newIds.length; index++) {
+      int oldEnd = findLowerBound(sortedIds, oldIndex, sliceKey(newIds[index], key));
+      System.arraycopy(sortedIds, oldIndex, merged, oldIndex + index, oldEnd - oldIndex);
+      merged[oldEnd + index] = newIds[index];
+      oldIndex = oldEnd;
+    }
+    System.arraycopy(sortedIds, oldIndex, merged, oldIndex + newIds.length, oldCount - oldIndex);
+    sortedIds = merged;
+    return merged;
+  }
+
+  /** Returns the first index of {@code ids}, from {@code low}, whose key is at least the key. */
+  int findLowerBound(int[] ids, int low, Slice key) {
+    int high = ids.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compare(key, ids[middle]) > 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int compare(Slice key, int id) {
+    int offset = keyOffsets.getInt(id);
+    return key.compare(keys.getArray(), offset, keyOffsets.getInt(id + 1) - offset);
   }
 }

@@ -124,7 +124,7 @@ public final class Memtable {
 
   /** Returns all of the key's versions as one, or null if it has none. */
   public byte @Nullable [] read(EntryKey key, Workspace workspace) {
-    int id = keys.find(key.getBytes());
+    int id = keys.find(key.getBytes(), key.getHash());
     return id == KeyTable.NOT_FOUND ? null : read(id, workspace).toByteArray();
   }
 
@@ -182,7 +182,7 @@ public final class Memtable {
    * them.
    */
   public boolean visitVersions(EntryKey key, Workspace workspace, Predicate<Slice> visitor) {
-    int id = keys.find(key.getBytes());
+    int id = keys.find(key.getBytes(), key.getHash());
     long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
     for (; address != NO_ADDRESS; address = workspace.previousAddress) {
       readHeader(address, workspace);

@@ -9,22 +9,22 @@ import io.rowshard.storage.entry.Slice;
 public final class MemtableSource implements EntrySource {
   private final Memtable memtable;
   private final Memtable.Workspace workspace;
-  private final KeyTable keys;
+  private final int[] sortedIds;
   private final ByteBuilder batch = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
   private final Slice key = new Slice();
-  private int nextNode;
-  private int endNode;
+  private int nextIndex;
+  private int endIndex;
 
-  /** Until a {@link #snapshot}, the memtable must not change. */
+  /** Sorts the memtable's new keys. Until a {@link #snapshot}, the memtable must not change. */
   public MemtableSource(
       Memtable memtable, byte[] startKey, byte[] endKey, Memtable.Workspace workspace) {
     this.memtable = memtable;
     this.workspace = workspace;
-    keys = memtable.getKeys();
-    nextNode = keys.seek(Slice.of(startKey), false);
-    endNode =
-        Slice.of(startKey).compare(endKey) < 0 ? keys.seek(Slice.of(endKey), false) : nextNode;
+    KeyTable keys = memtable.getKeys();
+    sortedIds = keys.getSortedIds();
+    nextIndex = keys.findLowerBound(sortedIds, 0, Slice.of(startKey));
+    endIndex = keys.findLowerBound(sortedIds, nextIndex, Slice.of(endKey));
   }
 
   /**
@@ -35,19 +35,20 @@ public final class MemtableSource implements EntrySource {
    */
   public byte[] snapshot(int entryLimit, int byteLimit, byte[] endKey) {
     copyBatch(entryLimit, byteLimit);
-    boolean isCut = nextNode != endNode && keys.sliceNodeKey(nextNode, key).compare(endKey) < 0;
-    endNode = nextNode;
+    boolean isCut =
+        nextIndex < endIndex
+            && memtable.getKeys().sliceKey(sortedIds[nextIndex], key).compare(endKey) < 0;
+    endIndex = nextIndex;
     return isCut ? key.toByteArray() : endKey;
   }
 
   private void copyBatch(int entryLimit, int byteLimit) {
     batch.clear();
     for (int count = 0;
-        count < entryLimit && batch.getLength() < byteLimit && nextNode != endNode;
+        count < entryLimit && batch.getLength() < byteLimit && nextIndex < endIndex;
         count++) {
-      EntryCursor.append(
-          batch, keys.sliceNodeKey(nextNode, key), memtable.read(keys.getId(nextNode), workspace));
-      nextNode = keys.getNextNode(nextNode);
+      int id = sortedIds[nextIndex++];
+      EntryCursor.append(batch, memtable.getKeys().sliceKey(id, key), memtable.read(id, workspace));
     }
     entry.wrap(batch.getArray(), 0, batch.getLength());
   }
