@@ -191,7 +191,7 @@ public final class ClientCore {
 
   private void stop(Duration timeout) {
     isStopped = true;
-    pipeline.close("the client was closed with timeout=" + timeout);
+    pipeline.close(ErrorCode.TIMEOUT, "the client was closed with timeout=" + timeout);
     operations.stop();
     cluster.locator().close();
     cluster.channels().disconnectAll();

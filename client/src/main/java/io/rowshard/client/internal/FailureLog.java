@@ -13,7 +13,7 @@ final class FailureLog {
   private static final int MAX_LISTED_FAILURES = 1_000;
 
   /** A listed failure retains its mutation, so the list is bounded in bytes too. */
-  private static final long MAX_LISTED_BYTES = 16 << 20;
+  private static final long MAX_LISTED_BYTES = 64 << 20;
 
   private final MetricCounters counters;
   private final List<WriteException> failures = new ArrayList<>();

@@ -24,7 +24,7 @@ final class HealthMonitor {
   private static final long BULK_BYTES = 4 << 20;
 
   /** How long a client counts as a bulk loader after healthy servers blocked it. */
-  private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(10);
+  private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(2);
 
   /** A range that refuses, as under memory pressure, gets this many times longer than silence. */
   private static final int REFUSAL_FACTOR = 5;
@@ -68,7 +68,10 @@ final class HealthMonitor {
   /** Fails {@code write}, the newest of its queue, if an unhealthy share cannot hold it. */
   void enforceShare(PendingWrite write) {
     RangeQueue queue = write.queue;
-    if (queue == null || !queue.getShare().isUnhealthy() || write.unansweredCount > 0) {
+    if (queue == null
+        || !queue.getShare().isUnhealthy()
+        || write.unansweredCount > 0
+        || write.resolveTarget != null) {
       return;
     }
     long totalLimitBytes = context.bufferBytes() / 2;

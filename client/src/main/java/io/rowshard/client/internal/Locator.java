@@ -290,7 +290,7 @@ final class Locator {
         code == Code.PERMISSION_DENIED || failure.getCause() instanceof SSLHandshakeException;
     RpcException denial = new RpcException(Code.PERMISSION_DENIED, lastFailure);
     settleWaiters(waiter -> isDenied && waiter.future().completeExceptionally(denial));
-    isWatchRequested |= current.isLongPoll() && retryCount == 0;
+
     scheduleFetch(Backoff.computeAfterFailure(context.loop().getRandom(), retryCount++));
   }
 

@@ -73,8 +73,12 @@ final class PendingWrite extends Completion<WriteResult> {
     return encoding;
   }
 
+  /**
+   * Returns the charge against the buffer. A resolve's is nominal, because the unknown writes bound
+   * their number: it is never refused for space, and never crowds out a write.
+   */
   int getSizeBytes() {
-    return encoding.length + OVERHEAD_BYTES;
+    return resolveTarget == null ? encoding.length + OVERHEAD_BYTES : 1;
   }
 
   int getKeyLength() {

@@ -1,7 +1,5 @@
 package io.rowshard.client.internal;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteStatus;
@@ -80,10 +78,10 @@ final class WritePipeline {
   }
 
   /** Fails the pending writes with {@code reason}, and stops. The buffer must be closed. */
-  void close(String reason) {
-    drainBuffer();
+  void close(ErrorCode code, String reason) {
+    PendingWrite unused = addBufferedWrites();
     for (PendingWrite write; (write = ledger.getOldest()) != null; ) {
-      ledger.fail(write, ErrorCode.TIMEOUT, reason + describeAttempts(write));
+      ledger.fail(write, code, reason + describeAttempts(write));
     }
     isClosed = true;
     buffer.release(ledger.takeReleasedBytes());
@@ -96,9 +94,24 @@ final class WritePipeline {
 
   private void poll() {
     if (isClosed) {
+      ledger.finishFlushes();
       return;
     }
-    drainBuffer();
+    try {
+      advance();
+    } catch (RuntimeException | Error e) {
+      // The state can no longer be trusted, but every write still gets a truthful outcome.
+      buffer.close();
+      close(ErrorCode.INTERNAL, "the client stopped after " + e);
+      throw e;
+    }
+  }
+
+  private void advance() {
+    for (PendingWrite write = addBufferedWrites(), next; write != null; write = next) {
+      next = write.next;
+      router.route(write);
+    }
     long nowNanos = context.getNowNanos();
     expireWrites(nowNanos);
     health.check(nowNanos);
@@ -113,12 +126,14 @@ final class WritePipeline {
     buffer.endPoll(sender.hasLingerTimer() && !health.isCapping());
   }
 
-  private void drainBuffer() {
-    for (PendingWrite write = buffer.drain(), next; write != null; write = next) {
+  /** Moves the buffer's new writes to the ledger, and returns the first of them. */
+  private @Nullable PendingWrite addBufferedWrites() {
+    PendingWrite first = buffer.drain();
+    for (PendingWrite write = first, next; write != null; write = next) {
       next = write.next;
       ledger.add(write);
-      router.route(write);
     }
+    return first;
   }
 
   private void expireWrites(long nowNanos) {
@@ -134,7 +149,10 @@ final class WritePipeline {
     if (router.isUnlocated(write)) {
       return " while locating the table: " + locator.getLastFailure();
     }
-    RangeQueue queue = requireNonNull(write.queue);
+    RangeQueue queue = write.queue;
+    if (queue == null) {
+      return "";
+    }
     IOException failure = queue.server.lastFailure;
     String cause = failure == null ? queue.lastRefusal : failure.getMessage();
     return " on server=%s after attempt_count=%d%s"

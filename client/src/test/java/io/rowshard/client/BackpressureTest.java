@@ -1,0 +1,156 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createPut;
+import static io.rowshard.client.ClientSimulation.getRangeKey;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slow server must not block the writing thread, and a busy cluster must. */
+class BackpressureTest {
+  private static final int SERVER_COUNT = 6;
+  private static final String VALUE = "x".repeat(1_000);
+
+  private final ClientSimulation test = new ClientSimulation(SERVER_COUNT);
+  private final ClientConfig.Builder config =
+      test.configure().linger(ofMillis(200)).bufferBytes(256 << 10);
+
+  /** What happened to the rows for servers other than the first. */
+  private record HealthyRows(Duration maxLatency, int failureCount) {}
+
+  @Test
+  void slowServerDoesNotDelayRowsForOtherServers() {
+    ClientCore client = test.warmUp(test.connect(config));
+    test.getServer(0).replyDelay = ofSeconds(5);
+
+    assertHealthy(writeAtSteadyPace(client));
+    assertThat(client.getMetrics().getNotAppliedRowCount()).isPositive();
+  }
+
+  @Test
+  void withoutTheCapASlowServerStallsEveryRow() {
+    long neverNanos = Duration.ofDays(1).toNanos();
+    ClientTuning uncapped =
+        ClientTuning.defaults().toBuilder()
+            .lateNanos(neverNanos)
+            .unhealthyNanos(neverNanos)
+            .build();
+    ClientCore client = test.warmUp(test.connect(config, uncapped));
+    test.getServer(0).replyDelay = ofSeconds(5);
+
+    assertThat(writeAtSteadyPace(client).maxLatency()).isGreaterThan(ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "paused", "refusing", "unassigned"})
+  void unavailableRangeDoesNotDelayRowsForOtherServers(String fault) {
+    ClientCore client = test.warmUp(test.connect(config));
+    switch (fault) {
+      case "killed" -> test.getProcess(0).kill();
+      case "paused" -> test.getProcess(0).pause();
+      case "refusing" -> test.getServer(0).refusal = WriteOutcome.RETRY;
+      default -> test.cluster.moveRange("t", "a", 0);
+    }
+
+    assertHealthy(writeAtSteadyPace(client));
+  }
+
+  @Test
+  void recoveredServerLosesItsCap() {
+    ClientCore client = test.warmUp(test.connect(config));
+    test.getServer(0).replyDelay = ofSeconds(5);
+    var slow = client.write(createPut("a", VALUE));
+    test.simulation.runFor(ofMillis(2_500));
+    assertThat(client.getMetrics().getUnhealthyServers()).containsExactly("server-0:7400");
+    test.getServer(0).replyDelay = Duration.ZERO;
+    test.await(slow);
+
+    writeInBulk(client, 1);
+
+    assertThat(client.getMetrics().getUnhealthyServers()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, SERVER_COUNT})
+  void bulkLoadIsBlockedAndSeesNoErrorThroughAPause(int rangeCount) {
+    ClientCore client = test.connect(config);
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
+    test.simulation.schedule(ofMillis(300), test.getProcess(0)::pause);
+    test.simulation.schedule(ofMillis(1_800), test.getProcess(0)::resume);
+
+    writeInBulk(client, rangeCount);
+  }
+
+  @Test
+  void bulkLoadSeesNoErrorWhileAServerRefusesAsOverloaded() {
+    ClientCore client = test.connect(config);
+    test.getServer(0).refusal = WriteOutcome.RETRY;
+    test.simulation.schedule(ofSeconds(5), () -> test.getServer(0).refusal = null);
+
+    writeInBulk(client, SERVER_COUNT);
+  }
+
+  @Test
+  void rowLargerThanTheBufferIsWritten() {
+    ClientCore client = test.connect(config);
+    var large = client.tryWrite(createPut("a", VALUE.repeat(1_000)));
+
+    assertThat(test.awaitFailure(client.tryWrite(createPut("b", VALUE))).getCode())
+        .isEqualTo(ErrorCode.BUFFER_FULL);
+    assertThat(test.await(large)).isNotNull();
+    assertThat(client.whenWritable()).isCompleted();
+  }
+
+  private static void assertHealthy(HealthyRows rows) {
+    assertThat(rows.failureCount()).isZero();
+    assertThat(rows.maxLatency()).isLessThan(ofMillis(220));
+  }
+
+  /** Acts as one thread at 500 rows/s, and measures latency from each row's scheduled time. */
+  private HealthyRows writeAtSteadyPace(ClientCore client) {
+    Simulation simulation = test.simulation;
+    long startNanos = simulation.getNowNanos();
+    List<CompletableFuture<Long>> latencies = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      long scheduledNanos = startNanos + MILLISECONDS.toNanos(2L * i);
+      simulation.runFor(Duration.ofNanos(Math.max(0, scheduledNanos - simulation.getNowNanos())));
+      int serverIndex = simulation.getRandom().nextInt(SERVER_COUNT);
+      var write = client.write(createPut(getRangeKey(serverIndex), VALUE));
+      if (serverIndex != 0) {
+        latencies.add(
+            write.handle(
+                (result, failure) ->
+                    failure == null ? simulation.getNowNanos() - scheduledNanos : -1));
+      }
+      test.await(client.whenWritable());
+    }
+    List<Long> nanos = latencies.stream().map(test::await).toList();
+    return new HealthyRows(
+        Duration.ofNanos(Collections.max(nanos)), Collections.frequency(nanos, -1L));
+  }
+
+  private void writeInBulk(ClientCore client, int rangeCount) {
+    List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      writes.add(client.write(createPut(getRangeKey(i % rangeCount), VALUE)));
+      assertThat(client.getMetrics().getBufferedBytes()).isLessThan(258 << 10);
+      test.await(client.whenWritable());
+    }
+    test.await(client.flush());
+    assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+}

@@ -1,0 +1,209 @@
+package io.rowshard.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.client.FakeCluster.Answer;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.Keys;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.ScanPage;
+import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** A server of a {@link FakeCluster} whose misbehavior a test scripts. */
+final class FakeServer {
+  record ReceivedRequest(long nanos, boolean isUrgent, int rowCount) {}
+
+  final int id;
+  final Address address;
+  final EventLoop loop;
+  final List<ReceivedRequest> requests = new ArrayList<>();
+  int mapRequestCount;
+  Duration replyDelay = Duration.ZERO;
+
+  /** If set, answers every mutation with this refusal. */
+  WriteOutcome refusal;
+
+  /** Whether write requests are discarded before they are applied. */
+  boolean dropsRequests;
+
+  /** Rewrites the entries of each write response; a null result drops the response. */
+  UnaryOperator<List<Answer>> replyFilter = UnaryOperator.identity();
+
+  private final FakeCluster cluster;
+  private final List<Runnable> longPolls = new ArrayList<>();
+
+  FakeServer(FakeCluster cluster, int id, EventLoop loop, Network network, Address address) {
+    this.cluster = cluster;
+    this.id = id;
+    this.loop = loop;
+    this.address = address;
+    RpcServer rpc = new RpcServer(network, Long.MAX_VALUE);
+    rpc.register(Methods.WRITE, this::handleWrite);
+    rpc.register(Methods.GET_MAP, this::handleGetMap);
+    rpc.register(Methods.GET, this::handleGet);
+    rpc.register(Methods.SCAN, this::handleScan);
+    try {
+      rpc.listen(address, Limits.MAX_FRAME_BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Applies {@code filter} to the next write response only. */
+  void filterNextReply(UnaryOperator<List<Answer>> filter) {
+    replyFilter =
+        answers -> {
+          replyFilter = UnaryOperator.identity();
+          return filter.apply(answers);
+        };
+  }
+
+  void finishLongPolls() {
+    List.copyOf(longPolls).forEach(loop::execute);
+  }
+
+  private void handleGetMap(GetMapRequest request, Responder<GetMapResponse> responder) {
+    mapRequestCount++;
+    Runnable respond =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (longPolls.remove(this)) {
+              responder.respond(
+                  GetMapResponse.newBuilder()
+                      .setWallClockMillis(loop.getWallClockMillis())
+                      .setMap(
+                          cluster.map.getUpdate(
+                              request.getVersion(),
+                              table -> request.getTableNamesList().contains(table.getName())))
+                      .build());
+            }
+          }
+        };
+    longPolls.add(respond);
+    boolean isCurrent = request.getVersion() >= cluster.map.getVersion();
+    loop.schedule(isCurrent ? MILLISECONDS.toNanos(request.getWaitMillis()) : 0, respond);
+  }
+
+  private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {
+    if (dropsRequests) {
+      return;
+    }
+    boolean isUrgent = request.readBoolean();
+    long sessionId = request.readLong() ^ request.readLong();
+    List<Answer> answers = new ArrayList<>();
+    while (request.isReadable()) {
+      applyBatch(sessionId, new WriteBatch(request), answers);
+    }
+    requests.add(new ReceivedRequest(loop.getMonotonicNanos(), isUrgent, answers.size()));
+    List<Answer> filtered = replyFilter.apply(answers);
+    if (filtered != null) {
+      ByteBuf response =
+          Unpooled.buffer()
+              .writeLong(cluster.map.getVersion())
+              .writeLong(loop.getWallClockMillis())
+              .writeInt(0);
+      filtered.forEach(
+          answer -> answer.outcome().writeEntry(response, answer.sequence(), answer.payload()));
+      loop.schedule(replyDelay.toNanos(), () -> responder.respond(response));
+    }
+  }
+
+  private void applyBatch(long sessionId, WriteBatch batch, List<Answer> answers) {
+    WriteOutcome batchRefusal =
+        cluster.isOwner(id, batch.getRangeId(), batch.getEpoch())
+            ? refusal
+            : WriteOutcome.WRONG_OWNER;
+    if (batchRefusal == null) {
+      cluster.acknowledge(sessionId, batch);
+    }
+    for (MutationView mutation = new MutationView();
+        batch.getRemainingBytes() > 0;
+        batch.advance()) {
+      long leadMillis = batch.peek(mutation).getDeadlineMillis() - loop.getWallClockMillis();
+      if (batchRefusal == null && Math.abs(leadMillis) > Limits.MAX_DELIVERY_TIMEOUT_MILLIS) {
+        batchRefusal = WriteOutcome.REFUSED;
+      }
+      answers.add(
+          batchRefusal == null
+              ? cluster.apply(sessionId, batch, mutation)
+              : new Answer(
+                  mutation.getSequence(), batchRefusal, "scripted refusal".getBytes(UTF_8)));
+    }
+  }
+
+  private void handleGet(GetRequest request, Responder<ByteBuf> responder) {
+    if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
+      var rows = cluster.getRows(request.getRangeId());
+      responder.respond(
+          encodeCells(rows.getOrDefault(request.getRowKey().toByteArray(), new TreeMap<>())));
+    }
+  }
+
+  private void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
+    if (!checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
+      return;
+    }
+    byte[] startKey = request.getStartKey().toByteArray();
+    ByteBuf page = Unpooled.buffer();
+    byte[] resumeKey = new byte[0];
+    int rowCount = 0;
+    for (var row : cluster.getRows(request.getRangeId()).tailMap(startKey, true).entrySet()) {
+      if (!Keys.isInRange(row.getKey(), startKey, request.getEndKey().toByteArray())) {
+        break;
+      }
+      if (rowCount++ == request.getRowLimit() || page.readableBytes() >= request.getByteLimit()) {
+        resumeKey = row.getKey();
+        break;
+      }
+      ByteBuf cells = encodeCells(row.getValue());
+      ScanPage.writeRowHeader(page, row.getKey().length, cells.readableBytes())
+          .writeBytes(row.getKey())
+          .writeBytes(cells);
+    }
+    ScanPage.writeTrailer(page, resumeKey);
+    responder.respond(page);
+  }
+
+  private boolean checkOwner(long rangeId, int epoch, Responder<?> responder) {
+    boolean isOwner = cluster.isOwner(id, rangeId, epoch);
+    if (!isOwner) {
+      responder.fail(Code.WRONG_OWNER, "range " + rangeId + " is not here");
+    }
+    return isOwner;
+  }
+
+  private static ByteBuf encodeCells(SortedMap<byte[], byte[]> row) {
+    ByteBuf cells = Unpooled.buffer();
+    row.forEach(
+        (column, value) ->
+            CellCursor.writeHeader(cells, column.length, value.length)
+                .writeBytes(column)
+                .writeBytes(value));
+    return cells;
+  }
+}

@@ -1,0 +1,210 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createIncrement;
+import static io.rowshard.client.ClientSimulation.createPut;
+import static io.rowshard.client.ClientSimulation.encode;
+import static io.rowshard.client.ClientSimulation.getRangeKey;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.NettyRuntime;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The blocking client on real threads and sockets. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RowshardClientTest {
+  private static final int THREAD_COUNT = 4;
+
+  private final List<Throwable> serverFailures = Collections.synchronizedList(new ArrayList<>());
+  private final NettyRuntime runtime = NettyRuntime.create("fake-server", serverFailures::add);
+  private final FakeCluster cluster = new FakeCluster();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private ClientConfig.Builder config;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Address address;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", probe.getLocalPort());
+    }
+    runtime.call(
+        () -> {
+          cluster.addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
+          cluster.createTable("t", "b", "c");
+          return address;
+        });
+    config = ClientConfig.builder().bootstrapServers(address.toString()).linger(ofMillis(1));
+  }
+
+  @AfterEach
+  void stopServer() {
+    threads.shutdownNow();
+    runtime.close();
+    assertThat(serverFailures).isEmpty();
+  }
+
+  @Test
+  void concurrentWritersAndFlushesCountExactly() throws Exception {
+    try (RowshardClient client = RowshardClient.connect(config.bufferBytes(64 << 10).build())) {
+      runOnThreads(
+          () -> {
+            for (int round = 0; round < 20; round++) {
+              var writes =
+                  IntStream.range(0, 250)
+                      .mapToObj(i -> client.write(createIncrement("a")))
+                      .toList();
+              client.flush();
+              assertThat(writes).allMatch(CompletableFuture::isDone);
+            }
+          });
+
+      assertThat(client.get("t", encode("a")).orElseThrow().getLong("n"))
+          .isEqualTo(THREAD_COUNT * 5_000);
+      SimpleMeterRegistry registry = new SimpleMeterRegistry();
+      new MicrometerClientMetrics(client.getMetrics(), Tags.empty()).bindTo(registry);
+      assertThat(registry.get("rowshard.client.rows.saved").functionCounter().count())
+          .isEqualTo(THREAD_COUNT * 5_000);
+    }
+  }
+
+  @Test
+  void writesRacingCloseEachGetATruthfulOutcome() throws Exception {
+    ConcurrentLinkedQueue<CompletableFuture<WriteResult>> writes = new ConcurrentLinkedQueue<>();
+    for (int round = 0; round < 20; round++) {
+      RowshardClient client = RowshardClient.connect(config.build());
+      runOnThreads(
+          () -> {
+            for (int i = 0; i < 100; i++) {
+              writes.add(client.write(createIncrement("a")));
+            }
+            try {
+              client.close();
+            } catch (FlushException e) {
+              assertThat(e.getFailures())
+                  .allMatch(failure -> failure.getCode() == ErrorCode.CLIENT_CLOSED);
+            }
+          });
+      assertThat(writes).allMatch(CompletableFuture::isDone);
+      assertThatThrownBy(() -> client.get("t", encode("a"))).hasMessageContaining("closed");
+    }
+
+    long savedCount = writes.stream().filter(write -> !write.isCompletedExceptionally()).count();
+    assertThat(runtime.call(() -> cluster.getCell("t", "a", "n")))
+        .isEqualTo(Longs.toByteArray(savedCount));
+  }
+
+  @Test
+  void callbackMayWaitForWritesReadsFlushAndClose() throws Exception {
+    RowshardClient client = RowshardClient.connect(config.linger(ofSeconds(20)).build());
+    CompletableFuture<Long> counter =
+        client
+            .write(createIncrement("a"))
+            .thenApply(
+                result -> {
+                  assertThat(Thread.currentThread().getName()).startsWith("rowshard-callback");
+                  var inner = client.write(createIncrement("a"));
+                  client.flush();
+                  assertThat(inner).isCompleted();
+                  long value = client.getAsync("t", encode("a")).join().orElseThrow().getLong("n");
+                  client.close();
+                  return value;
+                });
+
+    client.flushAsync().join();
+
+    assertThat(counter.get()).isEqualTo(2);
+  }
+
+  @Test
+  void blockedCallbackStallsNeitherItsClientNorOthersOnItsThread() {
+    CountDownLatch release = new CountDownLatch(1);
+    try (ClientResources resources = ClientResources.create(1);
+        RowshardClient first =
+            RowshardClient.connect(config.linger(ofSeconds(20)).resources(resources).build());
+        RowshardClient second = RowshardClient.connect(config.build())) {
+      var blocked =
+          first
+              .write(createIncrement("a"))
+              .thenRun(() -> Uninterruptibles.awaitUninterruptibly(release));
+      first.flush();
+
+      var other = second.write(createIncrement("a"));
+      second.flush();
+
+      assertThat(other.join().getLong("n")).isEqualTo(2);
+      assertThat(blocked).isNotDone();
+      release.countDown();
+    }
+  }
+
+  @Test
+  void closingResourcesFirstGivesPendingWritesAnOutcome() {
+    ClientResources resources = ClientResources.create(1);
+    RowshardClient client =
+        RowshardClient.connect(config.linger(ofSeconds(20)).resources(resources).build());
+    var write = client.write(createIncrement("a"));
+
+    resources.close();
+
+    assertThat(write).isDone();
+    assertThat(client.write(createIncrement("a"))).isCompletedExceptionally();
+    client.close();
+  }
+
+  @Test
+  void scannerPagesThroughRangesUpToItsLimit() {
+    List<String> keys =
+        IntStream.range(0, 900).mapToObj(i -> getRangeKey(i / 300) + (1_000 + i)).toList();
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      assertThat(keys.stream().map(key -> client.write(createPut(key, "x".repeat(1_000)))).toList())
+          .allMatch(write -> write.join() != null);
+
+      for (int rowLimit : new int[] {0, 1, 450, 5_000}) {
+        List<String> scanned = new ArrayList<>();
+        try (RowScanner scanner = client.scan("t", new byte[0], new byte[0], rowLimit)) {
+          scanner.forEach(row -> scanned.add(new String(row.getKey(), UTF_8)));
+        }
+        assertThat(scanned).isEqualTo(keys.subList(0, Math.min(rowLimit, keys.size())));
+      }
+      assertThat(client.scan("t", encode("c"), encode("a")).iterator()).isExhausted();
+    }
+  }
+
+  @Test
+  void invalidSettingsNameTheValue() {
+    assertThatThrownBy(() -> RowshardClient.connect("no-port")).hasMessageContaining("no-port");
+    assertThatThrownBy(() -> config.linger(ofSeconds(31)).build())
+        .hasMessageContaining("linger=PT31S");
+  }
+
+  private void runOnThreads(Runnable task) throws Exception {
+    for (Future<Object> result :
+        threads.invokeAll(Collections.nCopies(THREAD_COUNT, Executors.callable(task)))) {
+      result.get();
+    }
+  }
+}
