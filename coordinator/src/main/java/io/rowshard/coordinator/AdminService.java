@@ -204,6 +204,9 @@ final class AdminService {
     ServerInfo.State state = decommission ? ServerInfo.State.DECOMMISSIONING : requestedState;
     if (server.info.getState() != state
         && !(decommission && isDecommission(server.info.getState()))) {
+      if (state != ServerInfo.State.ACTIVE) {
+        verifyRemainingMachines(server);
+      }
       metadata.putServer(server.info.toBuilder().setState(state));
     }
     return () -> {
@@ -219,6 +222,22 @@ final class AdminService {
       }
       return null;
     };
+  }
+
+  /** A leaving server receives no new file, and every file needs three machines. */
+  private void verifyRemainingMachines(Server leavingServer) throws RpcException {
+    long machineCount =
+        Server.countMachines(
+            metadata.getServers().stream()
+                .filter(
+                    server -> server != leavingServer && server.log != null && !server.isLeaving())
+                .toList());
+    if (machineCount < Server.MIN_MACHINE_COUNT) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "without server %s only %d machines would be in service, but writes need %d"
+              .formatted(leavingServer, machineCount, Server.MIN_MACHINE_COUNT));
+    }
   }
 
   private static boolean isDecommission(ServerInfo.State state) {

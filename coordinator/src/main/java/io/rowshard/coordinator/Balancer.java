@@ -67,6 +67,15 @@ final class Balancer {
       return 1 - server.health.heartbeat.getDiskFreeBytes() / getDiskBytes();
     }
 
+    /** Returns the share of the disk that one replica of each owned range would take. */
+    double getFill() {
+      return storedBytes / getDiskBytes();
+    }
+
+    boolean isFullerThan(Share other) {
+      return getDiskUse() - other.getDiskUse() > MIN_DISK_USE_DIFFERENCE;
+    }
+
     boolean canSend() {
       return server.outgoingMoveCount < MAX_OUTGOING_MOVE_COUNT;
     }
@@ -135,13 +144,8 @@ final class Balancer {
               && difference <= stopDifference)) {
         return;
       }
-      // The range that also evens out the load, if all the remaining moves were like it.
-      double idealRate = (source.rowsPerSecond - target.rowsPerSecond) / difference;
-      Range range =
-          source.canSend()
-              ? findClosestRange(
-                  source, candidate -> candidate.rowsPerSecond, idealRate, candidate -> true)
-              : null;
+
+      Range range = source.canSend() ? chooseRangeForCount(source, target, difference) : null;
       if (range != null && target.canReceive()) {
         moveRange(range, source, target);
       }
@@ -154,6 +158,16 @@ final class Balancer {
     }
   }
 
+  /** Chooses the range that works least against the other criteria. */
+  private @Nullable Range chooseRangeForCount(Share source, Share target, int countDifference) {
+    if (target.isFullerThan(source) && target.getFill() > source.getFill()) {
+      return findClosestRange(source, range -> (double) range.storedBytes, 0, range -> true);
+    }
+    // This rate would even out the load, if all the remaining moves had it.
+    double idealRate = (source.rowsPerSecond - target.rowsPerSecond) / countDifference;
+    return findClosestRange(source, range -> range.rowsPerSecond, idealRate, range -> true);
+  }
+
   private void balanceLoad(List<Share> shares) {
     double meanRate = shares.stream().mapToDouble(share -> share.rowsPerSecond).average().orElse(0);
     pairExtremes(
@@ -164,7 +178,11 @@ final class Balancer {
           if (source.rowsPerSecond > MAX_TO_MEAN_RATIO * meanRate
               && difference > MIN_ROWS_PER_SECOND_DIFFERENCE) {
             transferLoad(
-                source, target, range -> range.rowsPerSecond, difference, MIN_TRANSFER_SHARE);
+                source,
+                target,
+                range -> range.rowsPerSecond,
+                difference,
+                MIN_TRANSFER_SHARE * difference);
           }
         });
   }
@@ -175,16 +193,15 @@ final class Balancer {
         shares,
         Share::getDiskUse,
         (source, target) -> {
-          double sourceFill = source.storedBytes / source.getDiskBytes();
-          double targetFill = target.storedBytes / target.getDiskBytes();
-          if (source.getDiskUse() - target.getDiskUse() > MIN_DISK_USE_DIFFERENCE
-              && sourceFill > MAX_TO_MEAN_RATIO * targetFill) {
-            transferLoad(
-                source,
-                target,
-                range -> (double) range.storedBytes,
-                (sourceFill - targetFill) * source.getDiskBytes(),
-                0);
+          if (source.isFullerThan(target)
+              && source.getFill() > MAX_TO_MEAN_RATIO * target.getFill()) {
+            double difference = (source.getFill() - target.getFill()) * source.getDiskBytes();
+            // Balancing by count will send a range back, so only an unusually large one helps.
+            double minBytes =
+                MAX_TO_MEAN_RATIO
+                    * source.storedBytes
+                    / Math.max(1, source.server.getPlannedRangeCount());
+            transferLoad(source, target, range -> (double) range.storedBytes, difference, minBytes);
           }
         });
   }
@@ -205,7 +222,7 @@ final class Balancer {
       Share target,
       ToDoubleFunction<Range> metric,
       double difference,
-      double minShare) {
+      double minValue) {
     long nowNanos = loop.getMonotonicNanos();
     Range range =
         findClosestRange(
@@ -213,9 +230,9 @@ final class Balancer {
             metric,
             difference / 2,
             candidate -> {
-              double share = metric.applyAsDouble(candidate) / difference;
-              return share > minShare
-                  && share < MAX_TRANSFER_SHARE
+              double value = metric.applyAsDouble(candidate);
+              return value > minValue
+                  && value < MAX_TRANSFER_SHARE * difference
                   && candidate.pinnedUntilNanos <= nowNanos;
             });
     if (range != null && source.canSend() && target.canReceive()) {

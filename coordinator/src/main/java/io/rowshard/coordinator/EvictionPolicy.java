@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
 final class EvictionPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(EvictionPolicy.class);
 
-  /** No range can open with fewer machines, so an eviction would only unbalance the cluster. */
-  private static final int MIN_MACHINE_COUNT = 3;
-
   /** Failures this close together become one map change, and none receives another's ranges. */
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
@@ -114,7 +111,7 @@ final class EvictionPolicy {
           missingServers.size());
       awaitServers(newlyMissingServers, config.startupGraceNanos());
     }
-    if (countMachines(responsiveServers) < MIN_MACHINE_COUNT) {
+    if (!canRecoverRanges(responsiveServers)) {
       // After a coordinator failover the others are only late. They are not missing.
       if (listServers(server -> server.health.liveness == Liveness.SILENT).isEmpty()) {
         awaitServers(missingServers, config.silenceTimeoutNanos());
@@ -159,7 +156,7 @@ final class EvictionPolicy {
     if (otherFailure
         || nowNanos - lastStallEvictionNanos < backoffNanos
         || stalledServers.size() + countRecentEvictions() > getEvictionLimit()
-        || countMachines(healthyServers) < MIN_MACHINE_COUNT) {
+        || !canRecoverRanges(healthyServers)) {
       return;
     }
     // This term must have seen the stall last, since the lack of a coordinator can cause one.
@@ -181,8 +178,7 @@ final class EvictionPolicy {
 
   /** Evicts a server that is too slow to release its ranges, if others can take them. */
   void evictSlowServer(Server server) {
-    if (countMachines(listServers(other -> other != server && other.isResponsive()))
-        >= MIN_MACHINE_COUNT) {
+    if (canRecoverRanges(listServers(other -> other != server && other.isResponsive()))) {
       evictServers(List.of(server), "is slow and has not released its ranges");
     }
   }
@@ -221,8 +217,9 @@ final class EvictionPolicy {
             .count();
   }
 
-  private static long countMachines(List<Server> servers) {
-    return servers.stream().map(server -> server.info.getMachine()).distinct().count();
+  /** Without three machines no range can open, so an eviction would only unbalance the cluster. */
+  private static boolean canRecoverRanges(List<Server> servers) {
+    return Server.countMachines(servers) >= Server.MIN_MACHINE_COUNT;
   }
 
   /** Returns the matching servers among those with an open log. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's records, and what the active coordinator knows about it only in memory. */
 final class Server {
+  /** Every file has a replica on this many machines. */
+  static final int MIN_MACHINE_COUNT = 3;
+
   final int id;
   ServerInfo info;
   RegistrationRecord registration = RegistrationRecord.getDefaultInstance();
@@ -30,6 +33,10 @@ final class Server {
   Server(ServerInfo info) {
     this.id = info.getServerId();
     this.info = info;
+  }
+
+  static long countMachines(List<Server> servers) {
+    return servers.stream().map(server -> server.info.getMachine()).distinct().count();
   }
 
   Collection<Range> getRanges() {

@@ -46,6 +46,9 @@ final class ServerHealth {
   /** The longest write or heartbeat latency in the current sampling period. */
   int maxLatencyMillis;
 
+  /** The servers that last reported this one's replicas as late. */
+  int lateReportCount;
+
   /** Rises while the server is slow and falls while it is not. */
   long slowNanos;
 

@@ -2,6 +2,7 @@ package io.rowshard.coordinator;
 
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ final class SlowServerDetector {
   private static final int MIN_SLOW_LATENCY_MILLIS = 250;
   private static final int SLOW_TO_MEDIAN_RATIO = 5;
   private static final int SAMPLES_PER_TIMEOUT = 10;
+  private static final int MIN_LATE_REPORT_COUNT = 2;
   private static final int SERVERS_PER_SHEDDING_SERVER = 20;
 
   /** A server this far above the mean load is busy, and its ranges would slow any other too. */
@@ -42,9 +44,14 @@ final class SlowServerDetector {
     health.maxLatencyMillis = Math.max(health.maxLatencyMillis, latencyMillis);
   }
 
-  /** Returns whether the server has been slow for a noticeable part of the timeout. */
+  /**
+   * Returns whether an operator should see the server as slow. Late replicas alone move no range,
+   * because every writer, the server included, already avoids them.
+   */
   static boolean isSlow(ServerHealth health, CoordinatorConfig config) {
-    return health.isShedding() || health.slowNanos >= config.slowTimeoutNanos() / 4;
+    return health.isShedding()
+        || health.lateReportCount >= MIN_LATE_REPORT_COUNT
+        || health.slowNanos >= config.slowTimeoutNanos() / 4;
   }
 
   void sampleLatencies() {
@@ -56,6 +63,7 @@ final class SlowServerDetector {
     nextSampleNanos = nowNanos + periodNanos;
     List<Server> servers =
         metadata.getServers().stream().filter(server -> server.log != null).toList();
+    countLateReports(servers);
     int thresholdMillis = computeThresholdMillis(servers);
     double meanRowsPerSecond =
         servers.stream()
@@ -82,6 +90,20 @@ final class SlowServerDetector {
     if (config.evictionEnabled()) {
       servers.forEach(server -> updateShedding(server, servers, nowNanos));
     }
+  }
+
+  private void countLateReports(List<Server> reporters) {
+    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+    for (Server reporter : reporters) {
+      for (int serverId : reporter.health.heartbeat.getLateServerIdsList()) {
+        counts.addTo(serverId, 1);
+      }
+    }
+    metadata
+        .getServers()
+        .forEach(
+            server ->
+                server.health.lateReportCount = server.log == null ? 0 : counts.get(server.id));
   }
 
   /** Compares with the servers that take writes, because an idle one has no latency to report. */

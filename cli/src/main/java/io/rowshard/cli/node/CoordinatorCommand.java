@@ -30,6 +30,7 @@ public final class CoordinatorCommand extends NodeCommand {
         CoordinatorProcess.start(
             config.createCoordinatorConfig(),
             config.getDataDirectory(),
+            credentials,
             runtime.getEventLoop(),
             runtime.createNetwork(credentials),
             registry);

@@ -9,10 +9,12 @@ import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Coordinator} with its embedded ZooKeeper member. Thread-safe.
@@ -37,10 +39,13 @@ public final class CoordinatorProcess implements AutoCloseable {
   /**
    * Loads the metadata in {@code directory} and opens the ports, without waiting for a quorum. This
    * blocks, so it must not be called on {@code loop}.
+   *
+   * @param credentials the node certificate for ZooKeeper's ports, or null to use no TLS
    */
   public static CoordinatorProcess start(
       CoordinatorConfig config,
       Path directory,
+      @Nullable TlsCredentials credentials,
       EventLoop loop,
       Network network,
       MeterRegistry registry)
@@ -49,7 +54,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         config.coordinators().size() >= 3,
         "a cluster needs at least 3 coordinators, but coordinators=%s",
         config.coordinators());
-    ZooKeeperStore store = ZooKeeperStore.start(config, directory, loop, network);
+    ZooKeeperStore store = ZooKeeperStore.start(config, directory, credentials, loop, network);
     FutureTask<Coordinator> startTask =
         new FutureTask<>(() -> Coordinator.start(config, loop, network, store, registry));
     loop.execute(startTask);

@@ -1,10 +1,12 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.TlsCredentials;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,9 +16,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
@@ -24,6 +29,7 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +47,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   private static final int SYNCHRONIZATION_TICKS = 60;
   private static final int SESSION_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_CLIENT_COUNT = 8;
+  private static final int DEFAULT_BACKLOG = -1;
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final int PURGE_INTERVAL_SECONDS = 30;
@@ -72,12 +79,21 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           new ThreadFactoryBuilder().setNameFormat("zookeeper-purge").setDaemon(true).build());
 
   /** Must precede the first use of a ZooKeeper class, whose initializer may read the settings. */
-  static void configureLibrary() {
+  static void configureLibrary(@Nullable TlsCredentials credentials) {
+    if (credentials != null) {
+      ZooKeeperTls.installCredentials(credentials);
+    }
+    // Only the Netty transport supports TLS.
+    System.setProperty(
+        ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY,
+        (credentials == null ? NIOServerCnxnFactory.class : NettyServerCnxnFactory.class)
+            .getName());
     SYSTEM_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     ServerMetrics.metricsProviderInitialized(NullMetricsProvider.INSTANCE);
   }
 
-  EmbeddedZooKeeper(GuardedQuorumPeer peer, CoordinatorConfig config) {
+  EmbeddedZooKeeper(GuardedQuorumPeer peer, CoordinatorConfig config, boolean secure)
+      throws IOException {
     this.peer = peer;
     this.clientAddress =
         new InetSocketAddress(
@@ -94,13 +110,26 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     }
     peer.setMyid(config.index() + 1L);
     peer.setQuorumVerifier(new QuorumMaj(members), false);
-    peer.setQuorumListenOnAllIPs(!config.listenHost().equals(config.getAddress().host()));
+    peer.setQuorumListenOnAllIPs(listensOnAllInterfaces(config));
+    peer.setSslQuorum(secure);
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MILLIS);
     peer.setSyncLimit(SILENCE_TICKS);
     peer.setInitLimit(SYNCHRONIZATION_TICKS);
     peer.setMinSessionTimeout(SESSION_TIMEOUT_MILLIS);
     peer.setMaxSessionTimeout(SESSION_TIMEOUT_MILLIS);
+  }
+
+  /** ZooKeeper binds either the address that its peers dial or every interface. */
+  private static boolean listensOnAllInterfaces(CoordinatorConfig config) throws IOException {
+    InetAddress listenAddress = InetAddress.getByName(config.listenHost());
+    String host = config.getAddress().host();
+    checkArgument(
+        listenAddress.isAnyLocalAddress() || listenAddress.equals(InetAddress.getByName(host)),
+        "a coordinator's listen_host=%s must be its own host %s or a wildcard address",
+        config.listenHost(),
+        host);
+    return listenAddress.isAnyLocalAddress();
   }
 
   /** Reads the database in {@code directory}, which is created if it is absent. */
@@ -114,7 +143,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   /** Opens the ports and starts to look for a leader. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
   void start(Path directory) throws IOException {
-    peer.setCnxnFactory(ServerCnxnFactory.createFactory(clientAddress, MAX_CLIENT_COUNT));
+    ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
+    clientPort.configure(clientAddress, MAX_CLIENT_COUNT, DEFAULT_BACKLOG, peer.isSslQuorum());
+    peer.setCnxnFactory(clientPort);
     peer.start();
     purgeExecutor.scheduleWithFixedDelay(
         () -> purgeFiles(directory.toFile()),
@@ -136,14 +167,22 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     return peer;
   }
 
+  Address getClientAddress() {
+    return new Address(clientAddress.getAddress().getHostAddress(), clientAddress.getPort());
+  }
+
   /** Opens a session with this member. The client port serves nothing else. */
   ZooKeeper openSession() throws IOException {
     ZKClientConfig clientConfig = new ZKClientConfig();
     clientConfig.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    String address =
-        new Address(clientAddress.getAddress().getHostAddress(), clientAddress.getPort())
-            .toString();
-    return new ZooKeeper(address, SESSION_TIMEOUT_MILLIS, event -> {}, clientConfig);
+    if (peer.isSslQuorum()) {
+      clientConfig.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      clientConfig.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    }
+
+    return new ZooKeeper(
+        getClientAddress().toString(), SESSION_TIMEOUT_MILLIS, event -> {}, clientConfig);
   }
 
   @Override

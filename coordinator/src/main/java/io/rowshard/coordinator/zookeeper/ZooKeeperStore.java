@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,6 +12,7 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,20 +44,24 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     T call() throws IOException, KeeperException, InterruptedException;
   }
 
-  private ZooKeeperStore(CoordinatorConfig config, EventLoop loop, Network network)
+  private ZooKeeperStore(CoordinatorConfig config, boolean secure, EventLoop loop, Network network)
       throws IOException {
     this.loop = loop;
     this.survey = new VersionSurvey(loop, network);
     this.peer = new GuardedQuorumPeer(survey::getEvidence, this::onPeerStateChanged);
-    this.zooKeeper = new EmbeddedZooKeeper(peer, config);
+    this.zooKeeper = new EmbeddedZooKeeper(peer, config, secure);
   }
 
   /** Loads the database in {@code directory} and joins the ensemble. Not for the event loop. */
   static ZooKeeperStore start(
-      CoordinatorConfig config, Path directory, EventLoop loop, Network network)
+      CoordinatorConfig config,
+      Path directory,
+      @Nullable TlsCredentials credentials,
+      EventLoop loop,
+      Network network)
       throws IOException {
-    EmbeddedZooKeeper.configureLibrary();
-    ZooKeeperStore store = new ZooKeeperStore(config, loop, network);
+    EmbeddedZooKeeper.configureLibrary(credentials);
+    ZooKeeperStore store = new ZooKeeperStore(config, credentials != null, loop, network);
     store.zooKeeper.loadDatabase(directory);
     List<Address> servers = store.listKnownServers();
     store.zooKeeper.start(directory);
@@ -78,6 +84,11 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       throw new IOException("cannot read the server list: " + e.getMessage(), e);
     }
     return addresses;
+  }
+
+  @VisibleForTesting
+  EmbeddedZooKeeper getZooKeeper() {
+    return zooKeeper;
   }
 
   /** Returns whether this member belongs to a quorum that has a leader. Thread-safe. */

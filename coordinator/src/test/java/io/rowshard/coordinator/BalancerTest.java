@@ -1,0 +1,101 @@
+package io.rowshard.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.protocol.proto.RangeRecord;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BalancerTest {
+  @Test
+  void newServersTakeTheirShareWithNoNeedlessMove() {
+    ControlPlane cluster = new ControlPlane(6, 1200);
+    IntStream.range(0, 6).forEach(index -> cluster.addServer());
+    cluster.runForSeconds(20);
+    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(98, 102));
+    cluster.runForSeconds(60);
+    assertThat(cluster.getCount("moves")).isBetween(588, 600);
+  }
+
+  @Test
+  void restartedServerTakesItsShare() {
+    ControlPlane cluster = new ControlPlane(40, 4000);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    cluster.startServer(0);
+    cluster.runForSeconds(7);
+    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(98, 102));
+  }
+
+  @Test
+  void busyRangesSpreadAndThenStay() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    List<Long> busyIds =
+        cluster.servers.get(0).getRanges().stream().limit(6).map(RangeRecord::getRangeId).toList();
+    for (ModelServer server : cluster.servers) {
+      server.loadModel =
+          range ->
+              RangeLoad.newBuilder()
+                  .setRowsPerSecond(busyIds.contains(range.getRangeId()) ? 3000 : 30);
+    }
+    cluster.runForSeconds(60);
+    assertThat(busyIds.stream().map(id -> cluster.readRange(id).getOwnerLogId()))
+        .doesNotHaveDuplicates();
+    assertThat(cluster.getStatus().getBusiestRangesList().subList(0, 6))
+        .extracting(range -> range.getRoute().getRangeId())
+        .hasSameElementsAs(busyIds);
+
+    int moveCount = cluster.getCount("moves");
+    cluster.runForSeconds(300);
+    assertThat(cluster.getCount("moves")).isEqualTo(moveCount);
+  }
+
+  @Test
+  void singleBusyRangeStaysOnItsServer() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    long busyId = cluster.getFirstRangeId(0);
+    for (ModelServer server : cluster.servers) {
+      server.loadModel =
+          range ->
+              RangeLoad.newBuilder().setRowsPerSecond(range.getRangeId() == busyId ? 50_000 : 30);
+    }
+    cluster.runForSeconds(300);
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void largeRangesLeaveTheFullestDisk() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    List<Long> largeIds =
+        cluster.servers.get(0).getRanges().stream().limit(6).map(RangeRecord::getRangeId).toList();
+    for (ModelServer server : cluster.servers) {
+      server.loadModel =
+          range ->
+              RangeLoad.newBuilder()
+                  .setStoredBytes(largeIds.contains(range.getRangeId()) ? 100_000 : 100);
+      server
+          .health
+          .setDiskTotalBytes(1_000_000)
+          .setDiskFreeBytes(server == cluster.servers.get(0) ? 200_000 : 700_000);
+    }
+    cluster.runForSeconds(120);
+    assertThat(cluster.servers.get(0).getRanges())
+        .filteredOn(range -> largeIds.contains(range.getRangeId()))
+        .hasSizeLessThanOrEqualTo(2);
+
+    int moveCount = cluster.getCount("moves");
+    cluster.runForSeconds(300);
+    assertThat(cluster.getCount("moves")).isEqualTo(moveCount);
+  }
+
+  @Test
+  void fullDiskIsPublishedAndReceivesNoRange() {
+    ControlPlane cluster = new ControlPlane(4, 40);
+    cluster.addServer().health.setDiskFull(true);
+    cluster.runForSeconds(20);
+    assertThat(cluster.readServer(4).getDiskFull()).isTrue();
+    assertThat(cluster.countOpenRanges()).containsExactly(10, 10, 10, 10, 0);
+  }
+}

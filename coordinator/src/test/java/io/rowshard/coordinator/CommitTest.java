@@ -1,0 +1,273 @@
+package io.rowshard.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.InMemoryMetadata.Mode;
+import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.FileIdList;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CommitTest {
+  /** Above the sequence of any commit that the model server sends. */
+  private static final long SEQUENCE = 1000;
+
+  private final ControlPlane cluster =
+      new ControlPlane(5, 10, config -> config.balancingEnabled(false));
+  private final ModelServer owner = cluster.servers.get(0);
+  private final long rangeId = cluster.getFirstRangeId(0);
+  private final long unusedFileId = FileIds.getFirstFileId(owner.getLogId()) + 500;
+
+  private CommitRequest.Builder createCommit(long sequence, int epoch, long fileId) {
+    RunInfo run = RunInfo.newBuilder().setFile(FileInfo.newBuilder().setFileId(fileId)).build();
+    return CommitRequest.newBuilder()
+        .setLogId(owner.getLogId())
+        .setSequence(sequence)
+        .addRanges(
+            RangeUpdate.newBuilder()
+                .setRangeId(rangeId)
+                .setEpoch(epoch)
+                .setManifest(RangeManifest.newBuilder().addRuns(run)));
+  }
+
+  private CommitResponse sendCommit(CommitRequest.Builder request) {
+    return cluster.callAndWait(Methods.COMMIT, request.build());
+  }
+
+  private List<Long> readFileIds() {
+    return cluster.readRange(rangeId).getManifest().getRunsList().stream()
+        .map(run -> run.getFile().getFileId())
+        .toList();
+  }
+
+  @Test
+  void delayedDuplicateIsAnsweredButNotApplied() {
+    sendCommit(createCommit(SEQUENCE, 1, unusedFileId));
+    sendCommit(createCommit(SEQUENCE + 1, 1, unusedFileId + 1));
+    cluster.getActiveCoordinator().kill();
+
+    CommitResponse response = sendCommit(createCommit(SEQUENCE, 1, unusedFileId));
+
+    assertThat(response.getStaleRangeIdsList()).isEmpty();
+    assertThat(readFileIds()).containsExactly(unusedFileId + 1);
+  }
+
+  @Test
+  void updateOfAnotherEpochIsStale() {
+    assertThat(sendCommit(createCommit(SEQUENCE, 2, unusedFileId)).getStaleRangeIdsList())
+        .containsExactly(rangeId);
+    assertThat(readFileIds()).isEmpty();
+  }
+
+  @Test
+  void closedLogAcceptsNoCommit() {
+    cluster.getServerProcess(0).pause();
+    cluster.runForSeconds(2);
+    assertThat(sendCommit(createCommit(SEQUENCE, 1, unusedFileId)).getLogClosed()).isTrue();
+    assertThat(readFileIds()).isEmpty();
+  }
+
+  @Test
+  void nothingIsRevealedBeforeItCommits() {
+    long fileId = owner.addRun(rangeId, List.of(owner.getServerId()));
+    cluster.runForSeconds(1);
+    long mapVersion = owner.getMapVersion();
+    cluster.store.mode = Mode.DELAYED;
+
+    CompletableFuture<AdminResponse> drop = cluster.call(Methods.ADMIN, AdminRequests.dropTable(1));
+    CompletableFuture<FileIdList> garbage =
+        cluster.call(
+            Methods.FIND_GARBAGE,
+            FileIdList.newBuilder().addFileIds(fileId).setClusterId(owner.clusterId).build());
+    ModelServer newServer = cluster.addServer();
+    cluster.runForSeconds(2);
+
+    assertThat(List.of(drop, garbage)).noneMatch(CompletableFuture::isDone);
+    assertThat(newServer.getLogId()).isZero();
+    assertThat(owner.getMapVersion()).isEqualTo(mapVersion);
+    assertThat(owner.getRanges()).hasSize(2);
+    assertThat(owner.hintedGarbage).isEmpty();
+
+    cluster.store.mode = Mode.NORMAL;
+    cluster.runForSeconds(1);
+    assertThat(garbage.join().getFileIdsList()).containsExactly(fileId);
+    assertThat(owner.hintedGarbage).containsExactly(fileId);
+  }
+
+  @Test
+  void routineCommitsShareTransactions() {
+    cluster.runForSeconds(1);
+    long version = cluster.store.version;
+    for (int index = 0; index < 5; index++) {
+      cluster.servers.get(index).replaceSegment();
+      cluster.runForSeconds(0.003);
+    }
+    cluster.runForSeconds(1);
+    assertThat(cluster.store.version - version).isEqualTo(2);
+  }
+
+  @Test
+  void unreferencedFileIsGarbageOnlyBelowTheFloorOrAfterItsLogCloses() {
+    long fileOfFutureLog = FileIds.getFirstFileId(99);
+    sendCommit(createCommit(SEQUENCE, 1, unusedFileId).setFileIdFloor(unusedFileId + 2));
+    assertThat(
+            cluster.findGarbage(unusedFileId, unusedFileId + 1, unusedFileId + 2, fileOfFutureLog))
+        .containsExactly(unusedFileId + 1);
+
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    assertThat(
+            cluster.findGarbage(unusedFileId, unusedFileId + 1, unusedFileId + 2, fileOfFutureLog))
+        .containsExactly(unusedFileId + 1, unusedFileId + 2);
+  }
+
+  @Test
+  void runSharedByASplitIsGarbageOnlyWhenBothHalvesDropIt() {
+    long fileId = owner.addRun(rangeId, List.of(owner.getServerId()));
+    ByteString splitKey =
+        cluster.readRange(rangeId).getStartKey().concat(ByteString.copyFromUtf8("a"));
+    cluster.runCommand(AdminRequests.splitRange(rangeId, splitKey));
+    cluster.runCommand(AdminRequests.splitRange(rangeId, splitKey));
+    cluster.getActiveCoordinator().kill();
+    cluster.runForSeconds(1);
+    assertThat(List.of(cluster.readRange(11).getEndKey(), cluster.readRange(12).getStartKey()))
+        .containsOnly(splitKey);
+
+    owner.clearRuns(11);
+    cluster.runForSeconds(1);
+    assertThat(cluster.findGarbage(fileId)).isEmpty();
+    assertThat(owner.hintedGarbage).isEmpty();
+    owner.clearRuns(12);
+    cluster.runForSeconds(1);
+    assertThat(owner.hintedGarbage).containsExactly(fileId);
+  }
+
+  @Test
+  void closedLogLivesUntilItsLastRangeOpensElsewhere() {
+    long segmentId = owner.replaceSegment();
+    cluster.servers.forEach(server -> server.opensRanges = false);
+    cluster.runForSeconds(1);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    int newOwnerIndex =
+        IntStream.range(1, 5)
+            .filter(
+                index ->
+                    cluster.servers.get(index).getLogId()
+                        == cluster.readRange(rangeId).getOwnerLogId())
+            .findFirst()
+            .orElseThrow();
+    cluster.getServerProcess(newOwnerIndex).kill();
+    cluster.getActiveCoordinator().kill();
+    cluster.runForSeconds(3);
+    assertThat(cluster.readRange(rangeId).getEpoch()).isEqualTo(3);
+    assertThat(cluster.readRange(rangeId).getDataLogId()).isEqualTo(owner.getLogId());
+    assertThat(cluster.findGarbage(segmentId)).isEmpty();
+
+    for (int index = 1; index < 5; index++) {
+      cluster.serverMachines.get(index).cutPower();
+      cluster.startServer(index);
+    }
+    cluster.runForSeconds(1);
+    assertThat(cluster.findGarbage(segmentId)).containsExactly(segmentId);
+    assertThat(cluster.readRecords(MetadataKeys.LOG, LogRecord.parser()))
+        .hasSize(4)
+        .noneMatch(LogRecord::getClosed);
+  }
+
+  @Test
+  void commitThatNamesGarbageClosesTheLogAndChangesNothing() {
+    int logId = owner.getLogId();
+    sendCommit(createCommit(SEQUENCE, 1, unusedFileId).setFileIdFloor(unusedFileId + 10));
+
+    assertThat(sendCommit(createCommit(SEQUENCE + 1, 1, unusedFileId + 1)).getLogClosed()).isTrue();
+    assertThat(cluster.readRange(rangeId).getDataLogId()).isEqualTo(logId);
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getCount("commits.invalid")).isOne();
+    assertThat(readFileIds()).containsExactly(unusedFileId);
+    assertThat(cluster.countOpenRanges()).containsOnly(2);
+  }
+
+  @Test
+  void releaseOfAnOpenRangeNeedsAManifest() {
+    CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);
+    request.getRangesBuilder(0).setKind(RangeUpdate.Kind.RELEASE).clearManifest();
+    assertThat(sendCommit(request).getLogClosed()).isTrue();
+  }
+
+  @Test
+  void registrationRetryReturnsTheSameLogAfterAFailover() {
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(ServerInfo.newBuilder().setClientAddress("new:1").setPeerAddress("new:2"))
+            .setToken(7)
+            .build();
+    int logId = cluster.callAndWait(Methods.REGISTER, request).getLogId();
+    cluster.getActiveCoordinator().kill();
+    assertThat(cluster.callAndWait(Methods.REGISTER, request).getLogId()).isEqualTo(logId);
+    assertThat(
+            cluster
+                .callAndWait(Methods.REGISTER, request.toBuilder().setToken(8).build())
+                .getLogId())
+        .isEqualTo(logId + 1);
+  }
+
+  @Test
+  void serverOfAnotherClusterIsRefused() {
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(cluster.readServer(0))
+            .setClusterId("other")
+            .setHighestMetadataVersion(1 << 30)
+            .build();
+    assertThatThrownBy(() -> cluster.callAndWait(Methods.REGISTER, request))
+        .hasMessageContaining("cluster_id=other");
+    assertThatThrownBy(
+            () ->
+                cluster.callAndWait(
+                    Methods.FIND_GARBAGE, FileIdList.newBuilder().setClusterId("other").build()))
+        .hasMessageContaining("cluster_id=other");
+    assertThat(cluster.getCount("terms")).isOne();
+  }
+
+  @Test
+  void coordinatorBehindAServerNeverAnswersItsWatch() {
+    WatchRequest request =
+        WatchRequest.newBuilder()
+            .setLogId(owner.getLogId())
+            .setHighestMetadataVersion(1 << 30)
+            .build();
+    CompletableFuture<WatchResponse> watch = cluster.call(Methods.WATCH, request);
+    cluster.runForSeconds(2);
+    assertThat(watch).isNotDone();
+    assertThat(cluster.getCount("terms")).isGreaterThan(1);
+  }
+
+  @Test
+  void deposedCoordinatorCommitsNothingAndServersFindItsSuccessor() {
+    cluster.store.expireTerm();
+    cluster.runForSeconds(0.1);
+    long fileId = owner.addRun(rangeId, List.of(owner.getServerId()));
+    cluster.runForSeconds(10);
+    assertThat(readFileIds()).containsExactly(fileId);
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+}

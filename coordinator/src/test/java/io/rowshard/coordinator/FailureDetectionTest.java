@@ -1,0 +1,233 @@
+package io.rowshard.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.simulator.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times are virtual, so they are exact and independent of the machine. */
+class FailureDetectionTest {
+  @Test
+  void killedServerIsEvictedInOneMapUpdateWithin50Milliseconds() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.runForSeconds(0.1);
+    List<MapUpdate> updates = new ArrayList<>();
+    cluster.servers.get(1).mapListener = updates::add;
+
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(0.05);
+
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+    assertThat(updates.get(0).getRoutesList()).hasSize(10);
+    assertThat(updates.get(0).getServersList())
+        .extracting(ServerInfo::getLive)
+        .containsExactly(false);
+  }
+
+  @Test
+  void resetConnectionEvictsNobody() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.simulation.getNetwork().resetConnections(cluster.serverMachines.get(0));
+    cluster.runForSeconds(5);
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  @Test
+  void silentServerIsEvictedAfterTheSilenceTimeout() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.getServerProcess(0).pause();
+    cluster.runForSeconds(1.2);
+    assertThat(cluster.getCount("evictions")).isZero();
+    cluster.runForSeconds(0.5);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+  }
+
+  @Test
+  void serverThatWitnessesReachIsEvictedOnlyAfterLongIsolation() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.coordinatorMachines.forEach(
+        machine -> cluster.simulation.getNetwork().block(cluster.serverMachines.get(0), machine));
+    cluster.runForSeconds(14);
+    assertThat(cluster.getCount("evictions")).isZero();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.8, 1.6, 5, 40})
+  void coordinatorPauseEvictsNobody(double pauseSeconds) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    SimulatedProcess coordinator = cluster.getActiveCoordinator();
+    coordinator.pause();
+    cluster.runForSeconds(pauseSeconds);
+    coordinator.resume();
+    cluster.runForSeconds(30);
+    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 14.9, 40})
+  void coordinatorPartitionEvictsNobody(double partitionSeconds) {
+    ControlPlane cluster = new ControlPlane(12, 60);
+    cluster.simulation.getNetwork().partition(cluster.coordinatorMachines);
+    cluster.runForSeconds(partitionSeconds);
+    cluster.simulation.getNetwork().heal();
+    cluster.runForSeconds(30);
+    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void failoverEvictsOnlyTheServerThatDiedWithTheCoordinator() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.getActiveCoordinator().getMachine().cutPower();
+    cluster.serverMachines.get(0).cutPower();
+    cluster.runForSeconds(3);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
+  @Test
+  void lostRackIsEvictedAtOnceAndSpreadEvenly() {
+    ControlPlane cluster = new ControlPlane(100, 9000);
+    cluster.simulation.getNetwork().partition(cluster.serverMachines.subList(0, 10));
+    cluster.runForSeconds(3);
+    assertThat(cluster.getCount("evictions")).isEqualTo(10);
+    assertThat(cluster.countOpenRanges().subList(10, 100))
+        .allSatisfy(count -> assertThat(count).isBetween(97, 103));
+    cluster.runForSeconds(20);
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void rangesOfOneServerGoToAtMost32AndPreferRunHolders() {
+    ControlPlane cluster = new ControlPlane(50, 5000);
+    ModelServer victim = cluster.servers.get(0);
+    ModelServer holder = cluster.servers.get(49);
+    long rangeId = cluster.getFirstRangeId(0);
+    victim.addRun(rangeId, List.of(victim.getServerId(), holder.getServerId()));
+    cluster.runForSeconds(1);
+
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.countOpenRanges()).filteredOn(count -> count > 100).hasSize(32);
+    assertThat(cluster.readRange(rangeId).getOwnerLogId()).isEqualTo(holder.getLogId());
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void lossOfHalfTheServersIsActedOnAfterTheGracePeriod() {
+    ControlPlane cluster = new ControlPlane(12, 120);
+    IntStream.range(0, 6).forEach(index -> cluster.getServerProcess(index).kill());
+    cluster.runForSeconds(9);
+    assertThat(cluster.getCount("evictions")).isZero();
+    cluster.runForSeconds(2);
+    assertThat(cluster.countOpenRanges().subList(6, 12)).containsOnly(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rangesReturnToTheirServersAfterAGradualRestart(boolean coordinatorsRestart) {
+    ControlPlane cluster = new ControlPlane(12, 120);
+    List<List<Long>> rangeIdsBefore = listRangeIds(cluster);
+    IntStream.range(0, 12).forEach(index -> cluster.getServerProcess(index).kill());
+    for (int index = 0; coordinatorsRestart && index < 3; index++) {
+      cluster.coordinatorMachines.get(index).cutPower();
+      cluster.startCoordinator(index);
+    }
+    cluster.runForSeconds(60);
+    for (int index = 0; index < 12; index++) {
+      cluster.startServer(index);
+      cluster.runForSeconds(3);
+    }
+    assertThat(listRangeIds(cluster)).isEqualTo(rangeIdsBefore);
+    assertThat(cluster.countOpenRanges()).containsOnly(10);
+    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
+  }
+
+  private static List<List<Long>> listRangeIds(ControlPlane cluster) {
+    return cluster.servers.stream()
+        .map(server -> server.getRanges().stream().map(RangeRecord::getRangeId).toList())
+        .toList();
+  }
+
+  @Test
+  void serverIsNotEvictedIfFewerThanThreeMachinesWouldRemain() {
+    ControlPlane cluster = new ControlPlane(3, 30);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(30);
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isEqualTo(10);
+    cluster.addServer();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+  }
+
+  @Test
+  void evictionCanBeDisabled() {
+    ControlPlane cluster = new ControlPlane(6, 60, config -> config.evictionEnabled(false));
+    cluster.getServerProcess(0).kill();
+    cluster.servers.get(1).health.setLogStallMillis(10_000).setMaxWriteLatencyMillis(5000);
+    cluster.runForSeconds(60);
+    assertThat(cluster.countOpenRanges()).containsOnly(10);
+
+    cluster.runCommand(
+        AdminRequests.setServerState(
+            cluster.servers.get(0).getAddress(), ServerInfo.State.DRAINING));
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
+  @Test
+  void stalledLogIsClosed() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.get(0).health.setLogStallMillis(2000);
+    cluster.runForSeconds(1.3);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+  }
+
+  @Test
+  void clusterWideStallEvictsNobody() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.forEach(
+        server -> server.health.setLogStallMillis(10_000).setMaxWriteLatencyMillis(10_000));
+    cluster.runForSeconds(60);
+    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void slowServerLosesItsRangesWithin30Seconds(boolean releasesRanges) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.get(0).health.setMaxWriteLatencyMillis(2000);
+    cluster.servers.get(0).releasesRanges = releasesRanges;
+    cluster.runForSeconds(5);
+    assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
+    cluster.runForSeconds(releasesRanges ? 8 : 18);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+    assertThat(cluster.getCount("evictions")).isEqualTo(releasesRanges ? 0 : 1);
+  }
+
+  @Test
+  void quarantineDoublesWithEachEviction() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    for (int quarantineSeconds : List.of(10, 20, 40)) {
+      cluster.getServerProcess(0).pause();
+      cluster.runForSeconds(3);
+      cluster.getServerProcess(0).resume();
+      cluster.runForSeconds(quarantineSeconds - 1);
+      assertThat(cluster.readServer(0).getLive()).isTrue();
+      assertThat(cluster.countOpenRanges().get(0)).isZero();
+      cluster.runForSeconds(5);
+      assertThat(cluster.countOpenRanges()).containsOnly(10);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.rowshard.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import com.google.common.math.Quantiles;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.NettyRuntime;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Loads running coordinators with a fleet's metadata, from {@link ModelServer}s on loopback. Stop
+ * the active coordinator during the steady phase to see its failover as the longest commit.
+ *
+ * <p>Arguments: coordinator addresses, first server port, server count, steady seconds.
+ */
+final class FleetLoad {
+  private static final int RANGES_PER_SERVER = 200;
+  private static final int MANIFESTS_PER_SECOND = 6;
+  private static final int INITIAL_RUN_COUNT = 6;
+  private static final int REPORT_SECONDS = 5;
+  private static final int THREAD_COUNT = 4;
+
+  private final List<NettyRuntime> runtimes =
+      IntStream.range(0, THREAD_COUNT)
+          .mapToObj(index -> NettyRuntime.create("fleet", NettyRuntime::halt))
+          .toList();
+  private final List<ModelServer> servers = new ArrayList<>();
+  private final Queue<Long> commitLatenciesNanos = new ConcurrentLinkedQueue<>();
+  private final List<Address> coordinators;
+  private final CoordinatorCaller operator;
+
+  private FleetLoad(List<Address> coordinators) {
+    this.coordinators = coordinators;
+    this.operator =
+        new CoordinatorCaller(getLoop(0), runtimes.get(0).createNetwork(), coordinators);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    FleetLoad load = new FleetLoad(Stream.of(arguments[0].split(",")).map(Address::parse).toList());
+    load.run(
+        Integer.parseInt(arguments[1]),
+        Integer.parseInt(arguments[2]),
+        Integer.parseInt(arguments[3]));
+    load.runtimes.forEach(NettyRuntime::close);
+  }
+
+  private void run(int firstPort, int serverCount, int steadySeconds) throws Exception {
+    for (int index = 0; index < serverCount; index++) {
+      startServer(index, new Address("127.0.0.1", firstPort + index));
+    }
+    waitForStatus(status -> status.getServersCount() == serverCount);
+    long startNanos = System.nanoTime();
+    runCommand(AdminRequests.createTable("fleet", serverCount * RANGES_PER_SERVER));
+    printElapsed("created " + serverCount * RANGES_PER_SERVER + " ranges", startNanos);
+
+    for (int index = 0; index < serverCount; index++) {
+      int serverIndex = index;
+      getLoop(index).execute(() -> addRuns(serverIndex, RANGES_PER_SERVER, INITIAL_RUN_COUNT));
+      Thread.sleep(10);
+    }
+    Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
+    for (int index = 0; index < serverCount; index++) {
+      int serverIndex = index;
+      getLoop(index)
+          .execute(() -> scheduleFlush(serverIndex, SECONDS.toNanos(serverIndex) / serverCount));
+    }
+    System.out.println("steady phase");
+    commitLatenciesNanos.clear();
+    for (int second = 0; second < steadySeconds; second += REPORT_SECONDS) {
+      Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
+      printCommitLatencies();
+    }
+    stopServers(0, 1);
+    stopServers(1, serverCount / 10);
+  }
+
+  private EventLoop getLoop(int serverIndex) {
+    return runtimes.get(serverIndex % THREAD_COUNT).getEventLoop();
+  }
+
+  private void startServer(int index, Address address) throws IOException {
+    NettyRuntime runtime = runtimes.get(index % THREAD_COUNT);
+    ModelServer server =
+        runtime.call(
+            () -> new ModelServer(getLoop(index), runtime.createNetwork(), address, coordinators));
+    server.commitLatencyListener = commitLatenciesNanos::add;
+    server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(33).setStoredBytes(1 << 30);
+    servers.add(server);
+    getLoop(index).execute(server::register);
+  }
+
+  private void scheduleFlush(int serverIndex, long delayNanos) {
+    getLoop(serverIndex)
+        .schedule(
+            delayNanos,
+            () -> {
+              addRuns(serverIndex, MANIFESTS_PER_SECOND, 1);
+              scheduleFlush(serverIndex, SECONDS.toNanos(1));
+            });
+  }
+
+  private void addRuns(int serverIndex, int rangeCount, int runCount) {
+    ModelServer server = servers.get(serverIndex);
+    RandomGenerator random = getLoop(serverIndex).getRandom();
+    List<RangeRecord> ranges = new ArrayList<>(server.getRanges());
+    Collections.rotate(ranges, random.nextInt());
+    for (RangeRecord range : Iterables.limit(ranges, rangeCount)) {
+      for (int index = 0; index < runCount; index++) {
+        int followerId = 1 + (server.getServerId() + random.nextInt(16)) % servers.size();
+        server.addRun(
+            range.getRangeId(),
+            List.of(server.getServerId(), followerId, 1 + followerId % servers.size()));
+      }
+    }
+  }
+
+  private void printCommitLatencies() throws Exception {
+    List<Double> latenciesMillis =
+        Stream.generate(commitLatenciesNanos::poll)
+            .takeWhile(Objects::nonNull)
+            .map(nanos -> nanos / 1e6)
+            .toList();
+    if (latenciesMillis.isEmpty()) {
+      System.out.println("commits=0");
+      return;
+    }
+    Map<Integer, Double> percentiles =
+        Quantiles.percentiles().indexes(50, 99, 100).compute(latenciesMillis);
+    System.out.printf(
+        "commits=%d p50_ms=%.0f p99_ms=%.0f max_ms=%.0f%n",
+        latenciesMillis.size(), percentiles.get(50), percentiles.get(99), percentiles.get(100));
+  }
+
+  private void stopServers(int firstIndex, int count) throws Exception {
+    ClusterStatus before = runCommand(AdminRequests.GET_STATUS).getStatus();
+    long startNanos = System.nanoTime();
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      getLoop(index).execute(servers.get(index)::close);
+    }
+    waitForStatus(
+        status ->
+            countLiveServers(status) <= countLiveServers(before) - count
+                && status.getUnavailableRangeCount() == 0);
+    printElapsed(
+        "reopened the ranges of " + count + " of " + countLiveServers(before) + " servers",
+        startNanos);
+  }
+
+  private static long countLiveServers(ClusterStatus status) {
+    return status.getServersList().stream().filter(server -> server.getServer().getLive()).count();
+  }
+
+  private void waitForStatus(Predicate<ClusterStatus> condition) throws Exception {
+    while (!condition.test(runCommand(AdminRequests.GET_STATUS).getStatus())) {
+      Thread.sleep(10);
+    }
+  }
+
+  private AdminResponse runCommand(AdminRequest request) throws Exception {
+    return runtimes
+        .get(0)
+        .call(() -> operator.call(Methods.ADMIN, request, Duration.ofSeconds(10)))
+        .get(120, SECONDS);
+  }
+
+  private static void printElapsed(String event, long startNanos) {
+    System.out.printf("%s in %d ms%n", event, NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+}

@@ -1,0 +1,146 @@
+package io.rowshard.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.proto.ClusterRecord;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The fixture was written by format version 1, and must stay readable. */
+class MetadataFormatTest {
+  private static final long RUN_ID = FileIds.getFirstFileId(1) + 2;
+
+  /** Each line of the fixture holds a key and its value in hexadecimal. */
+  private static Map<String, ByteString> readFixture() throws IOException {
+    return Resources.readLines(Resources.getResource("metadata-v1.txt"), UTF_8).stream()
+        .collect(
+            Collectors.toMap(
+                line -> line.substring(0, line.indexOf(' ')),
+                line -> ByteString.fromHex(line.substring(line.indexOf(' ') + 1))));
+  }
+
+  /** Leaves one range open, and one assigned with its records in a closed log. */
+  private static Map<String, ByteString> writeExample() {
+    Metadata metadata = new Metadata(Map.of(), new Random(1));
+    List<Log> logs = new ArrayList<>();
+    for (String host : List.of("a", "b")) {
+      Server server =
+          metadata.putServer(
+              ServerInfo.newBuilder()
+                  .setServerId(metadata.allocateServerId())
+                  .setClientAddress(host + ":7400")
+                  .setPeerAddress(host + ":7900")
+                  .setMachine(host)
+                  .setRack("r1")
+                  .setIncarnation(5)
+                  .setLive(true));
+      logs.add(metadata.openLog(server, 6));
+    }
+    SegmentInfo segment =
+        SegmentInfo.newBuilder()
+            .setFileId(RUN_ID - 1)
+            .addReplicas(SegmentReplica.newBuilder().setServerId(2).setIncarnation(5))
+            .setSealed(true)
+            .setFirstLsn(1)
+            .setLastLsn(9)
+            .build();
+    metadata.putLog(
+        logs.get(0).record.toBuilder()
+            .setManifest(LogManifest.newBuilder().addSegments(segment).setReleasedLsn(3))
+            .setCommitSequence(4)
+            .setFileIdFloor(RUN_ID + 1)
+            .build());
+    metadata.putTable(
+        TableInfo.newBuilder()
+            .setTableId(metadata.allocateTableId())
+            .setName("events")
+            .setOptions(TableOptions.newBuilder().setTimeToLiveMillis(1000).addReaders("worker")),
+        7);
+    ByteString splitKey = ByteString.copyFromUtf8("m");
+    Range first =
+        metadata.createRange(
+            RangeRecord.newBuilder().setTableId(1).setEndKey(splitKey), logs.get(0));
+    Range second =
+        metadata.createRange(
+            RangeRecord.newBuilder().setTableId(1).setStartKey(splitKey), logs.get(1));
+    RunInfo run =
+        RunInfo.newBuilder()
+            .setFile(
+                FileInfo.newBuilder()
+                    .setFileId(RUN_ID)
+                    .addServerIds(1)
+                    .addServerIds(2)
+                    .setLength(4096))
+            .setSummary(splitKey)
+            .build();
+    metadata.updateRange(
+        first,
+        first.decodeRecord().toBuilder()
+            .setDataLogId(1)
+            .setDataEpoch(1)
+            .setManifest(RangeManifest.newBuilder().addRuns(run).setFlushedLsn(3))
+            .build());
+    metadata.updateRange(
+        second, second.decodeRecord().toBuilder().setDataLogId(2).setDataEpoch(1).build());
+    metadata.closeLog(logs.get(0));
+    metadata.assignRange(first, first.decodeRecord().toBuilder(), logs.get(1));
+    return metadata.takeWrites().stream().collect(Collectors.toMap(Write::key, Write::value));
+  }
+
+  @Test
+  void currentCodeWritesTheFixture() throws IOException {
+    assertThat(writeExample()).isEqualTo(readFixture());
+  }
+
+  @Test
+  void fixtureLoads() throws IOException {
+    Metadata metadata = new Metadata(readFixture(), new Random(2));
+
+    assertThat(metadata.hasWrites()).isFalse();
+    assertThat(metadata.getServer("a:7400").log).isNull();
+    assertThat(metadata.getServer("b:7400").getRanges())
+        .extracting(Range::isOpen)
+        .containsExactly(false, true);
+    assertThat(metadata.getLog(1).dependentRangeCount).isOne();
+    assertThat(metadata.getFiles().getFileCount(2)).isEqualTo(2);
+    assertThat(LongStream.rangeClosed(RUN_ID - 1, RUN_ID + 1).filter(metadata::isGarbage))
+        .containsExactly(RUN_ID + 1);
+    assertThat(metadata.getMap().getUpdate(0, table -> true).getRoutesList())
+        .extracting(RangeRoute::getEpoch)
+        .containsExactly(1, 2);
+    assertThat(metadata.allocateTableId()).isEqualTo(2);
+  }
+
+  @Test
+  void laterFormatIsRefused() {
+    Map<String, ByteString> entries =
+        Map.of(
+            MetadataKeys.CLUSTER,
+            ClusterRecord.newBuilder().setFormatVersion(2).build().toByteString());
+    assertThatThrownBy(() -> new Metadata(entries, new Random(1)))
+        .hasMessageContaining("format_version=2");
+  }
+}

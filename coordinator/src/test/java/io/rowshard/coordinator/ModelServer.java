@@ -1,0 +1,374 @@
+package io.rowshard.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.Assignment;
+import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.PingResponse;
+import io.rowshard.protocol.proto.ProbeRequest;
+import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.RegisterResponse;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** The control protocol of a server that stores no row. Confined to its event loop. */
+public final class ModelServer {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(750);
+  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int HEARTBEATS_PER_LOAD_REPORT = 20;
+  private static final int WATCH_WAIT_MILLIS = 10_000;
+  private static final int MAX_RUN_COUNT = 6;
+  private static final ByteString RUN_SUMMARY = ByteString.copyFrom(new byte[40]);
+
+  /** The health that heartbeats report. */
+  public final HeartbeatRequest.Builder health = HeartbeatRequest.newBuilder();
+
+  public final List<Long> hintedGarbage = new ArrayList<>();
+  public Function<RangeRecord, RangeLoad.Builder> loadModel = record -> RangeLoad.newBuilder();
+  public Consumer<MapUpdate> mapListener = update -> {};
+  public LongConsumer commitLatencyListener = nanos -> {};
+  public boolean releasesRanges = true;
+  public boolean opensRanges = true;
+  public long highestVersion;
+  public String clusterId = "";
+
+  private final EventLoop loop;
+  private final Network network;
+  private final CoordinatorCaller coordinator;
+  private final ServerInfo info;
+  private final Network.Listener listener;
+  private final Map<Long, RangeRecord> ranges = new TreeMap<>();
+  private final Map<Long, RangeUpdate> pendingUpdates = new LinkedHashMap<>();
+  private RegisterResponse registration = RegisterResponse.getDefaultInstance();
+  private LogManifest pendingLog;
+  private long mapVersion;
+  private long sequence;
+  private long nextFileId;
+  private long heartbeatCount;
+  private boolean committing;
+  private boolean closed;
+
+  /** Opens the port, which serves as both the client and the peer port. */
+  public ModelServer(EventLoop loop, Network network, Address address, List<Address> coordinators) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinator = new CoordinatorCaller(loop, network, coordinators);
+    this.info =
+        ServerInfo.newBuilder()
+            .setClientAddress(address.toString())
+            .setPeerAddress(address.toString())
+            .setMachine(address.toString())
+            .setIncarnation(loop.getRandom().nextLong())
+            .build();
+    RpcServer rpcServer = new RpcServer(network, 1 << 20);
+    rpcServer.register(
+        Methods.PING,
+        (request, responder) ->
+            responder.respond(
+                PingResponse.newBuilder()
+                    .setIncarnation(info.getIncarnation())
+                    .setHighestMetadataVersion(highestVersion)
+                    .build()));
+    rpcServer.register(Methods.PROBE, this::handleProbe);
+    try {
+      listener = rpcServer.listen(address, 1 << 20);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public String getAddress() {
+    return info.getClientAddress();
+  }
+
+  public int getServerId() {
+    return registration.getServerId();
+  }
+
+  public int getLogId() {
+    return registration.getLogId();
+  }
+
+  public long getMapVersion() {
+    return mapVersion;
+  }
+
+  /** Returns the ranges assigned to the current log, with their latest manifests. */
+  public Collection<RangeRecord> getRanges() {
+    return ranges.values();
+  }
+
+  private void handleProbe(ProbeRequest request, Responder<ProbeResponse> responder) {
+    RpcChannel channel = new RpcChannel(loop, network, Address.parse(request.getPeerAddress()));
+    loop.observe(
+        channel
+            .call(
+                Methods.PING,
+                Empty.getDefaultInstance(),
+                MILLISECONDS.toNanos(request.getTimeoutMillis()))
+            .handle((response, failure) -> failure == null),
+        reachable -> {
+          channel.disconnect();
+          responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
+        });
+  }
+
+  public void register() {
+    registration = RegisterResponse.getDefaultInstance();
+    ranges.clear();
+    pendingUpdates.clear();
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(info)
+            .setToken(loop.getRandom().nextLong())
+            .setClusterId(clusterId)
+            .setHighestMetadataVersion(highestVersion)
+            .build();
+    loop.observe(
+        coordinator.call(Methods.REGISTER, request, CALL_TIMEOUT),
+        response -> {
+          registration = response;
+          clusterId = response.getClusterId();
+          recordVersion(response.getMetadataVersion());
+          sequence = 0;
+          committing = false;
+          nextFileId = FileIds.getFirstFileId(getLogId());
+          watchAssignments(0);
+          sendHeartbeat(getLogId());
+          replaceSegment();
+        });
+  }
+
+  private void recordVersion(long version) {
+    highestVersion = Math.max(highestVersion, version);
+  }
+
+  /** Makes a call whose response is dropped if the log has changed meanwhile. */
+  private <Q, R> void callForLog(
+      Method<Q, R> method, Q request, Duration timeout, Consumer<R> onResponse) {
+    int logId = getLogId();
+    loop.observe(
+        coordinator.call(method, request, timeout),
+        response -> {
+          if (logId == getLogId() && !closed) {
+            onResponse.accept(response);
+          }
+        });
+  }
+
+  private void watchAssignments(long tag) {
+    WatchRequest request =
+        WatchRequest.newBuilder()
+            .setLogId(getLogId())
+            .setMapVersion(mapVersion)
+            .setAssignmentTag(tag)
+            .setWaitMillis(WATCH_WAIT_MILLIS)
+            .setHighestMetadataVersion(highestVersion)
+            .build();
+    callForLog(
+        Methods.WATCH,
+        request,
+        CALL_TIMEOUT.plusMillis(WATCH_WAIT_MILLIS),
+        response -> {
+          recordVersion(response.getMetadataVersion());
+          mapVersion = response.getMap().getVersion();
+          mapListener.accept(response.getMap());
+          if (response.getLogClosed()) {
+            register();
+          } else if (response.hasAssignments()) {
+            applyAssignments(response.getAssignments());
+            watchAssignments(response.getAssignments().getTag());
+          } else {
+            watchAssignments(tag);
+          }
+        });
+  }
+
+  private void applyAssignments(AssignmentList list) {
+    Set<Long> assignedIds = new HashSet<>();
+    for (Assignment assignment : list.getAssignmentsList()) {
+      assignedIds.add(assignment.getRangeId());
+      RangeRecord record = ranges.get(assignment.getRangeId());
+      if (record == null || record.getEpoch() != assignment.getEpoch()) {
+        record = assignment.getRecord();
+        int dataLogId = record.getDataLogId();
+        assertThat(assignment.hasRecord()).as("a new assignment has a record").isTrue();
+        assertThat(
+                dataLogId == 0
+                    || list.getClosedLogsList().stream()
+                        .anyMatch(log -> log.getLogId() == dataLogId && log.getClosed()))
+            .as("the data log is listed as closed")
+            .isTrue();
+        ranges.put(record.getRangeId(), record);
+        if (opensRanges) {
+          queueUpdate(record, RangeUpdate.newBuilder());
+        }
+      }
+      if (releasesRanges && (assignment.getRelease() || !assignment.getSplitKey().isEmpty())) {
+        queueUpdate(
+            record,
+            RangeUpdate.newBuilder()
+                .setKind(RangeUpdate.Kind.RELEASE)
+                .setSplitKey(assignment.getSplitKey()));
+      }
+    }
+    ranges.keySet().retainAll(assignedIds);
+    sendCommit();
+  }
+
+  private void queueUpdate(RangeRecord record, RangeUpdate.Builder update) {
+    pendingUpdates.put(
+        record.getRangeId(),
+        update
+            .setRangeId(record.getRangeId())
+            .setEpoch(record.getEpoch())
+            .setManifest(record.getManifest())
+            .build());
+  }
+
+  /** Adds a run on {@code serverIds} to a range, drops its oldest if necessary, and commits. */
+  public long addRun(long rangeId, List<Integer> serverIds) {
+    RangeRecord.Builder record = ranges.get(rangeId).toBuilder();
+    long fileId = nextFileId++;
+    RangeManifest.Builder manifest = record.getManifestBuilder();
+    manifest.addRuns(
+        RunInfo.newBuilder()
+            .setFile(
+                FileInfo.newBuilder()
+                    .setFileId(fileId)
+                    .addAllServerIds(serverIds)
+                    .setLength(1 << 20))
+            .setSummary(RUN_SUMMARY));
+    if (manifest.getRunsCount() > MAX_RUN_COUNT) {
+      manifest.removeRuns(0);
+    }
+    updateManifest(record.build());
+    return fileId;
+  }
+
+  public void clearRuns(long rangeId) {
+    updateManifest(ranges.get(rangeId).toBuilder().clearManifest().build());
+  }
+
+  private void updateManifest(RangeRecord record) {
+    ranges.put(record.getRangeId(), record);
+    queueUpdate(
+        record,
+        pendingUpdates
+            .getOrDefault(record.getRangeId(), RangeUpdate.getDefaultInstance())
+            .toBuilder());
+    loop.execute(this::sendCommit);
+  }
+
+  /** Makes a new segment on this server the log's only one, and commits. */
+  public long replaceSegment() {
+    long fileId = nextFileId++;
+    pendingLog =
+        LogManifest.newBuilder()
+            .addSegments(
+                SegmentInfo.newBuilder()
+                    .setFileId(fileId)
+                    .addReplicas(SegmentReplica.newBuilder().setServerId(getServerId())))
+            .build();
+    loop.execute(this::sendCommit);
+    return fileId;
+  }
+
+  private void sendCommit() {
+    if (committing || getLogId() == 0 || (pendingUpdates.isEmpty() && pendingLog == null)) {
+      return;
+    }
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setLogId(getLogId())
+            .setSequence(++sequence)
+            .setFileIdFloor(nextFileId)
+            .addAllRanges(pendingUpdates.values());
+    if (pendingLog != null) {
+      request.setLog(pendingLog);
+    }
+    pendingLog = null;
+    pendingUpdates.clear();
+    committing = true;
+    long startNanos = loop.getMonotonicNanos();
+    callForLog(
+        Methods.COMMIT,
+        request.build(),
+        CALL_TIMEOUT,
+        response -> {
+          commitLatencyListener.accept(loop.getMonotonicNanos() - startNanos);
+          recordVersion(response.getMetadataVersion());
+          committing = false;
+          sendCommit();
+        });
+  }
+
+  private void sendHeartbeat(int logId) {
+    if (logId != getLogId()) {
+      return;
+    }
+    HeartbeatRequest.Builder request = health.clone().setLogId(logId);
+    if (++heartbeatCount % HEARTBEATS_PER_LOAD_REPORT == 0) {
+      ranges
+          .values()
+          .forEach(
+              record ->
+                  request.addRangeLoads(loadModel.apply(record).setRangeId(record.getRangeId())));
+    }
+    callForLog(
+        Methods.HEARTBEAT,
+        request.build(),
+        HEARTBEAT_TIMEOUT,
+        response -> {
+          hintedGarbage.addAll(response.getGarbageFileIdsList());
+          loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeat(logId));
+        });
+  }
+
+  /** Closes the port and every connection, as the end of a process does. */
+  public void close() {
+    closed = true;
+    listener.close();
+    coordinator.close();
+  }
+}
