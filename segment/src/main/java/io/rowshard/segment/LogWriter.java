@@ -113,7 +113,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   @Override
-  public long getUnderReplicatedLsn() {
+  public long getRequiredFlushLsn() {
     return catalog.getRequiredFlushLsn();
   }
 
@@ -199,6 +199,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private void maintainPeriodically() {
     if (!closed) {
       maintainSegments();
+      catalog.updateRequiredFlushLsn();
       context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
     }
   }

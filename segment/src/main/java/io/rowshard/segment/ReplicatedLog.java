@@ -43,10 +43,10 @@ public interface ReplicatedLog {
   void release(long lsn);
 
   /**
-   * Returns the highest LSN whose segment has lost a replica or must leave a server, or 0. The
-   * server restores three replicas of those records by flushing past it.
+   * Returns an LSN that the server should flush past and release, or 0. Segments up to it have lost
+   * a replica, must leave a server, or are too many.
    */
-  long getUnderReplicatedLsn();
+  long getRequiredFlushLsn();
 
   /** Returns the age of the oldest group or barrier that has not completed, or 0. */
   long getStallNanos();

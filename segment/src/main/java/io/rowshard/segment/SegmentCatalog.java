@@ -26,6 +26,7 @@ final class SegmentCatalog {
   private final ReplicatedLog.Listener listener;
   private final Long2ObjectMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
   private long releasedLsn;
+  private long requiredFlushLsn;
 
   SegmentCatalog(SegmentContext context, Placement placement, ReplicatedLog.Listener listener) {
     this.context = context;
@@ -54,6 +55,7 @@ final class SegmentCatalog {
     Entry entry = requireNonNull(entries.get(fileId));
     entry.info =
         entry.info.toBuilder().setSealed(true).setFirstLsn(firstLsn).setLastLsn(lastLsn).build();
+    updateRequiredFlushLsn();
     registerLater();
   }
 
@@ -62,16 +64,21 @@ final class SegmentCatalog {
     if (entries
         .values()
         .removeIf(entry -> entry.info.getSealed() && entry.info.getLastLsn() <= releasedLsn)) {
+      updateRequiredFlushLsn();
       registerLater();
     }
   }
 
-  /**
-   * Returns the LSN that the server should flush past, or 0. That covers segments that lost a
-   * replica a while ago, which leaves the first seconds after a failure to recovery. It also covers
-   * the older half of too many segments, because small groups fill files without filling memtables.
-   */
   long getRequiredFlushLsn() {
+    return requiredFlushLsn;
+  }
+
+  /**
+   * Computes the LSN that the server should flush past. That covers segments that lost a replica a
+   * while ago, which leaves the first seconds after a failure to recovery. It also covers the older
+   * half of too many segments, because small groups fill files without filling memtables.
+   */
+  void updateRequiredFlushLsn() {
     long nowNanos = context.getNowNanos();
     long requiredLsn = 0;
     int sealedCount = 0;
@@ -88,9 +95,10 @@ final class SegmentCatalog {
         requiredLsn = Math.max(requiredLsn, entry.info.getLastLsn());
       }
     }
-    return sealedCount > context.config().maxSealedCount()
-        ? Math.max(requiredLsn, getSealedLastLsn(sealedCount / 2))
-        : requiredLsn;
+    requiredFlushLsn =
+        sealedCount > context.config().maxSealedCount()
+            ? Math.max(requiredLsn, getSealedLastLsn(sealedCount / 2))
+            : requiredLsn;
   }
 
   /** Returns the last LSN of the sealed segment at {@code index} in LSN order. */

@@ -197,8 +197,8 @@ public final class LogBenchmark {
             .filter(rangeId -> rangeId % (servers.size() - 1) == server.serverId - 2)
             .mapToObj(rangeId -> new ReplayFilter(rangeId, 1, 0))
             .toList();
-    return CompletableFuture.supplyAsync(() -> server.service.recover(log, filters), server.loop)
-        .thenCompose(recovery -> recovery)
+    return CompletableFuture.completedFuture(log)
+        .thenComposeAsync(closedLog -> server.service.recover(closedLog, filters), server.loop)
         .thenApply(
             ranges ->
                 ranges.stream().flatMap(List::stream).mapToLong(ByteBuf::readableBytes).sum());

@@ -231,11 +231,11 @@ class ReplicatedLogTest {
     holders.get(1).process.kill();
     holders.get(1).publish(info -> info.setLive(false));
 
-    cluster.simulation.runUntil(() -> log.log.getUnderReplicatedLsn() == 5, ofSeconds(6));
+    cluster.simulation.runUntil(() -> log.log.getRequiredFlushLsn() == 5, ofSeconds(6));
 
     log.log.release(5);
     cluster.simulation.runFor(ofSeconds(1));
-    assertThat(log.log.getUnderReplicatedLsn()).isZero();
+    assertThat(log.log.getRequiredFlushLsn()).isZero();
     assertThat(log.manifest.getSegmentsList())
         .isNotEmpty()
         .noneMatch(segment -> log.getHolders(segment).contains(holders.get(1)));
@@ -245,7 +245,7 @@ class ReplicatedLogTest {
   void leavesAServerThatIsBeingDecommissioned() {
     holders.get(2).publish(info -> info.setState(State.DECOMMISSIONING));
 
-    cluster.simulation.runUntil(() -> log.log.getUnderReplicatedLsn() == 1, ofSeconds(6));
+    cluster.simulation.runUntil(() -> log.log.getRequiredFlushLsn() == 1, ofSeconds(6));
 
     log.log.release(1);
     cluster.simulation.runFor(ofSeconds(1));
@@ -256,10 +256,10 @@ class ReplicatedLogTest {
   @Test
   void asksForAFlushWhenSmallGroupsFillManySegments() {
     log.commitGroups(16 * TestCluster.CONFIG.maxSealedCount() - 10);
-    assertThat(log.log.getUnderReplicatedLsn()).isZero();
+    assertThat(log.log.getRequiredFlushLsn()).isZero();
 
     log.commitGroups(40);
 
-    assertThat(log.log.getUnderReplicatedLsn()).isBetween(log.lastLsn / 3, log.lastLsn * 2 / 3);
+    assertThat(log.log.getRequiredFlushLsn()).isBetween(log.lastLsn / 3, log.lastLsn * 2 / 3);
   }
 }

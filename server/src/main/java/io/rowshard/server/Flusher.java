@@ -137,7 +137,7 @@ final class Flusher {
     }
     return logBytes - position.getMemtableLogOffset() >= config.maxLogBytes() * 5 / 4
         || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes() * 3 / 4
-        || position.getMemtableFirstLsn() <= log.getUnderReplicatedLsn();
+        || position.getMemtableFirstLsn() <= log.getRequiredFlushLsn();
   }
 
   private void startFlush(Range range) {
