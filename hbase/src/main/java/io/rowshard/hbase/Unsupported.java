@@ -13,9 +13,12 @@ import org.apache.hadoop.hbase.io.TimeRange;
 
 /** Rejects the HBase features that Rowshard lacks, so that none is ignored. */
 final class Unsupported {
-  /** The attributes behind {@code setReturnResults} and {@code setId}, a label for logs. */
+  /**
+   * The attributes of {@code setReturnResults}, {@code setIsolationLevel} and {@code setId}. Reads
+   * are always committed, which satisfies either level, and the ID is only a label for logs.
+   */
   private static final Set<String> SUPPORTED_ATTRIBUTES =
-      Set.of("_rr_", OperationWithAttributes.ID_ATRIBUTE);
+      Set.of("_rr_", "_isolationlevel_", OperationWithAttributes.ID_ATRIBUTE);
 
   private Unsupported() {}
 
