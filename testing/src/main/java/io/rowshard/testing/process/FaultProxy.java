@@ -1,6 +1,5 @@
 package io.rowshard.testing.process;
 
-import com.google.common.base.Suppliers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -19,12 +20,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.rowshard.testing.process.SocketOwners.PortPair;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -52,33 +53,34 @@ final class FaultProxy implements AutoCloseable {
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final Supplier<Map<Long, String>> processNames;
+  private final CallerResolver resolver;
+  private final ChannelGroup listeners = new DefaultChannelGroup(group.next());
 
   // Confined to the group's only thread.
   private final Set<Stream> streams = new LinkedHashSet<>();
-  private final Map<PortPair, String> callerNames = new HashMap<>();
   private LinkFilter impairedLinks = (sender, receiver) -> false;
   private Duration delay = Duration.ZERO;
 
   /** {@code processNames} returns the name of each running process by its ID. */
   FaultProxy(Supplier<Map<Long, String>> processNames) {
-    this.processNames = processNames;
+    resolver = new CallerResolver(processNames);
   }
 
   void forwardPort(String processName, int port) {
-    new ServerBootstrap()
-        .group(group)
-        .channel(NioServerSocketChannel.class)
-        .childOption(ChannelOption.AUTO_READ, false)
-        .childHandler(
-            new ChannelInitializer<SocketChannel>() {
-              @Override
-              protected void initChannel(SocketChannel caller) {
-                connectTarget(caller, processName, port);
-              }
-            })
-        .bind(HOST, port)
-        .syncUninterruptibly();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel caller) {
+                    connectTarget(caller, processName, port);
+                  }
+                })
+            .bind(HOST, port);
+    listeners.add(binding.syncUninterruptibly().channel());
   }
 
   /** Delays the bytes on {@code links}, and heals all others. */
@@ -125,8 +127,10 @@ final class FaultProxy implements AutoCloseable {
 
   @Override
   public void close() {
+    listeners.close().syncUninterruptibly();
     resetLinks((sender, receiver) -> true);
     group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    resolver.close();
   }
 
   private void runOnLoop(Runnable task) {
@@ -134,9 +138,9 @@ final class FaultProxy implements AutoCloseable {
   }
 
   private void connectTarget(SocketChannel caller, String targetName, int port) {
-    PortPair ports = new PortPair(caller.remoteAddress().getPort(), port);
-    callerNames.remove(ports);
-    Supplier<String> callerName = Suppliers.memoize(() -> findCallerName(ports));
+    CompletableFuture<String> callerName =
+        resolver.findCallerName(new PortPair(caller.remoteAddress().getPort(), port));
+    CompletableFuture<String> knownName = CompletableFuture.completedFuture(targetName);
     ChannelFuture connection =
         new Bootstrap()
             .group(group)
@@ -148,8 +152,8 @@ final class FaultProxy implements AutoCloseable {
         unused -> {
           Channel target = connection.channel();
           if (connection.isSuccess() && caller.isActive()) {
-            new Stream(caller, target, callerName, () -> targetName).start();
-            new Stream(target, caller, () -> targetName, callerName).start();
+            new Stream(caller, target, callerName, knownName).start();
+            new Stream(target, caller, knownName, callerName).start();
           } else {
             caller.close();
             target.close();
@@ -157,27 +161,20 @@ final class FaultProxy implements AutoCloseable {
         });
   }
 
-  /** Returns an empty name if the caller has already closed the connection. */
-  private String findCallerName(PortPair ports) {
-    if (!callerNames.containsKey(ports)) {
-      Map<Long, String> names = processNames.get();
-      SocketOwners.findOwners(names.keySet())
-          .forEach((key, owner) -> callerNames.put(key, names.get(owner)));
-    }
-    return callerNames.getOrDefault(ports, "");
-  }
-
   /** One direction of a proxied connection. */
   private final class Stream extends ChannelInboundHandlerAdapter {
     private final Channel source;
     private final Channel sink;
-    private final Supplier<String> senderName;
-    private final Supplier<String> receiverName;
+    private final CompletableFuture<String> senderName;
+    private final CompletableFuture<String> receiverName;
     private final Queue<Chunk> chunks = new ArrayDeque<>();
     private long queuedBytes;
 
     Stream(
-        Channel source, Channel sink, Supplier<String> senderName, Supplier<String> receiverName) {
+        Channel source,
+        Channel sink,
+        CompletableFuture<String> senderName,
+        CompletableFuture<String> receiverName) {
       this.source = source;
       this.sink = sink;
       this.senderName = senderName;
@@ -188,10 +185,11 @@ final class FaultProxy implements AutoCloseable {
       streams.add(this);
       source.pipeline().addLast(this);
       source.config().setAutoRead(true);
+      CompletableFuture.allOf(senderName, receiverName).thenRunAsync(this::forwardDueChunks, group);
     }
 
     boolean matches(LinkFilter links) {
-      return links.test(senderName.get(), receiverName.get());
+      return links.test(senderName.join(), receiverName.join());
     }
 
     @Override
@@ -212,7 +210,11 @@ final class FaultProxy implements AutoCloseable {
     }
 
     void forwardDueChunks() {
-      long delayNanos = getDelayNanos();
+      boolean mayBeImpaired = !delay.isZero() && sink.isActive();
+      if (mayBeImpaired && !(senderName.isDone() && receiverName.isDone())) {
+        return;
+      }
+      long delayNanos = mayBeImpaired && matches(impairedLinks) ? delay.toNanos() : 0;
       while (!chunks.isEmpty()
           && System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos) {
         ByteBuf bytes = chunks.remove().bytes();
@@ -241,11 +243,6 @@ final class FaultProxy implements AutoCloseable {
       if (chunks.size() == 1) {
         forwardDueChunks();
       }
-    }
-
-    /** Identifies the caller only while a fault is active, because the lookup is slow. */
-    private long getDelayNanos() {
-      return !delay.isZero() && sink.isActive() && matches(impairedLinks) ? delay.toNanos() : 0;
     }
 
     private void addQueuedBytes(long delta) {
