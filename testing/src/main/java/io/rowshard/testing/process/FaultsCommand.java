@@ -43,6 +43,9 @@ final class FaultsCommand implements Callable<Integer> {
       description = "The parent of the clusters' directories. Those of failed scenarios are kept.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--keep", description = "Keeps the directories of passed scenarios too.")
+  private boolean keepsDirectories;
+
   @Override
   public Integer call() throws IOException {
     List<FaultScenario> failedScenarios = new ArrayList<>();
@@ -70,7 +73,9 @@ final class FaultsCommand implements Callable<Integer> {
       failure.printStackTrace(System.out);
       return false;
     }
-    MoreFiles.deleteRecursively(clusterDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    if (!keepsDirectories) {
+      MoreFiles.deleteRecursively(clusterDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
     return true;
   }
 }
