@@ -105,6 +105,35 @@ class BackpressureTest {
   }
 
   @Test
+  void bulkLoadSeesNoErrorFromStarvedServersWithUnevenLatency() {
+    ClientCore client = test.connect(config);
+    for (FakeServer server : test.cluster.servers) {
+      server.replyFilter =
+          answers -> {
+            server.replyDelay = ofMillis(test.simulation.getRandom().nextInt(300, 2_800));
+            return answers;
+          };
+    }
+
+    writeInBulk(client, SERVER_COUNT);
+  }
+
+  @Test
+  void bulkLoadIsNotThrottledByOneSlowServer() {
+    ClientCore client = test.warmUp(test.connect(config));
+    test.getServer(0).replyDelay = ofSeconds(5);
+    long startNanos = test.simulation.getNowNanos();
+
+    for (int i = 0; i < 10_000; i++) {
+      var unused = client.write(createPut(getRangeKey(i % SERVER_COUNT), VALUE));
+      test.await(client.whenWritable());
+    }
+
+    assertThat(Duration.ofNanos(test.simulation.getNowNanos() - startNanos))
+        .isLessThan(ofSeconds(3));
+  }
+
+  @Test
   void rowLargerThanTheBufferIsWritten() {
     ClientCore client = test.connect(config);
     var large = client.tryWrite(createPut("a", VALUE.repeat(1_000)));

@@ -36,6 +36,7 @@ import java.util.TreeMap;
  * resolves as the protocol says, without a log, so a client that breaks a rule gets a wrong result.
  */
 final class FakeCluster {
+  @SuppressWarnings("ArrayRecordComponent") // Answers are not compared.
   record Answer(long sequence, WriteOutcome outcome, byte[] payload) {}
 
   private static final class Session {

@@ -28,9 +28,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** A server of a {@link FakeCluster} whose misbehavior a test scripts. */
@@ -114,7 +114,7 @@ final class FakeServer {
       return;
     }
     boolean isUrgent = request.readBoolean();
-    long sessionId = request.readLong() ^ request.readLong();
+    long sessionId = request.skipBytes(Long.BYTES).readLong();
     List<Answer> answers = new ArrayList<>();
     while (request.isReadable()) {
       applyBatch(sessionId, new WriteBatch(request), answers);
@@ -160,7 +160,8 @@ final class FakeServer {
     if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
       var rows = cluster.getRows(request.getRangeId());
       responder.respond(
-          encodeCells(rows.getOrDefault(request.getRowKey().toByteArray(), new TreeMap<>())));
+          encodeCells(
+              rows.getOrDefault(request.getRowKey().toByteArray(), Collections.emptySortedMap())));
     }
   }
 

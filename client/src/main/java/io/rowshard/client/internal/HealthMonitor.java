@@ -26,12 +26,19 @@ final class HealthMonitor {
   /** How long a client counts as a bulk loader after healthy servers blocked it. */
   private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(2);
 
-  /** A range that refuses, as under memory pressure, gets this many times longer than silence. */
-  private static final int REFUSAL_FACTOR = 5;
+  /** Overload explains a stall of up to this many times {@link ClientTuning#unhealthyNanos}. */
+  private static final int OVERLOAD_FACTOR = 5;
+
+  /** A stall of this many times the mean latency of all servers is not explained by load. */
+  private static final int OUTLIER_FACTOR = 8;
+
+  /** The number of replies over which the mean latency decays. */
+  private static final int MEAN_LATENCY_WINDOW = 16;
 
   private static final int CHECKS_PER_LATE_PERIOD = 8;
 
   private final ClientContext context;
+  private final LocationCache cache;
   private final Locator locator;
   private final WriteLedger ledger;
   private final long lateNanos;
@@ -45,12 +52,14 @@ final class HealthMonitor {
   private final Set<ServerQueue> unhealthyServers = new LinkedHashSet<>();
   private long nextSuspectCheckNanos;
   private long lastPromptReplyNanos;
+  private long meanLatencyNanos;
   private long bulkUntilNanos;
   private boolean needsShedding;
 
-  HealthMonitor(ClientContext context, Locator locator, WriteLedger ledger) {
+  HealthMonitor(ClientContext context, Cluster cluster, WriteLedger ledger) {
     this.context = context;
-    this.locator = locator;
+    this.cache = cluster.cache();
+    this.locator = cluster.locator();
     this.ledger = ledger;
     lateNanos = context.tuning().lateNanos();
     refusingRanges.setUnhealthy(true);
@@ -91,6 +100,7 @@ final class HealthMonitor {
   }
 
   void recordReply(ServerQueue server, long nowNanos) {
+    meanLatencyNanos += (server.lastLatencyNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
     if (server.lastLatencyNanos < lateNanos / 2) {
       lastPromptReplyNanos = nowNanos;
     }
@@ -111,7 +121,7 @@ final class HealthMonitor {
       locator.watch();
     }
     if (queue.getShare() != refusingRanges
-        && (stallNanos >= REFUSAL_FACTOR * context.tuning().unhealthyNanos()
+        && (stallNanos >= OVERLOAD_FACTOR * context.tuning().unhealthyNanos()
             || isLateAmongPeers(stallNanos, queue.server.share, nowNanos))) {
       queue.setShare(refusingRanges);
       needsShedding = true;
@@ -167,12 +177,26 @@ final class HealthMonitor {
       setUnhealthy(
           server,
           (server.lastFailure != null && RpcException.getCode(server.lastFailure) == Code.REFUSED)
-              || stallNanos >= context.tuning().unhealthyNanos()
+              || stallNanos >= computeStallLimitNanos(server)
               || isLateAmongPeers(stallNanos, server.share, nowNanos));
       return;
     }
     suspects.remove(server);
     setUnhealthy(server, false);
+  }
+
+  /** Returns the longest stall of {@code server} that the load on the cluster could explain. */
+  private long computeStallLimitNanos(ServerQueue server) {
+    long baseNanos = context.tuning().unhealthyNanos();
+    long maxNanos = OVERLOAD_FACTOR * baseNanos;
+    if (server.share.isUnhealthy()) {
+      return baseNanos;
+    }
+    if (2 * suspects.size() > cache.getLiveServers().size()) {
+      return maxNanos;
+    }
+    long minNanos = server.share.getSizeBytes() >= BULK_BYTES ? 2 * baseNanos : baseNanos;
+    return Math.min(Math.max(minNanos, OUTLIER_FACTOR * meanLatencyNanos), maxNanos);
   }
 
   private boolean isLateAmongPeers(long stallNanos, BufferShare share, long nowNanos) {
