@@ -3,7 +3,9 @@ package io.rowshard.storage;
 import com.google.common.primitives.Doubles;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ final class CompactionScheduler {
   private final RateLimiter compactionBudget;
   private final RateLimiter repairBudget;
   private final List<RangeCompactor> ranges = new ArrayList<>();
+
+  /** The ranges with a job due or running, or with too many runs. Usually there is none. */
+  private final Set<RangeCompactor> activeRanges = new LinkedHashSet<>();
 
   private EventLoop.@Nullable Timer timer;
   private int compactionCount;
@@ -38,7 +43,16 @@ final class CompactionScheduler {
 
   void remove(RangeCompactor range) {
     ranges.remove(range);
+    activeRanges.remove(range);
     updatePressure();
+  }
+
+  void setActive(RangeCompactor range, boolean isActive) {
+    if (isActive) {
+      activeRanges.add(range);
+    } else {
+      activeRanges.remove(range);
+    }
   }
 
   private void scheduleMaintenance() {
@@ -62,7 +76,7 @@ final class CompactionScheduler {
 
   private boolean startCompaction() {
     RangeCompactor chosen = null;
-    for (RangeCompactor range : ranges) {
+    for (RangeCompactor range : activeRanges) {
       if (range.hasDueCompaction()
           && (chosen == null || range.getRunCount() > chosen.getRunCount())) {
         chosen = range;
@@ -82,7 +96,7 @@ final class CompactionScheduler {
   }
 
   private boolean startRepair() {
-    for (RangeCompactor range : ranges) {
+    for (RangeCompactor range : activeRanges) {
       if (range.hasDueRepair()) {
         repairCount++;
         range.startRepair(
@@ -99,7 +113,7 @@ final class CompactionScheduler {
 
   private void updatePressure() {
     int mostRuns = 0;
-    for (RangeCompactor range : ranges) {
+    for (RangeCompactor range : activeRanges) {
       mostRuns = Math.max(mostRuns, range.getRunCount());
     }
     pressure =
@@ -112,10 +126,10 @@ final class CompactionScheduler {
   }
 
   long getBacklogBytes() {
-    return ranges.stream().mapToLong(RangeCompactor::getBacklogBytes).sum();
+    return activeRanges.stream().mapToLong(RangeCompactor::getBacklogBytes).sum();
   }
 
   int getRepairBacklogRunCount() {
-    return ranges.stream().mapToInt(RangeCompactor::getDamagedRunCount).sum();
+    return activeRanges.stream().mapToInt(RangeCompactor::getDamagedRunCount).sum();
   }
 }

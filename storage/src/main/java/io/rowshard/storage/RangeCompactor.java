@@ -46,7 +46,7 @@ final class RangeCompactor {
   /** The inputs of the next compaction, or none. */
   private List<Run> dueInputs = List.of();
 
-  private List<Run> damagedRuns = List.of();
+  private final List<Run> damagedRuns = new ArrayList<>();
   private @Nullable CompletableFuture<Void> idle;
   private int measurementCount;
   private boolean isClosed;
@@ -64,8 +64,12 @@ final class RangeCompactor {
       return;
     }
     RunFiles files = state.runContext.files();
-    damagedRuns =
-        state.getRuns().stream().filter(run -> files.needsRepair(run.getInfo().getFile())).toList();
+    damagedRuns.clear();
+    for (Run run : state.getRuns()) {
+      if (files.needsRepair(run.getInfo().getFile())) {
+        damagedRuns.add(run);
+      }
+    }
     measureInheritedRuns();
     updateDueInputs();
   }
@@ -99,9 +103,11 @@ final class RangeCompactor {
     if (measurementCount > 0) {
       return;
     }
-    List<Run> unmeasured = state.getRuns().stream().filter(run -> !state.isMeasured(run)).toList();
-    measurementCount = unmeasured.size();
-    for (Run run : unmeasured) {
+    for (Run run : state.getRuns()) {
+      if (state.isMeasured(run)) {
+        continue;
+      }
+      measurementCount++;
       state
           .engine
           .loop()
@@ -117,7 +123,14 @@ final class RangeCompactor {
 
   void updateDueInputs() {
     failures.keySet().retainAll(state.getRuns());
+    damagedRuns.retainAll(state.getRuns());
     dueInputs = isClosed ? List.of() : findDueInputs();
+    boolean hasWork =
+        !dueInputs.isEmpty()
+            || !running.isEmpty()
+            || !damagedRuns.isEmpty()
+            || getRunCount() > state.engine.config().maxRunCount();
+    scheduler.setActive(this, hasWork && !isClosed);
     if (idle != null
         && (isClosed
             || (dueInputs.isEmpty() && state.getRuns().stream().noneMatch(this::isBusy)))) {
@@ -207,7 +220,7 @@ final class RangeCompactor {
   }
 
   int getDamagedRunCount() {
-    return (int) damagedRuns.stream().filter(state.getRuns()::contains).count();
+    return damagedRuns.size();
   }
 
   long getBacklogBytes() {

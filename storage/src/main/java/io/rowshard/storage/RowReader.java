@@ -2,7 +2,6 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ImmutableList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
@@ -27,12 +26,24 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single rows of one range, for gets and for increments and appends. */
 final class RowReader {
   private record RunEntry(Run run, EntryKey key) {}
+
+  /** The runs that may have an entry for one key, newest first. */
+  private static final class Candidates {
+    final List<Run> runs = new ArrayList<>();
+    boolean hasLargeEntry;
+
+    void offer(Run run, Presence presence) {
+      if (presence != Presence.ABSENT) {
+        runs.add(run);
+        hasLargeEntry |= presence == Presence.LARGE;
+      }
+    }
+  }
 
   private interface VersionVisitor {
     /** Takes a run's version, or an empty array, and returns whether older ones are irrelevant. */
@@ -109,14 +120,16 @@ final class RowReader {
     ColumnLookup lookup = new ColumnLookup();
     lookup.start(mutation, cutoffs.getCutoffMillis(namespace));
     List<Run> runs = RangeState.selectLiveRuns(state.getRuns(), namespace, cutoffs);
-    runs.forEach(run -> found.put(new RunEntry(run, key), Bytes.EMPTY));
-    return checkPresence(runs, key)
+    return findCandidates(runs, key)
         .thenCompose(
-            presence -> {
-              List<Run> candidates = selectCandidates(runs, presence);
-              candidates.forEach(run -> found.remove(new RunEntry(run, key)));
+            candidates -> {
+              for (Run run : runs) {
+                if (!candidates.runs.contains(run)) {
+                  found.put(new RunEntry(run, key), Bytes.EMPTY);
+                }
+              }
               return lookUpInOrder(
-                  candidates.iterator(),
+                  candidates.runs.iterator(),
                   key,
                   (run, version) -> {
                     found.put(new RunEntry(run, key), version);
@@ -125,15 +138,28 @@ final class RowReader {
             });
   }
 
-  private static CompletableFuture<List<Presence>> checkPresence(List<Run> runs, EntryKey key) {
-    return Futures.collectAll(runs.stream().map(run -> run.checkPresence(key)).toList());
+  private static CompletableFuture<Candidates> findCandidates(List<Run> runs, EntryKey key) {
+    Candidates candidates = new Candidates();
+    for (Run run : runs) {
+      Presence presence = run.peekPresence(key);
+      if (presence == null) {
+        return loadCandidates(runs, key);
+      }
+      candidates.offer(run, presence);
+    }
+    return completedFuture(candidates);
   }
 
-  private static List<Run> selectCandidates(List<Run> runs, List<Presence> presence) {
-    return IntStream.range(0, runs.size())
-        .filter(index -> presence.get(index) != Presence.ABSENT)
-        .mapToObj(runs::get)
-        .toList();
+  private static CompletableFuture<Candidates> loadCandidates(List<Run> runs, EntryKey key) {
+    return Futures.collectAll(runs.stream().map(run -> run.loadPresence(key)).toList())
+        .thenApply(
+            presences -> {
+              Candidates candidates = new Candidates();
+              for (int index = 0; index < runs.size(); index++) {
+                candidates.offer(runs.get(index), presences.get(index));
+              }
+              return candidates;
+            });
   }
 
   private static CompletableFuture<Void> lookUpInOrder(
@@ -151,42 +177,49 @@ final class RowReader {
     EntryKey key = EntryKey.forRow(rowKey);
     Cutoffs cutoffs = state.clock.readCutoffs();
     long cutoffMillis = cutoffs.rowMillis();
-    List<Slice> recent = new ArrayList<>();
+    List<Slice> versions = new ArrayList<>();
     for (Memtable memtable : state.getMemtables()) {
-      byte[] version = memtable.read(key, state.engine.workspace());
-      if (version != null) {
-        recent.add(Slice.of(version));
+      byte[] bytes = memtable.read(key, state.engine.workspace());
+      if (bytes != null) {
+        Slice version = Slice.of(bytes);
+        versions.add(version);
+        if (Version.hasFlag(version, Version.HIDES_OLDER)) {
+          return encodeRow(versions, cutoffMillis);
+        }
       }
     }
-    boolean isHidden =
-        recent.stream().anyMatch(version -> Version.hasFlag(version, Version.HIDES_OLDER));
-    List<Run> runs =
-        isHidden ? List.of() : RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
-    return checkPresence(runs, key)
+    return findCandidates(RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs), key)
         .thenCompose(
-            presence -> {
-              List<Run> candidates = selectCandidates(runs, presence);
-              return presence.contains(Presence.LARGE)
-                  ? state
-                      .engine
-                      .largeReads()
-                      .submit(
-                          () ->
-                              foldVersions(candidates, key, cutoffMillis)
-                                  .thenCompose(stored -> encodeRow(recent, stored, cutoffMillis)))
-                  : readVersions(candidates, key)
-                      .thenCompose(stored -> encodeRow(recent, stored, cutoffMillis));
-            });
+            candidates ->
+                candidates.hasLargeEntry
+                    ? state
+                        .engine
+                        .largeReads()
+                        .submit(() -> readLargeRow(versions, candidates.runs, key, cutoffMillis))
+                    : readSmallRow(versions, candidates.runs, key, cutoffMillis));
   }
 
-  private static CompletableFuture<List<Slice>> readVersions(List<Run> runs, EntryKey key) {
-    return Futures.collectAll(runs.stream().map(run -> run.lookUp(key)).toList())
-        .thenApply(
-            found -> found.stream().filter(bytes -> bytes.length > 0).map(Slice::of).toList());
+  /** Adds the versions of {@code runs} to {@code versions}, reading them in parallel. */
+  private CompletableFuture<ByteBuf> readSmallRow(
+      List<Slice> versions, List<Run> runs, EntryKey key, long cutoffMillis) {
+    CompletableFuture<List<Slice>> all = completedFuture(versions);
+    for (Run run : runs) {
+      all =
+          all.thenCombine(
+              run.lookUp(key),
+              (newer, version) -> {
+                if (version.length > 0) {
+                  newer.add(Slice.of(version));
+                }
+                return newer;
+              });
+    }
+    return all.thenCompose(found -> encodeRow(found, cutoffMillis));
   }
 
-  private static CompletableFuture<List<Slice>> foldVersions(
-      List<Run> runs, EntryKey key, long cutoffMillis) {
+  /** As {@link #readSmallRow}, but holds one stored version at a time. */
+  private CompletableFuture<ByteBuf> readLargeRow(
+      List<Slice> versions, List<Run> runs, EntryKey key, long cutoffMillis) {
     VersionFold fold = new VersionFold(cutoffMillis);
     return lookUpInOrder(
             runs.iterator(),
@@ -197,12 +230,14 @@ final class RowReader {
               }
               return fold.isComplete();
             })
-        .thenApply(unused -> fold.getVersions());
+        .thenCompose(
+            unused -> {
+              versions.addAll(fold.getVersions());
+              return encodeRow(versions, cutoffMillis);
+            });
   }
 
-  private CompletableFuture<ByteBuf> encodeRow(
-      List<Slice> recent, List<Slice> stored, long cutoffMillis) {
-    List<Slice> versions = ImmutableList.<Slice>builder().addAll(recent).addAll(stored).build();
+  private CompletableFuture<ByteBuf> encodeRow(List<Slice> versions, long cutoffMillis) {
     return Futures.callNow(
         () -> {
           Slice cells = readCells(new VersionMerger(), versions, cutoffMillis, new Slice());

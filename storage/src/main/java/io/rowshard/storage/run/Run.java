@@ -69,19 +69,9 @@ public final class Run {
 
   /** Looks {@code key} up in memory only, and returns null if the answer needs a read. */
   public byte @Nullable [] peek(EntryKey key) {
-    SectionIndex directory = reader.peekDirectory();
-    if (directory == null) {
-      return null;
-    }
-    int index = findPartition(directory, key);
-    if (index < 0) {
-      return Bytes.EMPTY;
-    }
-    SectionIndex partition = reader.peekPartition(directory, index);
-    if (partition != null && !BloomFilter.mightContain(partition.getHeader(), key.getHash())) {
-      return Bytes.EMPTY;
-    }
-    return cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
+    return peekPresence(key) == Presence.ABSENT
+        ? Bytes.EMPTY
+        : cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
   }
 
   /** Returns whether the cache holds this run's entry for {@code key}. Thread-safe. */
@@ -89,30 +79,51 @@ public final class Run {
     return cache.entries.asMap().containsKey(new RunCache.EntryId(runId, key));
   }
 
-  /** Returns what the index and Bloom filter say about {@code key}. This reads no data block. */
-  public CompletableFuture<Presence> checkPresence(EntryKey key) {
-    return loadCandidatePartition(key)
-        .thenApply(
-            partition -> {
-              int index = partition == null ? 0 : partition.find(key.getBytes());
-              if (partition == null || index == partition.getCount()) {
-                return Presence.ABSENT;
-              }
-              if (!partition.isLarge(index)) {
-                return Presence.POSSIBLE;
-              }
-              return partition.getLastKey(index).compare(key.getBytes()) == 0
-                  ? Presence.LARGE
-                  : Presence.ABSENT;
-            });
+  /**
+   * Returns what the index and Bloom filter say about {@code key}, or null if they are not in
+   * memory.
+   */
+  public @Nullable Presence peekPresence(EntryKey key) {
+    SectionIndex directory = reader.peekDirectory();
+    if (directory == null) {
+      return null;
+    }
+    int index = findPartition(directory, key);
+    if (index < 0) {
+      return Presence.ABSENT;
+    }
+    SectionIndex partition = reader.peekPartition(directory, index);
+    return partition == null ? null : getPresence(partition, key);
   }
 
-  public CompletableFuture<byte[]> lookUp(EntryKey key) {
-    byte[] known = peek(key);
-    if (known != null) {
-      return completedFuture(known);
+  /** As {@link #peekPresence}, but reads what is missing. This reads no data block. */
+  public CompletableFuture<Presence> loadPresence(EntryKey key) {
+    return loadPartition(key).thenApply(partition -> getPresence(partition, key));
+  }
+
+  private static Presence getPresence(@Nullable SectionIndex partition, EntryKey key) {
+    if (partition == null || !BloomFilter.mightContain(partition.getHeader(), key.getHash())) {
+      return Presence.ABSENT;
     }
-    return loadCandidatePartition(key)
+    int index = partition.find(key.getBytes());
+    if (index == partition.getCount()) {
+      return Presence.ABSENT;
+    }
+    if (!partition.isLarge(index)) {
+      return Presence.POSSIBLE;
+    }
+    return partition.getLastKey(index).compare(key.getBytes()) == 0
+        ? Presence.LARGE
+        : Presence.ABSENT;
+  }
+
+  /** Looks up a key that the Bloom filter does not rule out. */
+  public CompletableFuture<byte[]> lookUp(EntryKey key) {
+    byte[] cached = cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    return loadPartition(key)
         .thenCompose(
             partition -> {
               int index = partition == null ? 0 : partition.find(key.getBytes());
@@ -124,8 +135,8 @@ public final class Run {
             });
   }
 
-  /** Returns the partition that may hold {@code key}, or null if none does. */
-  private CompletableFuture<@Nullable SectionIndex> loadCandidatePartition(EntryKey key) {
+  /** Reads the partition whose interval covers {@code key}, if there is one. */
+  private CompletableFuture<? extends @Nullable SectionIndex> loadPartition(EntryKey key) {
     return reader
         .loadDirectory(Priority.FOREGROUND)
         .thenCompose(
@@ -133,13 +144,7 @@ public final class Run {
               int index = findPartition(directory, key);
               return index < 0
                   ? completedFuture(null)
-                  : reader
-                      .loadPartition(directory, index, Priority.FOREGROUND)
-                      .thenApply(
-                          partition ->
-                              BloomFilter.mightContain(partition.getHeader(), key.getHash())
-                                  ? partition
-                                  : null);
+                  : reader.loadPartition(directory, index, Priority.FOREGROUND);
             });
   }
 
