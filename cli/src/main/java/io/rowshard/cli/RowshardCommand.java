@@ -1,14 +1,26 @@
 package io.rowshard.cli;
 
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rowshard.benchmark.BenchCommand;
+import io.rowshard.cli.admin.RangeCommand;
+import io.rowshard.cli.admin.ServerStateCommands;
+import io.rowshard.cli.admin.StatusCommand;
+import io.rowshard.cli.admin.TableCommand;
 import io.rowshard.cli.certs.CertsCommand;
+import io.rowshard.cli.data.ExportCommand;
+import io.rowshard.cli.data.ImportCommand;
+import io.rowshard.cli.data.ReadCommands;
+import io.rowshard.cli.data.WriteCommands;
 import io.rowshard.cli.node.ConfigException;
 import io.rowshard.cli.node.CoordinatorCommand;
 import io.rowshard.cli.node.ServerCommand;
 import io.rowshard.client.RowshardException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -31,6 +43,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      StatusCommand.class,
+      TableCommand.class,
+      RangeCommand.class,
+      WriteCommands.PutCommand.class,
+      ReadCommands.GetCommand.class,
+      ReadCommands.ScanCommand.class,
+      WriteCommands.IncrementCommand.class,
+      WriteCommands.AppendCommand.class,
+      WriteCommands.DeleteCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      ServerStateCommands.DrainCommand.class,
+      ServerStateCommands.UndrainCommand.class,
+      ServerStateCommands.DecommissionCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
       WaitReadyCommand.class,
@@ -43,13 +69,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
       " 0:Success.",
       " 1:The operation failed.",
       " 2:An invalid argument or setting.",
+      " 3:get found no row, or status found a problem.",
+      " 4:import rejected some records.",
+      " 5:The outcome of a write is unknown.",
       "70:An internal error. ROWSHARD_DEBUG=1 prints its stack trace."
     })
 public final class RowshardCommand {
   private RowshardCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Rows and exports are UTF-8 in every locale.
+    PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    int exitCode = createCommandLine().setOut(output).execute(arguments);
+    output.flush();
+    System.exit(exitCode);
   }
 
   /** Returns the command tree, with errors reported as one message and an exit code. */

@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.rowshard.cli.status.StatusPage;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
@@ -46,7 +47,8 @@ final class MonitoringEndpoint {
     this.metrics = metrics;
   }
 
-  void listen(Address address, @Nullable TlsCredentials credentials) throws IOException {
+  void listen(Address address, @Nullable TlsCredentials credentials, StatusPage statusPage)
+      throws IOException {
     // Without these limits, a caller that sends or reads nothing would hold a thread forever.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "10");
@@ -58,6 +60,7 @@ final class MonitoringEndpoint {
       throw new BindException("cannot listen on " + address + ": " + e.getMessage());
     }
     server.createContext("/", this::handleExchange);
+    server.createContext(StatusPage.PATH, statusPage);
     server.setExecutor(
         Executors.newFixedThreadPool(
             THREAD_COUNT,
@@ -106,7 +109,8 @@ final class MonitoringEndpoint {
       case "/metrics" -> new Response(HTTP_OK, metrics.get());
       case "/health" -> new Response(HTTP_OK, current.format());
       case "/ready" -> new Response(current.ready() ? HTTP_OK : HTTP_UNAVAILABLE, current.format());
-      default -> new Response(HTTP_NOT_FOUND, "the paths are /metrics, /health and /ready\n");
+      default ->
+          new Response(HTTP_NOT_FOUND, "the paths are /status, /metrics, /health and /ready\n");
     };
   }
 }

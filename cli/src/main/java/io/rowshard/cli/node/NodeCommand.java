@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.rowshard.cli.Version;
+import io.rowshard.cli.status.StatusPage;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
@@ -79,7 +80,13 @@ abstract class NodeCommand implements Callable<Integer> {
     Supplier<NodeState> state = startNode(config, runtime, credentials, registry);
     new ProcessMetrics(registry).register(config, credentials, state);
     new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
-        .listen(config.getHttpAddress(), credentials);
+        .listen(
+            config.getHttpAddress(),
+            credentials,
+            new StatusPage(
+                runtime.getEventLoop(),
+                runtime.createNetwork(credentials),
+                config.getCoordinators()));
     LOG.info(
         "Rowshard {} {} started: address={} listen_host={} ports={} data_dir={} pid={}",
         Version.getNumber(),

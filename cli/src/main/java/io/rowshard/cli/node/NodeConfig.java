@@ -196,4 +196,8 @@ public final class NodeConfig {
   private List<String> getTuning() {
     return values.find(Settings.TUNING).orElse(List.of());
   }
+
+  List<Address> getCoordinators() {
+    return values.get(Settings.COORDINATORS);
+  }
 }

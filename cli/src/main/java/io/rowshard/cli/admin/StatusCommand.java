@@ -1,0 +1,86 @@
+package io.rowshard.cli.admin;
+
+import io.rowshard.cli.data.Output;
+import io.rowshard.cli.status.StatusReport;
+import io.rowshard.client.Admin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code rowshard status}. */
+@Command(
+    name = "status",
+    description = "Shows servers, ranges and load. Exits with 3 if the cluster is degraded.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final int EXIT_DEGRADED = 3;
+  private static final int MAX_PRINTED_RANGES = 5;
+  private static final double BYTES_PER_GIB = 1 << 30;
+
+  @Mixin private AdminOptions options = new AdminOptions();
+
+  @Override
+  public Integer call() {
+    StatusReport report = StatusReport.create(options.query(Admin::getClusterStatus));
+    List<String> sections = new ArrayList<>(List.of(formatSummary(report), formatServers(report)));
+    if (!report.busiestRanges().isEmpty()) {
+      sections.add(formatRanges(report));
+    }
+    options.output.printResult(String.join("\n\n", sections), report.toJson());
+    return report.problems().isEmpty() ? 0 : EXIT_DEGRADED;
+  }
+
+  private static String formatSummary(StatusReport report) {
+    return String.format(
+        Locale.ROOT,
+        """
+        cluster       %s: %s
+        coordinators  %s (active: %s)
+        ranges        %,d in %,d tables; %,d unavailable, %,d moving
+        writes        %,d rows/s""",
+        report.clusterId(),
+        report.problems().isEmpty()
+            ? "healthy"
+            : "degraded: " + String.join("; ", report.problems()),
+        String.join(" ", report.coordinators()),
+        report.activeCoordinator(),
+        report.rangeCount(),
+        report.tables().size(),
+        report.unavailableRangeCount(),
+        report.movingRangeCount(),
+        report.rowsPerSecond());
+  }
+
+  private static String formatServers(StatusReport report) {
+    return Output.formatTable(
+        List.of(
+            "SERVER", "STATE", "RANGES", "ROWS/S", "MAX LATENCY", "DISK FREE", "RUNS TO REPAIR"),
+        report.servers().stream()
+            .map(
+                server ->
+                    List.<Object>of(
+                        server.address(),
+                        server.state(),
+                        server.rangeCount(),
+                        server.rowsPerSecond(),
+                        server.maxWriteLatencyMillis() + " ms",
+                        String.format(
+                            Locale.ROOT, "%.1f GiB", server.diskFreeBytes() / BYTES_PER_GIB),
+                        server.repairBacklogRunCount()))
+            .toList());
+  }
+
+  private static String formatRanges(StatusReport report) {
+    return Output.formatTable(
+        List.of("BUSIEST RANGE OF", "START KEY", "SERVER", "ROWS/S"),
+        report.busiestRanges().stream()
+            .limit(MAX_PRINTED_RANGES)
+            .map(
+                range ->
+                    List.<Object>of(
+                        range.table(), range.startKey(), range.server(), range.rowsPerSecond()))
+            .toList());
+  }
+}

@@ -1,0 +1,189 @@
+package io.rowshard.cli.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import io.rowshard.cli.data.KeyFormat;
+import io.rowshard.cli.data.Output;
+import io.rowshard.cli.node.DurationConverter;
+import io.rowshard.client.Admin;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Permission;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rowshard table}. */
+@Command(
+    name = "table",
+    description = "Creates, lists, changes and drops tables.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class TableCommand {
+  private static final int MAX_UNIFORM_RANGES = 1_000_000;
+
+  /** The flags for a table's options. */
+  static final class OptionFlags {
+    @Option(
+        names = "--time-to-live",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "How long a cell is kept, such as 30d; 0 is forever. Default: 0.")
+    private @Nullable Duration timeToLive;
+
+    @Option(
+        names = "--idempotency-key-retention",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "How long an idempotency key suppresses repeats. Default: 24h.")
+    private @Nullable Duration retention;
+
+    TableOptions override(TableOptions base) {
+      return new TableOptions(
+          timeToLive == null ? base.timeToLive() : timeToLive,
+          retention == null ? base.idempotencyKeyRetention() : retention);
+    }
+  }
+
+  @Command(name = "create", description = "Creates a table and waits until it accepts writes.")
+  void createTable(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Option(
+              names = "--split",
+              paramLabel = "KEY",
+              description = "Starts a range at this key. Repeatable.")
+          @Nullable List<String> splits,
+      @Option(
+              names = "--ranges",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Splits evenly into N ranges, for keys that start with a binary hash.")
+          int rangeCount,
+      @Mixin OptionFlags flags,
+      @Mixin KeyFormat keys,
+      @Mixin AdminOptions options) {
+    checkArgument(
+        rangeCount >= 1 && rangeCount <= MAX_UNIFORM_RANGES,
+        "--ranges=%s must be from 1 to %s",
+        rangeCount,
+        MAX_UNIFORM_RANGES);
+    checkArgument(splits == null || rangeCount == 1, "--split excludes --ranges");
+    List<byte[]> splitKeys =
+        splits != null
+            ? splits.stream().map(keys::parseArgument).toList()
+            : LongStream.range(1, rangeCount)
+                .mapToObj(index -> Ints.toByteArray((int) ((index << Integer.SIZE) / rangeCount)))
+                .toList();
+    TableOptions tableOptions = flags.override(TableOptions.DEFAULT);
+    options.apply(
+        admin -> admin.createTable(table, splitKeys, tableOptions), "created table " + table);
+  }
+
+  @Command(name = "list", description = "Lists the tables with their options and grants.")
+  void listTables(@Mixin AdminOptions options) {
+    List<List<Object>> rows = new ArrayList<>();
+    List<Object> json = new ArrayList<>();
+    for (TableDescription table : options.query(Admin::listTables)) {
+      Duration timeToLive = table.options().timeToLive();
+      Duration retention = table.options().idempotencyKeyRetention();
+      rows.add(
+          List.of(
+              table.name(),
+              timeToLive.isZero() ? "forever" : DurationConverter.format(timeToLive),
+              DurationConverter.format(retention),
+              table.grants().entrySet().stream()
+                  .map(String::valueOf)
+                  .collect(Collectors.joining(" "))));
+      json.add(
+          Output.createObject(
+              "name",
+              table.name(),
+              "time_to_live_millis",
+              timeToLive.toMillis(),
+              "idempotency_key_retention_millis",
+              retention.toMillis(),
+              "grants",
+              table.grants()));
+    }
+    options.output.printTable(
+        List.of("TABLE", "TIME TO LIVE", "KEY RETENTION", "GRANTS"), rows, json);
+  }
+
+  @Command(name = "alter", description = "Changes the given options of a table.")
+  void alterTable(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Mixin OptionFlags flags,
+      @Mixin AdminOptions options) {
+    checkArgument(
+        flags.timeToLive != null || flags.retention != null,
+        "pass --time-to-live or --idempotency-key-retention");
+    options.apply(
+        admin -> {
+          TableOptions current =
+              admin.listTables().stream()
+                  .filter(description -> description.name().equals(table))
+                  .findFirst()
+                  .orElseThrow(
+                      () ->
+                          new RowshardException(
+                              ErrorCode.TABLE_NOT_FOUND, "table '" + table + "' does not exist"))
+                  .options();
+          admin.alterTable(table, flags.override(current));
+        },
+        "altered table " + table);
+  }
+
+  @Command(name = "drop", description = "Deletes a table and all its data.")
+  void dropTable(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Option(names = "--yes", description = "Confirms the deletion, which cannot be undone.")
+          boolean isConfirmed,
+      @Mixin AdminOptions options) {
+    checkArgument(
+        isConfirmed, "dropping table %s deletes its data for good; confirm with --yes", table);
+    options.apply(admin -> admin.dropTable(table), "dropped table " + table);
+  }
+
+  @Command(
+      name = "flush",
+      description = "Flushes a table's memtables and waits for due compactions.")
+  void flushTable(@Parameters(paramLabel = "TABLE") String table, @Mixin AdminOptions options) {
+    options.apply(admin -> admin.flushTable(table), "flushed table " + table);
+  }
+
+  @Command(name = "grant", description = "Lets a client certificate read or write a table.")
+  void grantPermissions(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Parameters(paramLabel = "IDENTITY") String identity,
+      @Parameters(paramLabel = "read|write", arity = "1..*", split = ",")
+          Set<Permission> permissions,
+      @Mixin AdminOptions options) {
+    options.apply(
+        admin -> admin.grant(table, identity, permissions),
+        "granted " + permissions + " on " + table + " to " + identity);
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Withdraws a client certificate's permissions on a table.")
+  void revokePermissions(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Parameters(paramLabel = "IDENTITY") String identity,
+      @Parameters(paramLabel = "read|write", arity = "1..*", split = ",")
+          Set<Permission> permissions,
+      @Mixin AdminOptions options) {
+    options.apply(
+        admin -> admin.revoke(table, identity, permissions),
+        "revoked " + permissions + " on " + table + " from " + identity);
+  }
+}

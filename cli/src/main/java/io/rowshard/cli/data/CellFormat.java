@@ -1,0 +1,52 @@
+package io.rowshard.cli.data;
+
+import com.google.common.primitives.Longs;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say how column names and values are written. */
+final class CellFormat {
+  @Option(
+      names = "--column-encoding",
+      paramLabel = "ENCODING",
+      description = "Of column names: text (default), hex or base64.")
+  ByteEncoding columnEncoding = ByteEncoding.TEXT;
+
+  @Option(
+      names = "--value-encoding",
+      paramLabel = "ENCODING",
+      description = "Of values: text (default), hex or base64.")
+  ByteEncoding valueEncoding = ByteEncoding.TEXT;
+
+  @Option(
+      names = "--counter",
+      paramLabel = "COLUMN",
+      description = "A column of 8-byte counters, written as decimal integers. Repeatable.")
+  Set<String> counters = new LinkedHashSet<>();
+
+  byte[] parseValue(String column, String text) {
+    return counters.contains(column)
+        ? Longs.toByteArray(parseInteger(column, text))
+        : valueEncoding.parse("the value of column '" + column + "'", text);
+  }
+
+  /** Returns a cell's value if it is in a counter column and has a counter's length, else null. */
+  @Nullable Long findCounter(String column, byte[] value) {
+    return value.length == Long.BYTES && counters.contains(column)
+        ? Longs.fromByteArray(value)
+        : null;
+  }
+
+  static long parseInteger(String column, String text) {
+    try {
+      return Long.parseLong(text.strip());
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "value '%s' of counter '%s' must be a 64-bit integer, without separators or decimals"
+              .formatted(ByteEncoding.abbreviate(text), column),
+          e);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.rowshard.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.rowshard.cli.node.DurationConverter;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TlsSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of every command that connects to a cluster. */
+public final class ClientOptions {
+  @Option(
+      names = "--bootstrap-servers",
+      paramLabel = "HOST:PORT,...",
+      defaultValue = "${env:ROWSHARD_BOOTSTRAP_SERVERS:-127.0.0.1:7400}",
+      description = "Any storage servers. Default: ROWSHARD_BOOTSTRAP_SERVERS, or 127.0.0.1:7400.")
+  private String bootstrapServers = "";
+
+  @Option(
+      names = "--tls-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:ROWSHARD_TLS_DIR}",
+      description = "Holds ca.crt, tls.crt and tls.key. Default: ROWSHARD_TLS_DIR, or no TLS.")
+  private @Nullable Path tlsDirectory;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Limit on each operation with its retries, such as 10s or 5min; at most 1h.")
+  private @Nullable Duration timeout;
+
+  /** Connects with a timeout that suits a person waiting at a terminal. */
+  public RowshardClient connect() {
+    return connect(Duration.ofSeconds(15));
+  }
+
+  public RowshardClient connect(Duration defaultTimeout) {
+    return RowshardClient.connect(configure(defaultTimeout).build());
+  }
+
+  ClientConfig.Builder configure(Duration defaultTimeout) {
+    Duration deliveryTimeout = timeout == null ? defaultTimeout : timeout;
+    checkArgument(
+        deliveryTimeout.toMillis() >= 100 && deliveryTimeout.compareTo(Duration.ofHours(1)) <= 0,
+        "--timeout=%sms must be from 100ms to 1h",
+        deliveryTimeout.toMillis());
+    ClientConfig.Builder config =
+        ClientConfig.builder().bootstrapServers(bootstrapServers).deliveryTimeout(deliveryTimeout);
+    return tlsDirectory == null ? config : config.tls(TlsSettings.fromDirectory(tlsDirectory));
+  }
+}

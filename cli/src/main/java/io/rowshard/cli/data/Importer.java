@@ -1,0 +1,133 @@
+package io.rowshard.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.cli.data.RecordReader.InputRecord;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.WriteException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes records through a bounded window, and accounts for each one in file order. */
+final class Importer implements Closeable {
+  /** So far above the window that a failover delays rows instead of exceeding a server's share. */
+  static final long BUFFER_BYTES = 1L << 30;
+
+  private static final long WINDOW_BYTES = 16 << 20;
+  private static final int RECORD_OVERHEAD_BYTES = 256;
+  private static final int MAX_PRINTED_REJECTIONS = 10;
+
+  private record PendingRecord(InputRecord record, CompletableFuture<?> outcome, long sizeBytes) {}
+
+  private final RowshardClient client;
+  private final RecordReader reader;
+  private final Function<Map<String, String>, Put> converter;
+  private final Path rejectsFile;
+  private final PrintWriter errors;
+  private final Progress progress;
+  private final ArrayDeque<PendingRecord> window = new ArrayDeque<>();
+  private long windowBytes;
+  private long rejectedCount;
+  private @Nullable Writer rejects;
+
+  Importer(
+      RowshardClient client,
+      RecordReader reader,
+      Function<Map<String, String>, Put> converter,
+      Path rejectsFile,
+      PrintWriter errors) {
+    this.client = client;
+    this.reader = reader;
+    this.converter = converter;
+    this.rejectsFile = rejectsFile;
+    this.errors = errors;
+    progress = new Progress(errors, "imported");
+  }
+
+  void importRecords() throws IOException {
+    for (InputRecord record; (record = reader.readRecord()) != null; ) {
+      PendingRecord pending = startWrite(record);
+      window.add(pending);
+      windowBytes += pending.sizeBytes();
+      while (windowBytes > WINDOW_BYTES) {
+        finishOldest();
+      }
+    }
+    while (!window.isEmpty()) {
+      finishOldest();
+    }
+  }
+
+  long getImportedCount() {
+    return progress.getRowCount();
+  }
+
+  long getRejectedCount() {
+    return rejectedCount;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (rejects != null) {
+      rejects.close();
+    }
+  }
+
+  private PendingRecord startWrite(InputRecord record) {
+    Put put;
+    try {
+      put = converter.apply(record.parseFields());
+    } catch (IllegalArgumentException e) {
+      return new PendingRecord(
+          record,
+          CompletableFuture.failedFuture(e),
+          record.formatRejection("").length() + RECORD_OVERHEAD_BYTES);
+    }
+    long sizeBytes = put.getRowKey().length + RECORD_OVERHEAD_BYTES;
+    for (int i = 0; i < put.getColumnCount(); i++) {
+      sizeBytes += put.getColumn(i).length + put.getValue(i).length;
+    }
+    return new PendingRecord(record, client.write(put), sizeBytes);
+  }
+
+  private void finishOldest() throws IOException {
+    PendingRecord pending = window.remove();
+    windowBytes -= pending.sizeBytes();
+    try {
+      pending.outcome().join();
+      progress.countRow();
+    } catch (CompletionException e) {
+      Throwable cause = requireNonNull(e.getCause());
+      String reason = "line " + pending.record().getLineNumber() + ": " + cause.getMessage();
+      if (cause instanceof WriteException failure
+          && failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw new IOException(reason, cause);
+      }
+      reject(pending.record(), reason);
+    }
+  }
+
+  private void reject(InputRecord record, String reason) throws IOException {
+    if (rejects == null) {
+      rejects = Files.newBufferedWriter(rejectsFile);
+      rejects.write(reader.formatRejectionHeader());
+    }
+    rejects.write(record.formatRejection(reason));
+    if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
+      errors.println("rejected " + ByteEncoding.TEXT.display(reason.getBytes(UTF_8)));
+    }
+  }
+}

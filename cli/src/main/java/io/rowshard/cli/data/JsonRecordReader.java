@@ -1,0 +1,94 @@
+package io.rowshard.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads JSON Lines. A value other than a string is kept exactly as written; null means no cell. */
+final class JsonRecordReader implements RecordReader {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private final BufferedReader reader;
+  private long lineNumber;
+  private boolean isFirstRecord = true;
+
+  JsonRecordReader(BufferedReader reader) {
+    this.reader = reader;
+  }
+
+  @Override
+  public @Nullable InputRecord readRecord() throws IOException {
+    for (String line; (line = reader.readLine()) != null; ) {
+      lineNumber++;
+      if (line.isBlank()) {
+        continue;
+      }
+      if (isFirstRecord && (line.strip().startsWith("[") || line.strip().equals("{"))) {
+        throw new IOException(
+            "line "
+                + lineNumber
+                + " starts a JSON array or a multi-line object, but JSON Lines has one object on each line; convert it with jq -c");
+      }
+      isFirstRecord = false;
+      return new Line(lineNumber, line);
+    }
+    return null;
+  }
+
+  @Override
+  public String formatRejectionHeader() {
+    return "";
+  }
+
+  private record Line(long lineNumber, String text) implements InputRecord {
+    @Override
+    public long getLineNumber() {
+      return lineNumber;
+    }
+
+    @Override
+    public Map<String, String> parseFields() {
+      try (JsonParser parser = FACTORY.createParser(text)) {
+        checkArgument(
+            parser.nextToken() == JsonToken.START_OBJECT, "the line is not a JSON object");
+        Map<String, String> fields = new LinkedHashMap<>();
+        for (String name; (name = parser.nextFieldName()) != null; ) {
+          if (parser.nextToken() != JsonToken.VALUE_NULL) {
+            fields.put(name, readValue(parser));
+          }
+        }
+        checkArgument(parser.nextToken() == null, "the line has more than one JSON value");
+        return fields;
+      } catch (JsonProcessingException e) {
+        throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private String readValue(JsonParser parser) throws IOException {
+      if (parser.currentToken().isScalarValue()) {
+        return parser.getText();
+      }
+      int start = (int) parser.currentTokenLocation().getCharOffset();
+      parser.skipChildren();
+      return text.substring(start, (int) parser.currentLocation().getCharOffset());
+    }
+
+    @Override
+    public String formatRejection(String reason) {
+      return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", text)) + "\n";
+    }
+  }
+}

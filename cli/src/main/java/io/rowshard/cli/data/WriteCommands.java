@@ -1,0 +1,173 @@
+package io.rowshard.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.rowshard.client.Append;
+import io.rowshard.client.Delete;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rowshard put}, {@code increment}, {@code append} and {@code delete}. */
+public final class WriteCommands {
+  private static final String IDEMPOTENCY_KEY_DESCRIPTION =
+      "Makes the command safe to repeat: it takes effect once for this key.";
+
+  private WriteCommands() {}
+
+  /** Writes one mutation and waits for its outcome. */
+  private abstract static class WriteCommand extends DataCommand {
+    @Parameters(index = "1", paramLabel = "KEY")
+    private String key = "";
+
+    abstract Mutation createMutation(byte[] rowKey);
+
+    void printResult(WriteResult result) {
+      output.printResult("saved", Map.of("status", WriteStatus.SAVED));
+    }
+
+    @Override
+    public Integer call() {
+      Mutation mutation = createMutation(keys.parseArgument(key));
+      CompletableFuture<WriteResult> result;
+      try (RowshardClient client = clientOptions.connect()) {
+        result = client.write(mutation);
+        client.flush();
+      } catch (FlushException e) {
+        WriteException failure = e.getFailures().get(0);
+        if (output.isJson()) {
+          output.printResult(
+              "", Output.createObject("status", failure.getStatus(), "code", failure.getCode()));
+        }
+        output.getErrorWriter().println("error: " + failure.getMessage());
+        return failure.getStatus() == WriteStatus.UNKNOWN ? EXIT_OUTCOME_UNKNOWN : 1;
+      }
+      printResult(result.join());
+      return 0;
+    }
+
+    final byte[] parseColumn(String column) {
+      return cells.columnEncoding.parseArgument("column", column);
+    }
+
+    final byte[] parseValue(String column, String value) {
+      ByteEncoding.TEXT.parseArgument("the value of column '" + column + "'", value);
+      return cells.parseValue(column, value);
+    }
+
+    /** Passes the two sides of each {@code COLUMN=VALUE} argument to {@code consumer}. */
+    static void splitAssignments(List<String> assignments, BiConsumer<String, String> consumer) {
+      for (String assignment : assignments) {
+        int separator = assignment.indexOf('=');
+        checkArgument(separator >= 0, "'%s' must have the form COLUMN=VALUE", assignment);
+        consumer.accept(assignment.substring(0, separator), assignment.substring(separator + 1));
+      }
+    }
+  }
+
+  /** Sets cells. */
+  @Command(name = "put", description = "Sets cells of a row.")
+  public static final class PutCommand extends WriteCommand {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=VALUE")
+    private List<String> assignments = new ArrayList<>();
+
+    @Override
+    Mutation createMutation(byte[] rowKey) {
+      Put put = new Put(table, rowKey);
+      splitAssignments(
+          assignments, (column, value) -> put.add(parseColumn(column), parseValue(column, value)));
+      return put;
+    }
+  }
+
+  /** Adds to counters. */
+  @Command(name = "increment", description = "Adds to counters and prints their new values.")
+  public static final class IncrementCommand extends WriteCommand {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=DELTA")
+    private List<String> assignments = new ArrayList<>();
+
+    @Option(
+        names = "--idempotency-key",
+        paramLabel = "TEXT",
+        description = IDEMPOTENCY_KEY_DESCRIPTION)
+    private @Nullable String idempotencyKey;
+
+    @Override
+    Mutation createMutation(byte[] rowKey) {
+      Increment increment = new Increment(table, rowKey);
+      splitAssignments(
+          assignments,
+          (column, delta) ->
+              increment.add(parseColumn(column), CellFormat.parseInteger(column, delta)));
+      return idempotencyKey == null
+          ? increment
+          : increment.idempotencyKey(
+              ByteEncoding.TEXT.parseArgument("--idempotency-key", idempotencyKey));
+    }
+
+    @Override
+    void printResult(WriteResult result) {
+      Map<String, Long> values = new LinkedHashMap<>();
+      splitAssignments(
+          assignments, (column, delta) -> values.put(column, result.getLong(parseColumn(column))));
+      output.printResult(
+          values.entrySet().stream().map(String::valueOf).collect(Collectors.joining("\n")),
+          Output.createObject("status", WriteStatus.SAVED, "counters", values));
+    }
+  }
+
+  /** Appends to cells. */
+  @Command(name = "append", description = "Appends to cells of a row.")
+  public static final class AppendCommand extends WriteCommand {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=SUFFIX")
+    private List<String> assignments = new ArrayList<>();
+
+    @Option(
+        names = "--idempotency-key",
+        paramLabel = "TEXT",
+        description = IDEMPOTENCY_KEY_DESCRIPTION)
+    private @Nullable String idempotencyKey;
+
+    @Override
+    Mutation createMutation(byte[] rowKey) {
+      Append append = new Append(table, rowKey);
+      splitAssignments(
+          assignments,
+          (column, suffix) -> append.add(parseColumn(column), parseValue(column, suffix)));
+      return idempotencyKey == null
+          ? append
+          : append.idempotencyKey(
+              ByteEncoding.TEXT.parseArgument("--idempotency-key", idempotencyKey));
+    }
+  }
+
+  /** Deletes a row or cells. */
+  @Command(name = "delete", description = "Deletes a row, or only the given columns.")
+  public static final class DeleteCommand extends WriteCommand {
+    @Parameters(index = "2..*", paramLabel = "COLUMN")
+    private List<String> columns = new ArrayList<>();
+
+    @Override
+    Mutation createMutation(byte[] rowKey) {
+      Delete delete = new Delete(table, rowKey);
+      columns.forEach(column -> delete.add(parseColumn(column)));
+      return delete;
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.rowshard.cli;
+
+import static io.rowshard.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The data and administration commands, the status page and the example, on one real cluster. */
+@Timeout(300)
+final class ClientCommandsTest {
+  private static final String CLEAN_CSV = "key,city,note\r\nt1,Zürich,\"a,b\"\r\nt2,Oslo,\r\n";
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static int tableCount;
+
+  private final String table = "table-" + tableCount++;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        TestPorts.buildCluster(LocalCluster.builder(directory.resolve("cluster")).serverCount(4));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    runSuccessfully("table", "create", table, "--split", "m");
+  }
+
+  @Test
+  void rowsAreWrittenAndRead() {
+    runSuccessfully("put", table, "truck", "plate=Ü=1", "color=\u001b[31m");
+    runSuccessfully("append", table, "truck", "plate=2");
+    for (int i = 0; i < 2; i++) {
+      assertThat(runSuccessfully("increment", table, "truck", "km=-5", "--idempotency-key", "trip"))
+          .isEqualTo("km=-5\n");
+    }
+
+    assertThat(runSuccessfully("get", table, "truck", "--counter", "km"))
+        .isEqualTo("truck\tcolor\t\\x1b[31m\ntruck\tkm\t-5\ntruck\tplate\tÜ=12\n");
+    runSuccessfully("delete", table, "truck", "color");
+    assertThat(runSuccessfully("scan", table, "--prefix", "tr", "--json"))
+        .isEqualTo(
+            "{\"key\":\"truck\",\"cells\":{\"km\":{\"base64\":\"//////////s=\"},\"plate\":\"Ü=12\"}}\n");
+    assertFailure(run("increment", table, "truck", "plate=1"), 1, "NOT_APPLIED");
+    runSuccessfully("delete", table, "747275636b", "--key-encoding", "hex");
+    assertFailure(run("get", table, "truck"), 3, "has no row truck");
+  }
+
+  @Test
+  void errorsNameTheirCause() {
+    assertFailure(run("get", "absent", "k"), 1, "table 'absent' does not exist");
+    assertFailure(run("put", table, "k", "value"), 2, "COLUMN=VALUE");
+    assertFailure(run("increment", table, "k", "n=1.5"), 2, "'1.5' of counter 'n'");
+    assertFailure(run("get", table, "zz", "--key-encoding", "hex"), 2, "'zz' is not valid hex");
+    assertFailure(run("table", "create", table), 1, table);
+    assertFailure(run("table", "drop", table), 2, "--yes");
+    assertFailure(run("drain", "127.0.0.1:1"), 1, "no server at 127.0.0.1:1");
+    assertFailure(run("status", "--timeout", "soon"), 2, "'soon'");
+  }
+
+  @Test
+  void tablesAndRangesAreAdministered() {
+    String server = cluster.getServers().get(3).getAddress().toString();
+    runSuccessfully("put", table, "x", "c=v");
+    runSuccessfully("table", "alter", table, "--time-to-live", "30d");
+    runSuccessfully("table", "grant", table, "worker", "read", "write");
+    runSuccessfully("table", "revoke", table, "worker", "read");
+    runSuccessfully("table", "flush", table);
+    runSuccessfully("range", "split", table, "t");
+    runSuccessfully("range", "move", table, "x", server);
+
+    assertThat(runSuccessfully("table", "list"))
+        .containsPattern(table + " +30d +1d +worker=\\[WRITE]");
+    assertThat(runSuccessfully("range", "list", table))
+        .containsPattern("\nt +\\(last\\) +" + server);
+    runSuccessfully("drain", server);
+    assertThat(run("status").output()).containsPattern(server + " +draining +0 ");
+    runSuccessfully("undrain", server);
+    assertThat(runSuccessfully("get", table, "x")).isEqualTo("x\tc\tv\n");
+    runSuccessfully("table", "drop", table, "--yes");
+    assertThat(runSuccessfully("table", "list", "--json")).doesNotContain('"' + table + '"');
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CLEAN_CSV,
+        "\uFEFFsep=;\nFleet report;;\n\n Key ;city;note;\nt1;Zürich;a,b;\n;;;\nt2;Oslo;;\n",
+        "note\tkey\tcity\r\"a,b\"\tt1\tZürich\r\tt2\tOslo",
+      })
+  void spreadsheetFilesGiveTheCleanResult(String content) throws IOException {
+    assertThat(runSuccessfully("import", table, writeFile("in.csv", content)))
+        .isEqualTo("imported 2 rows\n");
+
+    assertThat(runSuccessfully("export", table, "-", "--format", "csv")).isEqualTo(CLEAN_CSV);
+  }
+
+  @Test
+  void unreadableFilesNameTheCause() throws IOException {
+    Path latin = Files.write(directory.resolve("latin.csv"), CLEAN_CSV.getBytes(ISO_8859_1));
+
+    assertFailure(run("import", table, latin), 1, "--charset");
+    assertFailure(run("import", table, writeFile("id.csv", "id,a\n1,2\n")), 1, "--key-column");
+    assertFailure(
+        run("import", table, writeFile("twice.csv", "key,a,a\n1,2,3\n")),
+        1,
+        "two columns named 'a'");
+    assertFailure(run("import", table, writeFile("array.json", "[{\"key\":1}]")), 1, "JSON array");
+    assertFailure(run("import", "absent", writeFile("in.csv", CLEAN_CSV)), 1, "does not exist");
+    runSuccessfully("import", table, latin, "--charset", "windows-1252");
+    assertThat(runSuccessfully("get", table, "t1")).contains("Zürich");
+  }
+
+  @Test
+  void rejectedRowsCanBeCorrectedAndImportedAgain() throws IOException {
+    Path input =
+        writeFile("mixed.csv", "key,n\na,1\nb,1.5\n,2\nc,3,4\n" + "k".repeat(5_000) + ",5\n");
+
+    CommandResult result = run("import", table, input, "--counter", "n");
+
+    assertFailure(result, 4, "line 3: value '1.5' of counter 'n'");
+    assertThat(result.output()).startsWith("imported 1 rows; rejected 4");
+    String rejects = Files.readString(Path.of(input + ".rejected.csv"));
+    assertThat(rejects).contains("line 4: the key field", "line 5: field 3", "line 6: NOT_APPLIED");
+    Path corrected = writeFile("corrected.csv", rejects.replace(",b,1.5", ",b,15"));
+    assertThat(run("import", table, corrected, "--counter", "n").output())
+        .startsWith("imported 1 rows");
+    assertThat(runSuccessfully("scan", table, "--counter", "n")).isEqualTo("a\tn\t1\nb\tn\t15\n");
+  }
+
+  @Test
+  void jsonValuesKeepTheirSpelling() throws IOException {
+    Path input =
+        writeFile(
+            "in.jsonl", "{\"key\":7,\"a\":1.50,\"b\":{\"c\": [1e3]},\"d\":null}\n\n{\"key\":\n");
+
+    assertFailure(run("import", table, input), 4, "line 3: invalid JSON");
+
+    assertThat(runSuccessfully("scan", table)).isEqualTo("7\ta\t1.50\n7\tb\t{\"c\": [1e3]}\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void exportRoundTripsAndHoldsNoFormula(String format) throws IOException {
+    runSuccessfully("put", table, "@key", "a==1+1", "b='=quoted", "c=-5", "d= two\nlines ", "e=-x");
+    runSuccessfully("increment", table, "@key", "n=7");
+    Path file = directory.resolve("out." + format);
+
+    assertFailure(run("export", table, file), 2, "--counter n");
+    assertThat(file).doesNotExist();
+    runSuccessfully("export", table, file, "--counter", "n");
+    assertFailure(run("export", table, file), 2, "--overwrite");
+
+    if (format.equals("csv")) {
+      assertThat(Files.readString(file))
+          .startsWith("\uFEFFkey,")
+          .contains("'@key,'=1+1,''=quoted,-5,", ",'-x,7");
+    }
+    runSuccessfully("table", "create", table + "-copy");
+    runSuccessfully("import", table + "-copy", file, "--counter", "n");
+    assertThat(runSuccessfully("scan", table + "-copy")).isEqualTo(runSuccessfully("scan", table));
+  }
+
+  @Test
+  void everyNodeServesTheStatusPage() throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      assertThat(fetchPage(node, "/status")).contains("<title>Rowshard status</title>");
+      JsonNode status = new ObjectMapper().readTree(fetchPage(node, "/status.json"));
+      assertThat(status.get("servers")).hasSize(4);
+      assertThat(status.get("tables")).extracting(JsonNode::asText).contains(table);
+    }
+  }
+
+  @Test
+  void billingExampleBillsOnceAcrossACrash() throws Exception {
+    assertThat(runExample("--crash")).contains("starting at offset 0", "crashing");
+    assertThat(runExample(""))
+        .contains("starting at offset 4000", "billed 39994 cents, expected 39994");
+  }
+
+  private static String runExample(String flag) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                "../examples/BillingWorker.java",
+                cluster.getBootstrapServers(),
+                flag)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    process.waitFor();
+    return output;
+  }
+
+  private static String fetchPage(LocalNode node, String path) throws IOException {
+    URI uri = URI.create("http://127.0.0.1:" + Iterables.getLast(node.getPorts()) + path);
+    try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static Path writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content);
+  }
+
+  private static CommandResult run(Object... arguments) {
+    return runCommand(
+        Stream.concat(
+                Arrays.stream(arguments),
+                Stream.of("--bootstrap-servers", cluster.getBootstrapServers()))
+            .toArray());
+  }
+
+  private static String runSuccessfully(Object... arguments) {
+    CommandResult result = run(arguments);
+    assertThat(result.exitCode()).as(result.error()).isZero();
+    return result.output();
+  }
+
+  private static void assertFailure(
+      CommandResult result, int expectedExitCode, String expectedCause) {
+    assertThat(result.error()).contains(expectedCause).doesNotContain("Exception");
+    assertThat(result.exitCode()).as(result.error()).isEqualTo(expectedExitCode);
+  }
+}
