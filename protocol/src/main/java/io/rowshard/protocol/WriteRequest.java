@@ -54,6 +54,11 @@ public final class WriteRequest {
     target.writeLong(rangeId).writeInt(epoch).writeInt(unknownCount).writeInt(mutationCount);
   }
 
+  /** Returns whether a request is a write that is not urgent. */
+  public static boolean isDeferrable(int methodId, byte firstBodyByte) {
+    return methodId == Methods.WRITE.id() && firstBodyByte == 0;
+  }
+
   private static void checkFraming(ByteBuf body) throws IOException {
     int endOffset = body.writerIndex();
     int offset = body.readerIndex() + HEADER_BYTES;

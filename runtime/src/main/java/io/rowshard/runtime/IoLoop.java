@@ -5,7 +5,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Netty loop that polls its sockets between one generation of tasks and the next. Netty's own
@@ -15,6 +18,8 @@ final class IoLoop extends SingleThreadIoEventLoop {
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> currentTasks = new ArrayDeque<>();
   private final Consumer<Throwable> failureHandler;
+  private LongSupplier pollDelayNanos = () -> 0;
+  private volatile @Nullable Thread sleepingThread;
 
   IoLoop(String threadName, Consumer<Throwable> failureHandler) {
     super(null, new DefaultThreadFactory(threadName, true), Transport.createHandlerFactory());
@@ -33,8 +38,21 @@ final class IoLoop extends SingleThreadIoEventLoop {
     }
     submittedTasks.add(task);
     if (!inEventLoop()) {
-      wakeup(false);
+      Thread sleeping = sleepingThread;
+      if (sleeping != null) {
+        LockSupport.unpark(sleeping);
+      } else {
+        wakeup(false);
+      }
     }
+  }
+
+  /**
+   * Makes the loop sleep instead of polling while {@code delayNanos} is positive. Tasks still run
+   * at once. Call this on the loop.
+   */
+  void setPollDelay(LongSupplier delayNanos) {
+    pollDelayNanos = delayNanos;
   }
 
   /** Runs {@code task} now and reports any exception to the failure handler. */
@@ -53,7 +71,17 @@ final class IoLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    int eventCount = super.runIo();
+    int eventCount = 0;
+    long delayNanos = pollDelayNanos.getAsLong();
+    if (delayNanos <= 0) {
+      eventCount = super.runIo();
+    } else {
+      sleepingThread = Thread.currentThread();
+      if (!hasTasks()) {
+        LockSupport.parkNanos(delayNanos);
+      }
+      sleepingThread = null;
+    }
     for (Runnable task; (task = submittedTasks.poll()) != null; ) {
       currentTasks.add(task);
     }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,13 +28,16 @@ final class NettyEventLoop implements EventLoop {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  private final String threadName;
   private final IoLoop ioLoop;
+  private final List<SocketRelay> relays = new ArrayList<>();
   private final Consumer<Throwable> abortHandler;
   private final Map<Pool, WorkerPool> pools = new EnumMap<>(Pool.class);
   private final WorkerPool resolverPool;
   private final RandomGenerator random = createRandom();
 
   NettyEventLoop(String threadName, Consumer<Throwable> abortHandler) {
+    this.threadName = threadName;
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {
       String poolName = threadName + "-" + pool.name().toLowerCase(Locale.ROOT);
@@ -58,6 +63,13 @@ final class NettyEventLoop implements EventLoop {
     SplittableRandom first = new SplittableRandom(seeds.nextLong());
     SplittableRandom second = new SplittableRandom(seeds.nextLong());
     return () -> first.nextLong() ^ second.nextLong();
+  }
+
+  /** Starts a relay that ends with this loop. Call this on the loop. */
+  SocketRelay startRelay() {
+    SocketRelay relay = new SocketRelay(threadName + "-relay", this);
+    relays.add(relay);
+    return relay;
   }
 
   IoLoop getIoLoop() {
@@ -124,6 +136,7 @@ final class NettyEventLoop implements EventLoop {
   void close() {
     execute(
         () -> {
+          relays.forEach(relay -> relay.getLoop().close());
           pools.values().forEach(WorkerPool::close);
           resolverPool.close();
           ioLoop.shutdownGracefully(0, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

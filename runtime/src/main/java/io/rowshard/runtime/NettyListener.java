@@ -11,11 +11,10 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,27 +26,23 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
 
   private final EventLoop eventLoop;
   private final ServerSocketChannel channel;
-  private final Function<SocketChannel, NettyConnection> connectionFactory;
-  private final Set<NettyConnection> connections = new HashSet<>();
+  private final Consumer<SocketChannel> socketAcceptor;
+  private final Set<SocketChannel> sockets = ConcurrentHashMap.newKeySet();
 
   private NettyListener(
-      EventLoop eventLoop,
-      ServerSocketChannel channel,
-      Function<SocketChannel, NettyConnection> connectionFactory) {
+      EventLoop eventLoop, ServerSocketChannel channel, Consumer<SocketChannel> socketAcceptor) {
     this.eventLoop = eventLoop;
     this.channel = channel;
-    this.connectionFactory = connectionFactory;
+    this.socketAcceptor = socketAcceptor;
   }
 
   static NettyListener bind(
-      NettyEventLoop eventLoop,
-      Address address,
-      Function<SocketChannel, NettyConnection> connectionFactory)
+      NettyEventLoop eventLoop, Address address, Consumer<SocketChannel> socketAcceptor)
       throws IOException {
     checkState(eventLoop.getIoLoop().inEventLoop(), "listen() must be called on the event loop");
     InetAddress host = InetAddress.getByName(address.host());
     ServerSocketChannel channel = Transport.createServerSocket(host);
-    NettyListener listener = new NettyListener(eventLoop, channel, connectionFactory);
+    NettyListener listener = new NettyListener(eventLoop, channel, socketAcceptor);
     channel.config().setReuseAddress(true);
     channel.pipeline().addLast(listener);
     // On the loop's own thread, both operations complete before they return.
@@ -66,9 +61,17 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     SocketChannel socket = (SocketChannel) message;
-    NettyConnection connection = connectionFactory.apply(socket);
-    connections.add(connection);
-    socket.closeFuture().addListener(unused -> connections.remove(connection));
+    sockets.add(socket);
+    socket
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelUnregistered(ChannelHandlerContext socketContext) {
+                sockets.remove(socket);
+              }
+            });
+    socketAcceptor.accept(socket);
   }
 
   @Override
@@ -86,8 +89,6 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   @Override
   public void close() {
     channel.close();
-    for (NettyConnection connection : List.copyOf(connections)) {
-      connection.fail(new IOException("the listener was closed"));
-    }
+    sockets.stream().filter(SocketChannel::isRegistered).forEach(SocketChannel::close);
   }
 }

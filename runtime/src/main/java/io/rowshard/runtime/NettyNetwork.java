@@ -1,5 +1,7 @@
 package io.rowshard.runtime;
 
+import com.google.common.collect.Iterators;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -10,7 +12,12 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +47,10 @@ final class NettyNetwork implements Network {
    */
   private static final RecvByteBufAllocator RECEIVE_BUFFERS =
       new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 512 << 10).maxMessagesPerRead(4);
+
+  /** One relay handles about 70,000 requests per second. Each further one adds wake-ups. */
+  private static final int RELAY_COUNT =
+      Integer.getInteger("relays", Runtime.getRuntime().availableProcessors() >= 8 ? 2 : 1);
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsCredentials credentials;
@@ -99,19 +110,41 @@ final class NettyNetwork implements Network {
   public Listener listen(
       Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
       throws IOException {
+    return NettyListener.bind(eventLoop, address, createSocketAcceptor(maxFrameBytes, acceptor));
+  }
+
+  @Override
+  public Listener listenForClients(
+      Address address,
+      int maxFrameBytes,
+      Predicate<ByteBuf> isDeferrable,
+      Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    if (Integer.getInteger("relays", 1) == 0) {
+      return listen(address, maxFrameBytes, acceptor);
+    }
+    List<Consumer<SocketChannel>> relayAcceptors = new ArrayList<>();
+    for (int i = 0; i < RELAY_COUNT; i++) {
+      SocketRelay relay = eventLoop.startRelay();
+      Consumer<SocketChannel> relayAcceptor =
+          new NettyNetwork(relay.getLoop(), credentials)
+              .createSocketAcceptor(
+                  maxFrameBytes, socket -> relay.relay(socket, isDeferrable, acceptor));
+      relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
+    }
+    Iterator<Consumer<SocketChannel>> rotation = Iterators.cycle(relayAcceptors);
+    return NettyListener.bind(eventLoop, address, channel -> rotation.next().accept(channel));
+  }
+
+  private Consumer<SocketChannel> createSocketAcceptor(
+      int maxFrameBytes, Function<Connection, Connection.Handler> acceptor) {
     FrameReader.Budget budget = new FrameReader.Budget(Math.max(16 << 20, 4L * maxFrameBytes));
-    return NettyListener.bind(
-        eventLoop,
-        address,
-        channel -> {
-          NettyConnection connection =
-              new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor);
-          if (credentials != null) {
-            channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
-          }
-          register(channel, connection);
-          return connection;
-        });
+    return channel -> {
+      if (credentials != null) {
+        channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
+      }
+      register(channel, new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor));
+    };
   }
 
   private void register(SocketChannel channel, NettyConnection connection) {

@@ -1,8 +1,10 @@
 package io.rowshard.runtime;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Length-delimited frames over TCP. Confined to one {@link EventLoop}, as are all callbacks. */
 public interface Network {
@@ -28,6 +30,20 @@ public interface Network {
   Listener listen(
       Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
       throws IOException;
+
+  /**
+   * As {@link #listen}, for a port with thousands of connections. A frame that {@code isDeferrable}
+   * accepts may be delivered a few milliseconds late, together with others. The predicate runs on
+   * any thread, and must not change the frame.
+   */
+  default Listener listenForClients(
+      Address address,
+      int maxFrameBytes,
+      Predicate<ByteBuf> isDeferrable,
+      Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    return listen(address, maxFrameBytes, acceptor);
+  }
 
   /** Returns the thread-safe allocator of frames and other short-lived buffers. */
   ByteBufAllocator getAllocator();

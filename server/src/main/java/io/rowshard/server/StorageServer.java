@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.WriteRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
@@ -89,8 +90,10 @@ public final class StorageServer {
 
     peerRpc.listen(
         new Address(config.listenHost(), config.peerAddress().port()), Network.MAX_FRAME_BYTES);
-    clientRpc.listen(
-        new Address(config.listenHost(), config.clientAddress().port()), Limits.MAX_FRAME_BYTES);
+    clientRpc.listenForClients(
+        new Address(config.listenHost(), config.clientAddress().port()),
+        Limits.MAX_FRAME_BYTES,
+        WriteRequest::isDeferrable);
     membership.register();
     return server;
   }

@@ -25,6 +25,13 @@ final class Frames {
     return frame.setInt(0, frame.readableBytes() - Connection.LENGTH_BYTES);
   }
 
+  static boolean isDeferrable(ByteBuf frame, RpcServer.DeferralRule rule) {
+    int bodyOffset = frame.readerIndex() + HEADER_BYTES - Connection.LENGTH_BYTES;
+    return bodyOffset < frame.writerIndex()
+        && rule.isDeferrable(
+            frame.getUnsignedByte(frame.readerIndex() + 1), frame.getByte(bodyOffset));
+  }
+
   /** Checks the version and returns the tag. The call ID is next. */
   static int readTag(ByteBuf frame) throws IOException {
     int version = frame.readUnsignedByte();

@@ -25,6 +25,11 @@ public final class RpcServer {
     void handle(Q request, Responder<R> responder);
   }
 
+  /** Tells, on any thread, whether nobody waits for a request, from the first byte of its body. */
+  public interface DeferralRule {
+    boolean isDeferrable(int methodId, byte firstBodyByte);
+  }
+
   private record Binding<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
 
   private final Network network;
@@ -44,6 +49,15 @@ public final class RpcServer {
 
   public Network.Listener listen(Address address, int maxFrameBytes) throws IOException {
     return network.listen(address, maxFrameBytes, Peer::new);
+  }
+
+  /**
+   * Listens for thousands of clients, whose deferrable requests may be dispatched a little late.
+   */
+  public Network.Listener listenForClients(Address address, int maxFrameBytes, DeferralRule rule)
+      throws IOException {
+    return network.listenForClients(
+        address, maxFrameBytes, frame -> Frames.isDeferrable(frame, rule), Peer::new);
   }
 
   /** One accepted connection. */

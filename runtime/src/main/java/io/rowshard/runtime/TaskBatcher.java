@@ -1,0 +1,34 @@
+package io.rowshard.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Passes the tasks of one iteration of a loop to another loop, in order, with one wake-up. */
+final class TaskBatcher {
+  private final EventLoop source;
+  private final EventLoop target;
+  private List<Runnable> tasks = new ArrayList<>();
+
+  TaskBatcher(EventLoop source, EventLoop target) {
+    this.source = source;
+    this.target = target;
+  }
+
+  /** Adds a task. Call this on the source loop. */
+  void add(Runnable task) {
+    if (tasks.isEmpty()) {
+      source.execute(this::transfer);
+    }
+    tasks.add(task);
+  }
+
+  boolean isEmpty() {
+    return tasks.isEmpty();
+  }
+
+  private void transfer() {
+    List<Runnable> batch = tasks;
+    tasks = new ArrayList<>(batch.size());
+    target.execute(() -> batch.forEach(Runnable::run));
+  }
+}
