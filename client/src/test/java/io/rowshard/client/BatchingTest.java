@@ -32,7 +32,7 @@ class BatchingTest {
     var otherServer = client.write(createPut("b1", "z"));
 
     assertThat(test.measureWait(CompletableFuture.allOf(first, otherTable)))
-        .isBetween(ofMillis(49), ofMillis(55));
+        .isBetween(ofMillis(16), ofMillis(22)); // A sixth of the linger is left to the server.
     assertThat(test.measureWait(otherServer)).isBetween(ofMillis(145), ofMillis(155));
     assertThat(test.getServer(0).requests).extracting(ReceivedRequest::rowCount).containsExactly(2);
     assertThat(test.getServer(0).requests).noneMatch(ReceivedRequest::isUrgent);

@@ -113,7 +113,7 @@ final class FakeServer {
     if (dropsRequests) {
       return;
     }
-    boolean isUrgent = request.readBoolean();
+    boolean isUrgent = request.readUnsignedShort() == 0;
     long sessionId = request.skipBytes(Long.BYTES).readLong();
     List<Answer> answers = new ArrayList<>();
     while (request.isReadable()) {

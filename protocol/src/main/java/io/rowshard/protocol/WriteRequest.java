@@ -8,17 +8,19 @@ import java.io.IOException;
  * The flat encoding of a multi-row write.
  *
  * <pre>
- * request: urgent:u8  sessionHigh:u64  sessionLow:u64  batch*
+ * request: maxDelayMicros:u16  sessionHigh:u64  sessionLow:u64  batch*
  * batch:   rangeId:u64  epoch:u32  unknownCount:u32  mutationCount:u32
  *          unknownSequence:u64*  mutation+
  * </pre>
  *
  * A batch holds a prefix of the session's unresolved mutations for one range, in sequence order. It
  * acknowledges the outcome of every lower sequence, except the ascending {@code unknownSequence}
- * list. An urgent request does not wait for the log's group interval.
+ * list. The server may delay the request by {@code maxDelayMicros}, so that it shares a log sync
+ * with others.
  */
 public final class WriteRequest {
-  public static final int HEADER_BYTES = 17;
+  public static final int HEADER_BYTES = 18;
+  public static final int MAX_DELAY_MICROS = 50_000;
   public static final int BATCH_HEADER_BYTES = 20;
 
   /** Encodes a body unchanged, and checks its framing when decoding. */
@@ -44,19 +46,14 @@ public final class WriteRequest {
   private WriteRequest() {}
 
   public static void writeHeader(
-      ByteBuf target, boolean urgent, long sessionHigh, long sessionLow) {
-    target.writeBoolean(urgent).writeLong(sessionHigh).writeLong(sessionLow);
+      ByteBuf target, int maxDelayMicros, long sessionHigh, long sessionLow) {
+    target.writeShort(maxDelayMicros).writeLong(sessionHigh).writeLong(sessionLow);
   }
 
   /** Appends a batch's header. The caller appends the unknown sequences and the mutations. */
   public static void writeBatchHeader(
       ByteBuf target, long rangeId, int epoch, int unknownCount, int mutationCount) {
     target.writeLong(rangeId).writeInt(epoch).writeInt(unknownCount).writeInt(mutationCount);
-  }
-
-  /** Returns whether a request is a write that is not urgent. */
-  public static boolean isDeferrable(int methodId, byte firstBodyByte) {
-    return methodId == Methods.WRITE.id() && firstBodyByte == 0;
   }
 
   private static void checkFraming(ByteBuf body) throws IOException {

@@ -23,7 +23,7 @@ final class WriteRequestTest {
           .writeZero(3);
     }
     ByteBuf request = Unpooled.buffer();
-    WriteRequest.writeHeader(request, false, 1, 2);
+    WriteRequest.writeHeader(request, 0, 1, 2);
     WriteRequest.writeBatchHeader(request, 7, 1, 1, 2);
     request.writeLong(1);
     for (long sequence = 2; sequence <= 3; sequence++) {

@@ -71,17 +71,16 @@ final class IoLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    int eventCount = 0;
     long delayNanos = pollDelayNanos.getAsLong();
-    if (delayNanos <= 0) {
-      eventCount = super.runIo();
-    } else {
+    if (delayNanos > 0) {
       sleepingThread = Thread.currentThread();
       if (!hasTasks()) {
         LockSupport.parkNanos(delayNanos);
       }
       sleepingThread = null;
+      delayNanos = pollDelayNanos.getAsLong();
     }
+    int eventCount = delayNanos > 0 ? 0 : super.runIo();
     for (Runnable task; (task = submittedTasks.poll()) != null; ) {
       currentTasks.add(task);
     }

@@ -17,7 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +117,7 @@ final class NettyNetwork implements Network {
   public Listener listenForClients(
       Address address,
       int maxFrameBytes,
-      Predicate<ByteBuf> isDeferrable,
+      ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
     if (Integer.getInteger("relays", 1) == 0) {
@@ -129,7 +129,7 @@ final class NettyNetwork implements Network {
       Consumer<SocketChannel> relayAcceptor =
           new NettyNetwork(relay.getLoop(), credentials)
               .createSocketAcceptor(
-                  maxFrameBytes, socket -> relay.relay(socket, isDeferrable, acceptor));
+                  maxFrameBytes, socket -> relay.relay(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
     }
     Iterator<Consumer<SocketChannel>> rotation = Iterators.cycle(relayAcceptors);

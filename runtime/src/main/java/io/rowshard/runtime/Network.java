@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Length-delimited frames over TCP. Confined to one {@link EventLoop}, as are all callbacks. */
 public interface Network {
@@ -32,14 +32,14 @@ public interface Network {
       throws IOException;
 
   /**
-   * As {@link #listen}, for a port with thousands of connections. A frame that {@code isDeferrable}
-   * accepts may be delivered a few milliseconds late, together with others. The predicate runs on
-   * any thread, and must not change the frame.
+   * As {@link #listen}, for a port with thousands of connections. A frame may be delivered as much
+   * as {@code maxDelayNanos} late, together with others, but never after a later frame of its
+   * connection. That function runs on any thread, and must not change the frame.
    */
   default Listener listenForClients(
       Address address,
       int maxFrameBytes,
-      Predicate<ByteBuf> isDeferrable,
+      ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
     return listen(address, maxFrameBytes, acceptor);

@@ -3,34 +3,44 @@ package io.rowshard.runtime;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that makes the system calls of accepted connections for a state machine's loop, and
  * exchanges their frames with that loop in batches.
  *
- * <p>A wake-up costs as much CPU as a small request. While nearly all frames are deferrable, the
- * relay therefore polls its sockets at a fixed interval instead of waking for each frame, as a
- * network card moderates its interrupts. Under any other traffic it adds no delay.
+ * <p>A wake-up with cold caches costs more CPU than a small request. The relay therefore holds
+ * frames that permit a delay, and delivers them together at multiples of that delay, at the same
+ * time as other relays. While nearly all frames permit one, it also polls its sockets at an
+ * interval instead of waking for each frame, as a network card moderates its interrupts. Under any
+ * other traffic it adds no delay.
  */
 final class SocketRelay {
-  private static final long POLL_INTERVAL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("poll", 2500));
+  private static final long MAX_POLL_INTERVAL_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(Long.getLong("poll", 3000));
   private static final double MIN_DEFERRABLE_SHARE = 0.9;
-  private static final double SHARE_SMOOTHING = 1.0 / 64;
+  private static final double SHARE_SMOOTHING = 1.0 / 256;
+
+  /** Smaller frames are copied, which keeps the read buffer in the CPU's cache, and may be held. */
+  private static final int SMALL_FRAME_BYTES = 16 << 10;
+
+  private static final int MAX_HELD_FRAME_COUNT = 512;
 
   /** Above this many undelivered bytes, polling pauses and TCP pushes back on the senders. */
   private static final long MAX_INBOUND_BYTES = 16 << 20;
 
+  private static final int FRAME_OVERHEAD_BYTES = 256;
   private static final long FULL_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-
-  /** What a retained frame pins at least: the buffer that it was read into. */
-  private static final int FRAME_OVERHEAD_BYTES = 16 << 10;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final NettyEventLoop relayLoop;
   private final TaskBatcher toOwner;
@@ -38,11 +48,14 @@ final class SocketRelay {
   private final AtomicLong inboundBytes = new AtomicLong();
 
   // Confined to the relay's thread.
+  private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private long releaseCount;
+  private long releaseNanos = NEVER;
+  private EventLoop.@Nullable Timer releaseTimer;
   private double deferrableShare;
   private long nextPollNanos;
 
   SocketRelay(String threadName, EventLoop owner) {
-
     relayLoop = new NettyEventLoop(threadName, owner::abort);
     toOwner = new TaskBatcher(relayLoop, owner);
     toRelay = new TaskBatcher(owner, relayLoop);
@@ -58,48 +71,96 @@ final class SocketRelay {
    */
   Connection.Handler relay(
       Connection socket,
-      Predicate<ByteBuf> isDeferrable,
+      ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor) {
     RelayedConnection connection = new RelayedConnection(socket);
     toOwner.add(() -> connection.open(acceptor));
     return new Connection.Handler() {
+      /** Equals {@link #releaseCount} while a frame of this connection is held. */
+      private long heldReleaseCount = -1;
+
       @Override
       public void onFrame(ByteBuf frame) {
-        recordFrame(isDeferrable.test(frame));
-        int chargedBytes = FRAME_OVERHEAD_BYTES + frame.readableBytes();
-        inboundBytes.addAndGet(chargedBytes);
-        frame.retain();
-        toOwner.add(
-            () -> {
-              try {
-                connection.deliver(frame);
-              } finally {
-                frame.release();
-                inboundBytes.addAndGet(-chargedBytes);
-              }
-            });
+        boolean small = frame.readableBytes() <= SMALL_FRAME_BYTES;
+        long delayNanos = small ? maxDelayNanos.applyAsLong(frame) : 0;
+        Runnable delivery =
+            createDelivery(
+                connection,
+                small ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)) : frame.retain());
+        deferrableShare += (Long.signum(delayNanos) - deferrableShare) * SHARE_SMOOTHING;
+        if (delayNanos > 0) {
+          heldReleaseCount = releaseCount;
+          hold(delivery, delayNanos);
+        } else {
+          forwardInOrder(delivery);
+        }
       }
 
       @Override
       public void onClose(IOException cause) {
-        toOwner.add(() -> connection.reportClose(cause));
+        forwardInOrder(() -> connection.reportClose(cause));
+      }
+
+      private void forwardInOrder(Runnable event) {
+        if (heldReleaseCount == releaseCount) {
+          releaseHeldDeliveries();
+        }
+        toOwner.add(event);
       }
     };
   }
 
-  private void recordFrame(boolean deferrable) {
-    deferrableShare += ((deferrable ? 1 : 0) - deferrableShare) * SHARE_SMOOTHING;
-    if (deferrableShare < MIN_DEFERRABLE_SHARE) {
-      nextPollNanos = 0;
-    } else if (toOwner.isEmpty()) {
-      nextPollNanos = relayLoop.getMonotonicNanos() + POLL_INTERVAL_NANOS;
+  private Runnable createDelivery(RelayedConnection connection, ByteBuf frame) {
+    int chargedBytes = FRAME_OVERHEAD_BYTES + frame.readableBytes();
+    inboundBytes.addAndGet(chargedBytes);
+    return () -> {
+      try {
+        connection.deliver(frame);
+      } finally {
+        frame.release();
+        inboundBytes.addAndGet(-chargedBytes);
+      }
+    };
+  }
+
+  private void hold(Runnable delivery, long delayNanos) {
+    heldDeliveries.add(delivery);
+    long nowNanos = relayLoop.getMonotonicNanos();
+    if (nextPollNanos <= nowNanos) {
+      nextPollNanos = nowNanos + Math.min(MAX_POLL_INTERVAL_NANOS, delayNanos / 2);
+    }
+    long dueNanos = (nowNanos / delayNanos + 1) * delayNanos;
+    if (heldDeliveries.size() >= MAX_HELD_FRAME_COUNT) {
+      releaseHeldDeliveries();
+    } else if (dueNanos < releaseNanos) {
+      cancelReleaseTimer();
+      releaseNanos = dueNanos;
+      releaseTimer = relayLoop.schedule(dueNanos - nowNanos, this::releaseHeldDeliveries);
+    }
+  }
+
+  private void releaseHeldDeliveries() {
+    cancelReleaseTimer();
+    releaseNanos = NEVER;
+    releaseCount++;
+    heldDeliveries.forEach(toOwner::add);
+    heldDeliveries.clear();
+  }
+
+  private void cancelReleaseTimer() {
+    if (releaseTimer != null) {
+      releaseTimer.cancel();
+      releaseTimer = null;
     }
   }
 
   private long getPollDelayNanos() {
-    return inboundBytes.get() > MAX_INBOUND_BYTES
-        ? FULL_PAUSE_NANOS
-        : nextPollNanos - relayLoop.getMonotonicNanos();
+    if (inboundBytes.get() > MAX_INBOUND_BYTES) {
+      return FULL_PAUSE_NANOS;
+    }
+    return deferrableShare < MIN_DEFERRABLE_SHARE
+        ? 0
+        : Math.min(nextPollNanos, releaseNanos) - relayLoop.getMonotonicNanos();
   }
 
   /** The owner's view of a socket on the relay. Confined to the owner's thread. */

@@ -22,10 +22,6 @@ final class TaskBatcher {
     tasks.add(task);
   }
 
-  boolean isEmpty() {
-    return tasks.isEmpty();
-  }
-
   private void transfer() {
     List<Runnable> batch = tasks;
     tasks = new ArrayList<>(batch.size());

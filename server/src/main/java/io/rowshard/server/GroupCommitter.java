@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Collects the records of all clients and ranges into log groups, and holds each reply until the
  * state that it reveals is committed.
  *
- * <p>A group costs nearly the same CPU whatever its size. Requests that have already lingered in a
- * client therefore share one group for each interval. An urgent request is appended at the end of
- * the event loop's iteration, or, if the pipeline is full, after the next commit.
+ * <p>A group costs nearly the same CPU whatever its size, so it stays open until the earliest time
+ * that one of its requests is due. It is then appended after the I/O that is ready or, if the
+ * pipeline is full, after the next commit.
  */
 final class GroupCommitter {
   private static final int MAX_GROUP_BYTES = 1 << 20;
-  private static final int MAX_URGENT_GROUPS_IN_FLIGHT = 2;
+  private static final int MAX_PARTIAL_GROUPS_IN_FLIGHT = 2;
+  private static final long DUE = 0;
+  private static final long NOT_DUE = Long.MAX_VALUE;
 
   /** A reply that is held. Exactly one of its methods is called. */
   interface Waiter {
@@ -39,9 +41,8 @@ final class GroupCommitter {
   /** The waiters of each group and barrier that the log has not completed, oldest first. */
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
-  private boolean urgent;
-  private EventLoop.@Nullable Timer intervalTimer;
-  private long lastAppendNanos;
+  private long dueNanos = NOT_DUE;
+  private EventLoop.@Nullable Timer dueTimer;
   private int lastGroupBytes;
   private long appendedLsn;
   private long committedLsn;
@@ -67,25 +68,35 @@ final class GroupCommitter {
   void finishRecord() {
     if (getOpenBytes() >= MAX_GROUP_BYTES) {
       appendGroup();
-    } else if (intervalTimer == null) {
-      EventLoop loop = context.loop();
-      long dueNanos = lastAppendNanos + context.config().groupIntervalNanos();
-      intervalTimer =
-          loop.schedule(Math.max(0, dueNanos - loop.getMonotonicNanos()), this::appendGroup);
     }
   }
 
-  /** Holds a reply that may reveal any record so far, including those of the open group. */
-  void holdForAllRecords(Waiter waiter, boolean urgentReply) {
+  /**
+   * Holds a reply that may reveal any record so far, including those of the open group, which is
+   * appended by {@code replyDueNanos}.
+   */
+  void holdForAllRecords(Waiter waiter, long replyDueNanos) {
     if (getOpenBytes() == 0) {
       holdForAppendedGroups(waiter);
       return;
     }
     groupWaiters.add(waiter);
-    if (urgentReply && !urgent) {
-      urgent = true;
-      context.loop().execute(this::appendIfUrgent);
+    if (replyDueNanos < dueNanos) {
+      cancelDueTimer();
+      dueNanos = replyDueNanos;
+      long delayNanos = dueNanos - context.loop().getMonotonicNanos();
+      if (delayNanos > 0) {
+        dueTimer = context.loop().schedule(delayNanos, this::markDue);
+      } else {
+        dueNanos = DUE;
+        context.loop().execute(this::appendIfDue);
+      }
     }
+  }
+
+  private void markDue() {
+    dueNanos = DUE;
+    appendIfDue();
   }
 
   /** Holds a reply that reveals nothing of the open group. This costs a barrier, but no sync. */
@@ -102,11 +113,10 @@ final class GroupCommitter {
     }
     int length = records.readableBytes();
     group = null;
-    urgent = false;
-    cancelIntervalTimer();
+    dueNanos = NOT_DUE;
+    cancelDueTimer();
     heldWaiters.add(groupWaiters);
     groupWaiters = new ArrayList<>(groupWaiters.size());
-    lastAppendNanos = context.loop().getMonotonicNanos();
     lastGroupBytes = length;
     appendedBytes += length;
     context.metrics().logGroups.increment();
@@ -115,8 +125,8 @@ final class GroupCommitter {
     afterAppend.run();
   }
 
-  private void appendIfUrgent() {
-    if (urgent && appendedLsn - committedLsn < MAX_URGENT_GROUPS_IN_FLIGHT) {
+  private void appendIfDue() {
+    if (dueNanos == DUE && appendedLsn - committedLsn < MAX_PARTIAL_GROUPS_IN_FLIGHT) {
       appendGroup();
     }
   }
@@ -124,7 +134,7 @@ final class GroupCommitter {
   private void finishCommit(int length) {
     committedLsn++;
     committedBytes += length;
-    appendIfUrgent();
+    appendIfDue();
     releaseOldestWaiters();
   }
 
@@ -132,10 +142,10 @@ final class GroupCommitter {
     heldWaiters.remove().forEach(Waiter::onCommit);
   }
 
-  private void cancelIntervalTimer() {
-    if (intervalTimer != null) {
-      intervalTimer.cancel();
-      intervalTimer = null;
+  private void cancelDueTimer() {
+    if (dueTimer != null) {
+      dueTimer.cancel();
+      dueTimer = null;
     }
   }
 
@@ -163,7 +173,7 @@ final class GroupCommitter {
 
   /** Aborts every held reply. The log has been closed first. */
   void close() {
-    cancelIntervalTimer();
+    cancelDueTimer();
     if (group != null) {
       group.release();
       group = null;

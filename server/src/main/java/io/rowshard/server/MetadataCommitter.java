@@ -159,10 +159,8 @@ final class MetadataCommitter {
       if (range.getState() == Range.State.DROPPED) {
         iterator.remove();
       } else if (range.getLogPosition().getFlushedLsn() > committedLsn.getAsLong()) {
-        scheduleRequestAt(
-            context.loop().getMonotonicNanos()
-                + context.config().groupIntervalNanos()
-                + MILLISECONDS.toNanos(20));
+        scheduleRequestAt(context.loop().getMonotonicNanos() + MILLISECONDS.toNanos(20));
+
       } else if (range.getState() != Range.State.RECOVERING) {
         RangeUpdate update = createUpdate(range);
         request.addRanges(update);

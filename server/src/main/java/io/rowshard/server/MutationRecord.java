@@ -58,8 +58,8 @@ final class MutationRecord {
         int endOffset =
             records.readerIndex() + LogRecords.getLength(records, records.readerIndex());
         records.skipBytes(LogRecords.HEADER_BYTES);
-        RangeSessions.Session session =
-            sessions.advance(SessionId.read(records), records.readLong(), records.readLong(), now);
+        SessionId session = SessionId.read(records);
+        sessions.advance(session, records.readLong(), records.readLong(), now);
         sessions.acknowledge(session, records.readLong(), LongArrays.EMPTY_ARRAY);
         ByteBuf redo = records.readSlice(records.readInt());
         if (redo.isReadable()) {

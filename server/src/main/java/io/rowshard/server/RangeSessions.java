@@ -9,13 +9,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.EventLoop;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import io.rowshard.server.SessionTable.Field;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeSessions {
   private static final int FORMAT_VERSION = 1;
-  private static final int SESSION_MEMORY_BYTES = 96;
-  private static final int OUTCOME_MEMORY_BYTES = 64;
+  private static final int OUTCOME_MEMORY_BYTES = 96;
 
   /** Keeps a fast wall clock from dropping an entry that was only just written. */
   private static final long MIN_RETENTION_MILLIS = 5_000;
@@ -47,39 +47,10 @@ final class RangeSessions {
     }
   }
 
-  /** One client's state in this range. */
-  static final class Session {
-    private long highestSequence;
-    private long deadlineMillis;
+  private final SessionTable table = new SessionTable();
 
-    /** The monotonic time at which {@link #deadlineMillis} passes. */
-    private long monotonicDeadlineMillis;
-
-    /** In sequence order; null if there is none, as for most sessions. */
-    private @Nullable List<RetainedOutcome> outcomes;
-
-    long getHighestSequence() {
-      return highestSequence;
-    }
-
-    @Nullable RetainedOutcome findOutcome(long sequence) {
-      if (outcomes == null) {
-        return null;
-      }
-      int index =
-          Collections.binarySearch(Lists.transform(outcomes, RetainedOutcome::sequence), sequence);
-      return index < 0 ? null : outcomes.get(index);
-    }
-
-    /** Returns how long ago the deadline passed, by the slower of the two clocks. */
-    private long getAgeMillis(Now now) {
-      return Math.min(
-          now.wallMillis() - deadlineMillis, now.monotonicMillis() - monotonicDeadlineMillis);
-    }
-  }
-
-  private final Object2ObjectOpenHashMap<SessionId, Session> sessions =
-      new Object2ObjectOpenHashMap<>(0);
+  /** The unacknowledged outcomes, in sequence order, of the few sessions that have any. */
+  private final Map<SessionId, List<RetainedOutcome>> outcomes = new HashMap<>();
 
   /** The highest deadline of a dropped session. */
   private long expiredFloorMillis;
@@ -106,29 +77,40 @@ final class RangeSessions {
     expiredFloorMillis = source.readLong();
     outcomeFloorMillis = source.readLong();
     while (source.isReadable()) {
-      Session session = advance(SessionId.read(source), source.readLong(), source.readLong(), now);
+      SessionId id = SessionId.read(source);
+      advance(id, source.readLong(), source.readLong(), now);
       for (int remaining = source.readInt(); remaining > 0; remaining--) {
-        retain(session, RetainedOutcome.read(source));
+        retain(id, RetainedOutcome.read(source));
       }
     }
   }
 
   byte[] createCheckpoint() {
-    ByteBuf target = Unpooled.buffer(64 + 48 * sessions.size());
+    ByteBuf target = Unpooled.buffer(64 + 48 * table.getSessionCount());
     target.writeByte(FORMAT_VERSION).writeLong(expiredFloorMillis).writeLong(outcomeFloorMillis);
-    sessions.forEach(
-        (id, session) -> {
-          List<RetainedOutcome> outcomes = session.outcomes == null ? List.of() : session.outcomes;
-          id.write(target);
-          target.writeLong(session.highestSequence).writeLong(session.deadlineMillis);
-          target.writeInt(outcomes.size());
-          outcomes.forEach(outcome -> outcome.write(target));
-        });
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      if (table.isUsed(slot)) {
+        List<RetainedOutcome> retained = getOutcomes(slot);
+        table.getId(slot).write(target);
+        target.writeLong(table.get(slot, Field.HIGHEST_SEQUENCE));
+        target.writeLong(table.get(slot, Field.DEADLINE_MILLIS)).writeInt(retained.size());
+        retained.forEach(outcome -> outcome.write(target));
+      }
+    }
     return ByteBufUtil.getBytes(target);
   }
 
-  @Nullable Session find(SessionId id) {
-    return sessions.get(id);
+  /** Returns the highest sequence decided for a session, or 0 if the session is not known. */
+  long getHighestSequence(SessionId id) {
+    int slot = table.find(id);
+    return slot == SessionTable.ABSENT ? 0 : table.get(slot, Field.HIGHEST_SEQUENCE);
+  }
+
+  @Nullable RetainedOutcome findOutcome(SessionId id, long sequence) {
+    List<RetainedOutcome> retained = outcomes.getOrDefault(id, List.of());
+    int index =
+        Collections.binarySearch(Lists.transform(retained, RetainedOutcome::sequence), sequence);
+    return index < 0 ? null : retained.get(index);
   }
 
   /** Returns whether a mutation with this deadline may have been applied and then forgotten. */
@@ -142,29 +124,29 @@ final class RangeSessions {
   }
 
   /** Records that a session's mutation, which is above its highest sequence, has been decided. */
-  Session advance(SessionId id, long sequence, long deadlineMillis, Now now) {
-    Session session = sessions.computeIfAbsent(id, unused -> new Session());
-    session.highestSequence = sequence;
-    session.deadlineMillis = Math.max(session.deadlineMillis, deadlineMillis);
-    session.monotonicDeadlineMillis =
-        now.monotonicMillis()
-            + Math.max(session.deadlineMillis - now.wallMillis(), MIN_RETENTION_MILLIS);
-    return session;
+  void advance(SessionId id, long sequence, long deadlineMillis, Now now) {
+    int slot = table.add(id, sequence);
+    long latestMillis = Math.max(table.get(slot, Field.DEADLINE_MILLIS), deadlineMillis);
+    long remainingMillis = Math.max(latestMillis - now.wallMillis(), MIN_RETENTION_MILLIS);
+    table.set(slot, Field.DEADLINE_MILLIS, latestMillis);
+    table.set(slot, Field.MONOTONIC_DEADLINE_MILLIS, now.monotonicMillis() + remainingMillis);
   }
 
-  void retain(Session session, RetainedOutcome outcome) {
-    if (session.outcomes == null) {
-      session.outcomes = new ArrayList<>(1);
-    }
-    session.outcomes.add(outcome);
+  /** Keeps the outcome of the mutation that the session has just advanced to. */
+  void retain(SessionId id, RetainedOutcome outcome) {
+    List<RetainedOutcome> retained = outcomes.computeIfAbsent(id, unused -> new ArrayList<>(1));
+    retained.add(outcome);
+    table.set(table.find(id), Field.OUTCOME_COUNT, retained.size());
     outcomeMemoryBytes += OUTCOME_MEMORY_BYTES + outcome.payload().length;
   }
 
   /** Drops the outcomes below {@code sequence}, except the ascending {@code unknownSequences}. */
-  void acknowledge(Session session, long sequence, long[] unknownSequences) {
-    if (session.outcomes != null && session.outcomes.get(0).sequence() < sequence) {
+  void acknowledge(SessionId id, long sequence, long[] unknownSequences) {
+    int slot = table.find(id);
+    List<RetainedOutcome> retained = slot == SessionTable.ABSENT ? List.of() : getOutcomes(slot);
+    if (!retained.isEmpty() && retained.get(0).sequence() < sequence) {
       dropOutcomes(
-          session,
+          slot,
           outcome ->
               outcome.sequence() < sequence
                   && Arrays.binarySearch(unknownSequences, outcome.sequence()) < 0);
@@ -173,30 +155,48 @@ final class RangeSessions {
 
   /** Drops the outcomes and sessions that have expired, and returns the number of sessions. */
   int expire(Now now) {
-    int previousCount = sessions.size();
-    for (Iterator<Session> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
-      Session session = iterator.next();
-      long ageMillis = session.getAgeMillis(now);
-      if (session.outcomes != null) {
-        long cutoffMillis = session.deadlineMillis + ageMillis - Limits.OUTCOME_RETENTION_MILLIS;
-        for (RetainedOutcome outcome : session.outcomes) {
-          if (outcome.deadlineMillis() < cutoffMillis) {
-            outcomeFloorMillis = Math.max(outcomeFloorMillis, outcome.deadlineMillis());
-          }
-        }
-        dropOutcomes(session, outcome -> outcome.deadlineMillis() < cutoffMillis);
-      }
-      if (ageMillis > 0 && session.outcomes == null) {
-        expiredFloorMillis = Math.max(expiredFloorMillis, session.deadlineMillis);
-        iterator.remove();
+    int previousCount = table.getSessionCount();
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      while (table.isUsed(slot) && expireOutcomes(slot, now)) {
+        expiredFloorMillis = Math.max(expiredFloorMillis, table.get(slot, Field.DEADLINE_MILLIS));
+        table.remove(slot);
       }
     }
-    return previousCount - sessions.size();
+    table.trim();
+    return previousCount - table.getSessionCount();
   }
 
-  private void dropOutcomes(Session session, Predicate<RetainedOutcome> filter) {
-    List<RetainedOutcome> outcomes = requireNonNull(session.outcomes);
-    outcomes.removeIf(
+  /** Drops a session's expired outcomes, and returns whether the session itself has expired. */
+  private boolean expireOutcomes(int slot, Now now) {
+    long deadlineMillis = table.get(slot, Field.DEADLINE_MILLIS);
+    // How long ago the deadline passed, by the slower of the two clocks.
+    long ageMillis =
+        Math.min(
+            now.wallMillis() - deadlineMillis,
+            now.monotonicMillis() - table.get(slot, Field.MONOTONIC_DEADLINE_MILLIS));
+    long outcomeCount = table.get(slot, Field.OUTCOME_COUNT);
+    // A single outcome may wait for its session's deadline, which saves a lookup in most sweeps.
+    if (outcomeCount > 1 || (outcomeCount == 1 && ageMillis > Limits.OUTCOME_RETENTION_MILLIS)) {
+      long cutoffMillis = deadlineMillis + ageMillis - Limits.OUTCOME_RETENTION_MILLIS;
+      for (RetainedOutcome outcome : getOutcomes(slot)) {
+        if (outcome.deadlineMillis() < cutoffMillis) {
+          outcomeFloorMillis = Math.max(outcomeFloorMillis, outcome.deadlineMillis());
+        }
+      }
+      dropOutcomes(slot, outcome -> outcome.deadlineMillis() < cutoffMillis);
+    }
+    return ageMillis > 0 && table.get(slot, Field.OUTCOME_COUNT) == 0;
+  }
+
+  private List<RetainedOutcome> getOutcomes(int slot) {
+    return table.get(slot, Field.OUTCOME_COUNT) == 0
+        ? List.of()
+        : requireNonNull(outcomes.get(table.getId(slot)));
+  }
+
+  private void dropOutcomes(int slot, Predicate<RetainedOutcome> filter) {
+    List<RetainedOutcome> retained = getOutcomes(slot);
+    retained.removeIf(
         outcome -> {
           boolean dropped = filter.test(outcome);
           if (dropped) {
@@ -204,13 +204,14 @@ final class RangeSessions {
           }
           return dropped;
         });
-    if (outcomes.isEmpty()) {
-      session.outcomes = null;
+    table.set(slot, Field.OUTCOME_COUNT, retained.size());
+    if (retained.isEmpty()) {
+      outcomes.remove(table.getId(slot));
     }
   }
 
   /** Returns an estimate of the heap that this object retains. */
   long getMemoryBytes() {
-    return (long) SESSION_MEMORY_BYTES * sessions.size() + outcomeMemoryBytes;
+    return table.getMemoryBytes() + outcomeMemoryBytes;
   }
 }

@@ -103,7 +103,7 @@ final class ReadProcessor {
     void hold(Range range, long rowMask) {
       reservedBytes += costBytes;
       if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
-        groups.holdForAllRecords(this, true);
+        groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
       } else {
         groups.holdForAppendedGroups(this);
       }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A server's settings. {@link Builder#memoryBytes} sizes every buffer that is not set explicitly.
  *
  * @param listenHost the host that both ports bind to
- * @param groupIntervalNanos the shortest time between log groups that no urgent request waits for
+ * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
  * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time
  * @param splitBytes the stored size at which a range splits
  * @param splitRowsPerSecond the write rate at which a range splits, if a key divides its load
@@ -77,7 +77,7 @@ public record ServerConfig(
     private String machine;
     private String rack = "";
     private long memoryBytes = 1536L << 20;
-    private long groupIntervalNanos = MILLISECONDS.toNanos(10);
+    private long groupIntervalNanos = MILLISECONDS.toNanos(50);
     private long maxLogBytes = 256L << 20;
     private long splitBytes = 4L << 30;
     private double splitRowsPerSecond = 2_000;

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.WriteRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
@@ -93,7 +92,10 @@ public final class StorageServer {
     clientRpc.listenForClients(
         new Address(config.listenHost(), config.clientAddress().port()),
         Limits.MAX_FRAME_BYTES,
-        WriteRequest::isDeferrable);
+        (methodId, maxDelayMicros) ->
+            methodId == Methods.WRITE.id()
+                ? DelayBudget.getTransportNanos(config, maxDelayMicros)
+                : 0);
     membership.register();
     return server;
   }

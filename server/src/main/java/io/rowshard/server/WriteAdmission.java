@@ -65,7 +65,8 @@ final class WriteAdmission {
       return COMPACTION_BEHIND;
     }
     // A known session is admitted, because its requests acknowledge outcomes and so free memory.
-    if (sessionBytes > config.getMaxSessionBytes() && range.getSessions().find(sessionId) == null) {
+    if (sessionBytes > config.getMaxSessionBytes()
+        && range.getSessions().getHighestSequence(sessionId) == 0) {
       return SESSIONS_FULL;
     }
     return null;

@@ -19,7 +19,7 @@ final class WriteCall implements GroupCommitter.Waiter {
   private final ServerContext context;
   private final Responder<ByteBuf> responder;
   private final long startNanos;
-  private final boolean urgent;
+  private final long groupDelayNanos;
   private final SessionId sessionId;
   private final ByteBuf response =
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
@@ -34,7 +34,7 @@ final class WriteCall implements GroupCommitter.Waiter {
     this.context = context;
     this.responder = responder;
     startNanos = context.loop().getMonotonicNanos();
-    urgent = request.readBoolean();
+    groupDelayNanos = DelayBudget.getGroupNanos(context.config(), request.readUnsignedShort());
     sessionId = SessionId.read(request);
   }
 
@@ -86,7 +86,7 @@ final class WriteCall implements GroupCommitter.Waiter {
     } else if (groups == null) {
       onAbort();
     } else {
-      groups.holdForAllRecords(this, urgent);
+      groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     }
   }
 

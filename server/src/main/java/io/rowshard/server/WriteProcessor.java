@@ -84,10 +84,7 @@ final class WriteProcessor {
   private void startBatch(WriteCall call, Range range, WriteBatch batch) {
     long firstSequence = batch.peek(mutation).getSequence();
     long[] unknownSequences = batch.getUnknownSequences();
-    RangeSessions.Session session = range.getSessions().find(call.getSessionId());
-    if (session != null) {
-      range.getSessions().acknowledge(session, firstSequence, unknownSequences);
-    }
+    range.getSessions().acknowledge(call.getSessionId(), firstSequence, unknownSequences);
     long acknowledgedBelow =
         unknownSequences.length == 0 ? firstSequence : Math.min(firstSequence, unknownSequences[0]);
     if (processBatch(call, range, batch, acknowledgedBelow)) {
@@ -108,7 +105,8 @@ final class WriteProcessor {
       WriteCall call, Range range, WriteBatch batch, long acknowledgedBelow) {
     RangeSessions.Now now = RangeSessions.Now.read(context.loop());
     RangeSessions sessions = range.getSessions();
-    RangeSessions.Session session = sessions.find(call.getSessionId());
+    // Sequences ascend within a batch, so its own mutations never become duplicates.
+    long highestSequence = sessions.getHighestSequence(call.getSessionId());
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
       long sequence = batch.peek(mutation).getSequence();
       // A violation depends only on the mutation, so every attempt finds it and it needs no record.
@@ -118,23 +116,20 @@ final class WriteProcessor {
         call.addOutcome(sequence, WriteOutcome.REJECTED, violation.getBytes(UTF_8));
         continue;
       }
-      boolean duplicate = session != null && sequence <= session.getHighestSequence();
+      boolean duplicate = sequence <= highestSequence;
       Refusal refusal = findRefusal(range, now);
       if (refusal == null && duplicate) {
-        refusal = answerDuplicate(call, requireNonNull(session));
+        refusal = answerDuplicate(call, sessions);
       }
       if (refusal != null) {
         call.refuseRemainder(batch, mutation, refusal);
         return true;
       }
-      if (!duplicate) {
-        session = apply(call, range, acknowledgedBelow, now);
-        if (session == null) {
-          return false;
-        }
+      if (!duplicate && !tryApply(call, range, acknowledgedBelow, now)) {
+        return false;
       }
       if (mutation.getType() == MutationType.RESOLVE) {
-        answerResolve(call, batch, sessions, requireNonNull(session));
+        answerResolve(call, batch, sessions);
       }
     }
     return true;
@@ -160,11 +155,11 @@ final class WriteProcessor {
   }
 
   /** Repeats the outcome of the current mutation, or returns a refusal if that is not known. */
-  private @Nullable Refusal answerDuplicate(WriteCall call, RangeSessions.Session session) {
+  private @Nullable Refusal answerDuplicate(WriteCall call, RangeSessions sessions) {
     context.metrics().duplicateRows.increment();
     long sequence = mutation.getSequence();
     if (mutation.getType().isReadModifyWrite()) {
-      RetainedOutcome retained = session.findOutcome(sequence);
+      RetainedOutcome retained = sessions.findOutcome(call.getSessionId(), sequence);
       if (retained == null) {
         return Refusal.failMutation(
             "the outcome of sequence " + sequence + " is no longer retained");
@@ -176,8 +171,8 @@ final class WriteProcessor {
     return null;
   }
 
-  /** Applies and logs the current mutation. Returns its session, or null if it needs a run read. */
-  private RangeSessions.@Nullable Session apply(
+  /** Applies and logs the current mutation. Returns false if it first needs a run read. */
+  private boolean tryApply(
       WriteCall call, Range range, long acknowledgedBelow, RangeSessions.Now now) {
     long sequence = mutation.getSequence();
     long deadlineMillis = mutation.getDeadlineMillis();
@@ -202,14 +197,13 @@ final class WriteProcessor {
         call.addOutcome(sequence, WriteOutcome.REJECTED, retained.payload());
       } else {
         group.writerIndex(recordOffset);
-        return null;
+        return false;
       }
     }
     MutationRecord.end(group, recordOffset, retained);
-    RangeSessions.Session session =
-        range.getSessions().advance(call.getSessionId(), sequence, deadlineMillis, now);
+    range.getSessions().advance(call.getSessionId(), sequence, deadlineMillis, now);
     if (retained != null) {
-      range.getSessions().retain(session, retained);
+      range.getSessions().retain(call.getSessionId(), retained);
     }
     range.getLoad().addWrite(mutation);
     flusher.addRecord(
@@ -218,18 +212,17 @@ final class WriteProcessor {
         RangeLogPosition.getRowMask(
             mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength()));
     groups.finishRecord();
-    return session;
+    return true;
   }
 
   /** Reports the original's outcome. The session's highest sequence is now above the original's. */
-  private void answerResolve(
-      WriteCall call, WriteBatch batch, RangeSessions sessions, RangeSessions.Session session) {
+  private void answerResolve(WriteCall call, WriteBatch batch, RangeSessions sessions) {
     context.metrics().resolves.increment();
     CellCursor target = mutation.openCells();
     target.next();
     long targetSequence = target.getBuffer().getLong(target.getValueOffset());
     long targetDeadlineMillis = target.getBuffer().getLong(target.getValueOffset() + Long.BYTES);
-    RetainedOutcome retained = session.findOutcome(targetSequence);
+    RetainedOutcome retained = sessions.findOutcome(call.getSessionId(), targetSequence);
     if (retained != null) {
       call.addOutcome(mutation.getSequence(), retained.getOutcome(), retained.payload());
       return;

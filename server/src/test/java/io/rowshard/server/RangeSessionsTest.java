@@ -9,9 +9,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.WriteOutcome;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class RangeSessionsTest {
@@ -27,9 +32,9 @@ final class RangeSessionsTest {
     RangeSessions sessions = new RangeSessions(new byte[0], START);
     sessions.advance(CLIENT, 1, DEADLINE, START);
     for (long sequence : outcomeSequences) {
+      sessions.advance(CLIENT, sequence, DEADLINE, START);
       sessions.retain(
-          sessions.advance(CLIENT, sequence, DEADLINE, START),
-          new RetainedOutcome(sequence, DEADLINE, false, Longs.toByteArray(10 * sequence)));
+          CLIENT, new RetainedOutcome(sequence, DEADLINE, false, Longs.toByteArray(10 * sequence)));
     }
     return sessions;
   }
@@ -44,16 +49,16 @@ final class RangeSessionsTest {
     assertThat(sessions.expire(after(30_001, 30_001))).isOne();
     assertThat(sessions.isExpired(DEADLINE)).isTrue();
     assertThat(sessions.isExpired(DEADLINE + 1)).isFalse();
-    assertThat(sessions.getMemoryBytes()).isZero();
+    assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
   }
 
   @Test
   void acknowledgementKeepsUnknownAndLaterOutcomes() throws IOException {
     RangeSessions sessions = createSessions(2, 3, 4, 5);
-    RangeSessions.Session session = sessions.find(CLIENT);
-    sessions.acknowledge(session, 5, new long[] {3});
+    sessions.acknowledge(CLIENT, 5, new long[] {3});
     assertThat(
-            LongStream.rangeClosed(1, 6).filter(sequence -> session.findOutcome(sequence) != null))
+            LongStream.rangeClosed(1, 6)
+                .filter(sequence -> sessions.findOutcome(CLIENT, sequence) != null))
         .containsExactly(3L, 5L);
     assertThat(sessions.hasAllOutcomes(DEADLINE)).isTrue();
   }
@@ -62,11 +67,11 @@ final class RangeSessionsTest {
   void unacknowledgedOutcomeLastsTenMinutesAndThenRaisesFloor() throws IOException {
     RangeSessions sessions = createSessions(2);
     sessions.expire(after(630_000, 630_000));
-    assertThat(sessions.find(CLIENT).findOutcome(2)).isNotNull();
+    assertThat(sessions.findOutcome(CLIENT, 2)).isNotNull();
 
     sessions.expire(after(630_001, 630_001));
     RangeSessions restored = new RangeSessions(sessions.createCheckpoint(), START);
-    assertThat(restored.find(CLIENT)).isNull();
+    assertThat(restored.getHighestSequence(CLIENT)).isZero();
     assertThat(restored.hasAllOutcomes(DEADLINE)).isFalse();
     assertThat(restored.isExpired(DEADLINE)).isTrue();
   }
@@ -75,13 +80,35 @@ final class RangeSessionsTest {
   void hundredThousandShortLivedClientsLeaveNoState() throws IOException {
     RangeSessions sessions = new RangeSessions(new byte[0], START);
     for (int i = 0; i < 100_000; i++) {
-      RangeSessions.Session session = sessions.advance(new SessionId(i, i), 1, DEADLINE, START);
-      sessions.retain(session, new RetainedOutcome(1, DEADLINE, false, new byte[8]));
+      sessions.advance(new SessionId(i, i), 1, DEADLINE, START);
+      sessions.retain(new SessionId(i, i), new RetainedOutcome(1, DEADLINE, false, new byte[8]));
     }
-    assertThat(sessions.getMemoryBytes()).isLessThan(20L << 20);
+    assertThat(sessions.getMemoryBytes()).isLessThan(24L << 20);
     assertThat(sessions.expire(after(700_000, 700_000))).isEqualTo(100_000);
-    assertThat(sessions.getMemoryBytes()).isZero();
+    assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
     assertThat(sessions.createCheckpoint()).hasSize(17);
+  }
+
+  @Property(tries = 100)
+  void expiryKeepsExactlyTheLiveSessions(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    RangeSessions sessions = new RangeSessions(new byte[0], START);
+    Map<SessionId, Long> expectedDeadlines = new HashMap<>();
+    for (long elapsedMillis = 0; elapsedMillis < 200_000; elapsedMillis += 5_000) {
+      RangeSessions.Now now = after(elapsedMillis, elapsedMillis);
+      for (int i = random.nextInt(200); i > 0; i--) {
+        SessionId id = new SessionId(random.nextInt(30), random.nextInt(30));
+        long deadlineMillis =
+            expectedDeadlines.merge(
+                id, now.wallMillis() + 5_000 + random.nextInt(20_000), Math::max);
+        sessions.advance(id, deadlineMillis, deadlineMillis, now);
+      }
+      sessions.expire(now);
+      expectedDeadlines.forEach(
+          (id, deadlineMillis) ->
+              assertThat(sessions.getHighestSequence(id))
+                  .isEqualTo(deadlineMillis < now.wallMillis() ? 0 : deadlineMillis));
+    }
   }
 
   @Test
@@ -101,9 +128,9 @@ final class RangeSessionsTest {
                     + "00"
                     + "00000008"
                     + "0000000000000014");
-    RangeSessions.Session session = new RangeSessions(stored, START).find(CLIENT);
-    assertThat(session.getHighestSequence()).isEqualTo(2);
-    assertThat(session.findOutcome(2).payload()).isEqualTo(Longs.toByteArray(20));
+    RangeSessions sessions = new RangeSessions(stored, START);
+    assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(2);
+    assertThat(sessions.findOutcome(CLIENT, 2).payload()).isEqualTo(Longs.toByteArray(20));
     assertThat(createSessions(2).createCheckpoint()).isEqualTo(stored);
 
     stored[0] = 2;
@@ -135,10 +162,9 @@ final class RangeSessionsTest {
         MutationRecord.replay(List.of(Unpooled.wrappedBuffer(stored)), sessions, START);
 
     assertThat(redos).map(ByteBufUtil::hexDump).containsExactly("abcd");
-    RangeSessions.Session session = sessions.find(CLIENT);
-    assertThat(session.getHighestSequence()).isEqualTo(9);
-    assertThat(session.findOutcome(2)).isNull();
-    assertThat(session.findOutcome(3)).isNotNull();
-    assertThat(session.findOutcome(9).getOutcome()).isEqualTo(WriteOutcome.REJECTED);
+    assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(9);
+    assertThat(sessions.findOutcome(CLIENT, 2)).isNull();
+    assertThat(sessions.findOutcome(CLIENT, 3)).isNotNull();
+    assertThat(sessions.findOutcome(CLIENT, 9).getOutcome()).isEqualTo(WriteOutcome.REJECTED);
   }
 }

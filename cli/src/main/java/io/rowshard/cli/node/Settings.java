@@ -131,7 +131,7 @@ final class Settings {
           SERVER,
           ValueType.createDuration("0us", "1s"),
           formatQuantity(SERVER_DEFAULTS.groupIntervalNanos(), TIME_UNITS),
-          "How long writes that lingered in a client may wait to share a log sync. Longer saves CPU. Up to 1s.");
+          "A cap on how long a write waits to share a log sync. A client permits a sixth of its linger, at most 50ms.");
   static final Setting<Long> MAX_LOG_SIZE =
       new Setting<>(
           "max-log-size",

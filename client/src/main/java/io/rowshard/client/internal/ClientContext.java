@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.rowshard.protocol.WriteRequest;
 import io.rowshard.runtime.EventLoop;
 
 /** What every state machine of one client shares. */
@@ -15,6 +16,19 @@ record ClientContext(
 
   long getNowNanos() {
     return loop.getMonotonicNanos();
+  }
+
+  /**
+   * Returns the part of the linger that a request spends on its server. There it is grouped with
+   * the requests of all other clients, which saves far more CPU than the same wait in this buffer.
+   */
+  int getServerDelayMicros() {
+    return (int) Math.min(WriteRequest.MAX_DELAY_MICROS, lingerNanos / 1000 / 6);
+  }
+
+  /** Returns the rest of the linger, which a row spends in the buffer. */
+  long getBufferDelayNanos() {
+    return lingerNanos - 1000L * getServerDelayMicros();
   }
 
   /** Returns the ready bytes that end a server's linger early. */

@@ -31,7 +31,10 @@ final class WriteCall {
   final List<PendingWrite> writes = new ArrayList<>(2);
 
   int sizeBytes = WriteRequest.HEADER_BYTES;
-  boolean isUrgent;
+
+  /** How long the server may delay this request; 0 if someone waits for it. */
+  int maxDelayMicros;
+
   boolean isFinished;
 
   private final UUID session;
@@ -67,7 +70,7 @@ final class WriteCall {
     public void encode(WriteCall call, ByteBuf target) {
       WriteRequest.writeHeader(
           target,
-          call.isUrgent,
+          call.maxDelayMicros,
           call.session.getMostSignificantBits(),
           call.session.getLeastSignificantBits());
       int writeIndex = 0;

@@ -155,7 +155,7 @@ final class WriteSender {
   }
 
   private boolean isDue(ServerQueue server, long nowNanos) {
-    return isAwaited(server) || nowNanos - server.oldestReadyNanos >= context.lingerNanos();
+    return isAwaited(server) || nowNanos - server.oldestReadyNanos >= context.getBufferDelayNanos();
   }
 
   /** Returns whether the client's progress depends on how soon this server replies. */
@@ -166,7 +166,7 @@ final class WriteSender {
   }
 
   private void setLingerTimer(ServerQueue server, boolean isLingering, long nowNanos) {
-    long endNanos = isLingering ? server.oldestReadyNanos + context.lingerNanos() : 0;
+    long endNanos = isLingering ? server.oldestReadyNanos + context.getBufferDelayNanos() : 0;
     if (server.lingerTimer != null) {
       if (server.lingerEndNanos == endNanos) {
         return;
@@ -220,7 +220,7 @@ final class WriteSender {
 
   private WriteCall buildCall(ServerQueue server, long nowNanos) {
     WriteCall call = new WriteCall(session, server, nowNanos);
-    call.isUrgent = isAwaited(server);
+    call.maxDelayMicros = isAwaited(server) ? 0 : context.getServerDelayMicros();
     long limitBytes =
         Math.min(context.tuning().maxRequestBytes(), maxInFlightBytes - server.inFlightBytes);
     while (!server.readyRanges.isEmpty()
@@ -259,7 +259,9 @@ final class WriteSender {
       call.addWrite(queue, write);
       write = write.nextInRange;
     }
-    call.isUrgent |= write != null; // The rest of the range's backlog waits for this reply.
+    if (write != null) {
+      call.maxDelayMicros = 0; // The rest of the range's backlog waits for this reply.
+    }
     context.counters().queueTimeNanos.addAndGet(queueTimeNanos);
     if (retriedCount > 0) {
       context.counters().retriedRowCount.addAndGet(retriedCount);

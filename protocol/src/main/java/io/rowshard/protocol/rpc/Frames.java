@@ -25,11 +25,12 @@ final class Frames {
     return frame.setInt(0, frame.readableBytes() - Connection.LENGTH_BYTES);
   }
 
-  static boolean isDeferrable(ByteBuf frame, RpcServer.DeferralRule rule) {
+  static long getMaxDelayNanos(ByteBuf frame, RpcServer.DeferralRule rule) {
     int bodyOffset = frame.readerIndex() + HEADER_BYTES - Connection.LENGTH_BYTES;
-    return bodyOffset < frame.writerIndex()
-        && rule.isDeferrable(
-            frame.getUnsignedByte(frame.readerIndex() + 1), frame.getByte(bodyOffset));
+    return bodyOffset + Short.BYTES > frame.writerIndex()
+        ? 0
+        : rule.getMaxDelayNanos(
+            frame.getUnsignedByte(frame.readerIndex() + 1), frame.getUnsignedShort(bodyOffset));
   }
 
   /** Checks the version and returns the tag. The call ID is next. */

@@ -25,9 +25,9 @@ public final class RpcServer {
     void handle(Q request, Responder<R> responder);
   }
 
-  /** Tells, on any thread, whether nobody waits for a request, from the first byte of its body. */
+  /** Tells, on any thread, how long a request may wait, from the first two bytes of its body. */
   public interface DeferralRule {
-    boolean isDeferrable(int methodId, byte firstBodyByte);
+    long getMaxDelayNanos(int methodId, int firstBodyShort);
   }
 
   private record Binding<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
@@ -57,7 +57,7 @@ public final class RpcServer {
   public Network.Listener listenForClients(Address address, int maxFrameBytes, DeferralRule rule)
       throws IOException {
     return network.listenForClients(
-        address, maxFrameBytes, frame -> Frames.isDeferrable(frame, rule), Peer::new);
+        address, maxFrameBytes, frame -> Frames.getMaxDelayNanos(frame, rule), Peer::new);
   }
 
   /** One accepted connection. */

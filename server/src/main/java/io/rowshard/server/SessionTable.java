@@ -1,0 +1,134 @@
+package io.rowshard.server;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/**
+ * A hash table of sessions in one array of longs, with linear probing. Nearly every write at the
+ * fleet shape adds a session, which then lives for 30 s; as objects, they would dominate garbage
+ * collection.
+ *
+ * <p>A slot is valid until the next {@link #add} or {@link #remove}.
+ */
+final class SessionTable {
+  static final int ABSENT = -1;
+
+  /** The values of a session. */
+  enum Field {
+    /** Positive in every session, and 0 in a free slot. */
+    HIGHEST_SEQUENCE,
+    ID_HIGH,
+    ID_LOW,
+    DEADLINE_MILLIS,
+    /** The monotonic time at which the deadline passes. */
+    MONOTONIC_DEADLINE_MILLIS,
+    OUTCOME_COUNT
+  }
+
+  private static final int FIELD_COUNT = Field.values().length;
+  private static final int MIN_SLOT_COUNT = 4;
+
+  private long[] fields = new long[MIN_SLOT_COUNT * FIELD_COUNT];
+  private int slotMask = MIN_SLOT_COUNT - 1;
+  private int sessionCount;
+
+  int find(SessionId id) {
+    int slot = probe(id.high(), id.low());
+    return isUsed(slot) ? slot : ABSENT;
+  }
+
+  /**
+   * Sets a session's highest sequence, adding the session if it is absent, and returns its slot.
+   */
+  int add(SessionId id, long highestSequence) {
+    if (4 * sessionCount >= 3 * getSlotCount()) {
+      resize(2 * getSlotCount());
+    }
+    int slot = probe(id.high(), id.low());
+    if (!isUsed(slot)) {
+      sessionCount++;
+      set(slot, Field.ID_HIGH, id.high());
+      set(slot, Field.ID_LOW, id.low());
+    }
+    set(slot, Field.HIGHEST_SEQUENCE, highestSequence);
+    return slot;
+  }
+
+  /** Removes a session. One from a later slot may take its slot. */
+  void remove(int slot) {
+    int freeSlot = slot;
+    for (int next = (slot + 1) & slotMask; isUsed(next); next = (next + 1) & slotMask) {
+      int homeSlot = getHomeSlot(get(next, Field.ID_HIGH), get(next, Field.ID_LOW));
+      if (((next - homeSlot) & slotMask) >= ((next - freeSlot) & slotMask)) {
+        System.arraycopy(fields, next * FIELD_COUNT, fields, freeSlot * FIELD_COUNT, FIELD_COUNT);
+        freeSlot = next;
+      }
+    }
+    Arrays.fill(fields, freeSlot * FIELD_COUNT, (freeSlot + 1) * FIELD_COUNT, 0);
+    sessionCount--;
+  }
+
+  /** Returns memory if the table is sparse. */
+  void trim() {
+    if (8 * sessionCount < getSlotCount() && getSlotCount() > MIN_SLOT_COUNT) {
+      resize(Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(sessionCount)));
+    }
+  }
+
+  boolean isUsed(int slot) {
+    return get(slot, Field.HIGHEST_SEQUENCE) != 0;
+  }
+
+  SessionId getId(int slot) {
+    return new SessionId(get(slot, Field.ID_HIGH), get(slot, Field.ID_LOW));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The layout is never stored.
+  long get(int slot, Field field) {
+    return fields[slot * FIELD_COUNT + field.ordinal()];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void set(int slot, Field field, long value) {
+    fields[slot * FIELD_COUNT + field.ordinal()] = value;
+  }
+
+  int getSlotCount() {
+    return slotMask + 1;
+  }
+
+  int getSessionCount() {
+    return sessionCount;
+  }
+
+  long getMemoryBytes() {
+    return (long) Long.BYTES * fields.length;
+  }
+
+  /** Returns the session's slot, or the free slot where it belongs. */
+  private int probe(long idHigh, long idLow) {
+    int slot = getHomeSlot(idHigh, idLow);
+    while (isUsed(slot)
+        && (get(slot, Field.ID_LOW) != idLow || get(slot, Field.ID_HIGH) != idHigh)) {
+      slot = (slot + 1) & slotMask;
+    }
+    return slot;
+  }
+
+  /** The hash depends on the size, so that copying a table in slot order forms no long clusters. */
+  private int getHomeSlot(long idHigh, long idLow) {
+    return (int) HashCommon.murmurHash3(31 * idHigh + idLow + slotMask) & slotMask;
+  }
+
+  private void resize(int slotCount) {
+    long[] oldFields = fields;
+    fields = new long[slotCount * FIELD_COUNT];
+    slotMask = slotCount - 1;
+    for (int offset = 0; offset < oldFields.length; offset += FIELD_COUNT) {
+      if (oldFields[offset] != 0) {
+        int slot = probe(oldFields[offset + 1], oldFields[offset + 2]);
+        System.arraycopy(oldFields, offset, fields, slot * FIELD_COUNT, FIELD_COUNT);
+      }
+    }
+  }
+}
