@@ -230,16 +230,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Nodes have no shutdown procedure. Coordinators end first, so that they start no failover. */
   private static void stopNodes(List<LocalNode> nodes) throws IOException {
-    for (NodeRole role : List.of(NodeRole.COORDINATOR, NodeRole.SERVER)) {
-      for (LocalNode node : nodes) {
-        if (node.getRole() == role) {
-          node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
-        }
-      }
-    }
+    List<ProcessHandle> processes = new ArrayList<>();
     for (LocalNode node : nodes) {
-      node.kill();
+      int index = node.getRole() == NodeRole.COORDINATOR ? 0 : processes.size();
+      node.findProcess().ifPresent(process -> processes.add(index, process));
     }
+    Processes.killAll(processes);
   }
 
   @Override

@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * directory, so any process can control it, also after that directory was emptied.
  */
 public final class LocalNode {
-  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path clusterDirectory;
@@ -174,10 +172,7 @@ public final class LocalNode {
 
   /** Sends SIGKILL, and waits until the process has ended. */
   public void kill() throws IOException {
-    findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    if (!Polling.waitUntil(KILL_TIMEOUT, () -> findProcess().isEmpty())) {
-      throw new IOException(this + " still runs " + KILL_TIMEOUT.toSeconds() + " s after SIGKILL");
-    }
+    Processes.killAll(findProcess().stream().toList());
   }
 
   /** Fails with the end of the log if the process has ended. */

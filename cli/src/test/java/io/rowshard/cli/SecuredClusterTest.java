@@ -1,0 +1,274 @@
+package io.rowshard.cli;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.cli.certs.CertificateAuthority;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Permission;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.TlsSettings;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.runtime.TlsCredentials;
+import io.rowshard.segment.SegmentMethods;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import javax.net.ssl.SSLException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Presents valid and invalid certificates to every port of a real cluster with TLS. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class SecuredClusterTest {
+  private static final byte[] ROW_KEY = {1};
+
+  private final Map<String, TlsCredentials> identities = new HashMap<>();
+  private Path tlsDirectory;
+  private LocalCluster cluster;
+  private int clientPort;
+  private int peerPort;
+  private int coordinatorPort;
+  private List<Integer> httpPorts;
+  private final List<Integer> zooKeeperPorts = new ArrayList<>();
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestPorts.buildCluster(LocalCluster.builder(directory).enableTls());
+    cluster.start();
+    tlsDirectory = directory.resolve("tls");
+    CertificateAuthority authority = CertificateAuthority.open(tlsDirectory.resolve("authority"));
+    CertificateAuthority foreign =
+        CertificateAuthority.create(directory.resolve("other"), Duration.ofDays(1));
+    issueIdentity(authority, Role.CLIENT, "client", Duration.ofDays(1));
+    issueIdentity(authority, Role.NODE, "expired", Duration.ofHours(-1));
+    issueIdentity(foreign, Role.NODE, "foreign", Duration.ofDays(1));
+    for (String name : List.of("admin", "node")) {
+      identities.put(name, TlsCredentials.load(tlsDirectory.resolve(name)));
+    }
+
+    List<Integer> serverPorts = cluster.getServers().get(0).getPorts();
+    List<Integer> coordinatorPorts = cluster.findActiveCoordinator().orElseThrow().getPorts();
+    assertThat(serverPorts).as("every port is listed below").hasSize(3);
+    assertThat(coordinatorPorts).as("every port is listed below").hasSize(5);
+    clientPort = serverPorts.get(0);
+    peerPort = serverPorts.get(1);
+    coordinatorPort = coordinatorPorts.get(0);
+    zooKeeperPorts.addAll(coordinatorPorts.subList(1, 4));
+    httpPorts = List.of(serverPorts.get(2), coordinatorPorts.get(4));
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    cluster.stop();
+  }
+
+  @Test
+  void everyPortAcceptsANodeCertificate() throws Exception {
+    TlsProbe probe = createProbe("node");
+    for (int port : getProtocolPorts()) {
+      assertThat(probe.isAccepted(port)).as("port %d", port).isTrue();
+    }
+    for (int port : httpPorts) {
+      assertThat(probe.requestMetrics(port)).isEqualTo("HTTP/1.1 200");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "foreign", "expired"})
+  void everyPortRefusesAnInvalidCertificate(String identity) throws Exception {
+    for (int port : getProtocolPorts()) {
+      assertThat(createProbe(identity).isRefused(port)).as("port %d", port).isTrue();
+    }
+    for (int port : httpPorts) {
+      assertThat(createProbe(identity).requestMetrics(port)).as("port %d", port).isEmpty();
+    }
+  }
+
+  @Test
+  void monitoringNeedsRoleAdmin() throws Exception {
+    for (int port : httpPorts) {
+      assertThat(createProbe("client").requestMetrics(port)).isEmpty();
+      assertThat(createProbe("admin").requestMetrics(port)).isEqualTo("HTTP/1.1 200");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "admin"})
+  void logsFilesAndMetadataNeedRoleNode(String identity) throws Exception {
+    for (int port : zooKeeperPorts) {
+      assertThat(createProbe(identity).isRefused(port)).as("port %d", port).isTrue();
+    }
+    List<Method<?, ?>> peerMethods = new ArrayList<>(List.of(Methods.PING, Methods.PROBE));
+    for (Field field : SegmentMethods.class.getFields()) {
+      peerMethods.add((Method<?, ?>) field.get(null));
+    }
+    assertCallsDenied(identity, peerPort, peerMethods);
+    assertCallsDenied(
+        identity,
+        coordinatorPort,
+        List.of(
+            Methods.REGISTER,
+            Methods.WATCH,
+            Methods.COMMIT,
+            Methods.HEARTBEAT,
+            Methods.FIND_GARBAGE));
+  }
+
+  @Test
+  void administrationNeedsRoleAdmin() throws IOException {
+    assertCallsDenied(
+        "client", clientPort, List.of(Methods.ADMIN, Methods.GET_METRICS, Methods.FLUSH_RANGES));
+    assertCallsDenied("client", coordinatorPort, List.of(Methods.ADMIN, Methods.GET_METRICS));
+  }
+
+  @Test
+  void callerWithoutTlsGetsNoResponse() throws IOException {
+    for (int port : List.of(clientPort, peerPort, coordinatorPort)) {
+      try (NettyRuntime runtime = createRuntime()) {
+        assertThat(callAndGetFailure(runtime, null, port, Methods.GET_METRICS).getCode())
+            .isNotEqualTo(RpcException.Code.PERMISSION_DENIED);
+      }
+    }
+  }
+
+  @Test
+  void callerRefusesAServerOfAnotherAuthority() throws IOException {
+    try (NettyRuntime runtime = createRuntime()) {
+      assertThat(
+              callAndGetFailure(
+                  runtime, identities.get("foreign"), clientPort, Methods.GET_METRICS))
+          .hasCauseInstanceOf(SSLException.class);
+    }
+  }
+
+  @Test
+  void clientUsesATableOnlyAsGranted() throws IOException {
+    Put put = new Put("granted", ROW_KEY).add("c", new byte[] {7});
+    try (RowshardClient admin = connect("admin");
+        RowshardClient client = connect("client")) {
+      admin.admin().createTable("granted", List.of());
+      assertThatThrownBy(client.write(put)::join).hasMessageContaining("has no write grant");
+      assertThatThrownBy(client::flush).isInstanceOf(RowshardException.class);
+      assertThat(
+              findErrorCode(
+                  () -> client.admin().grant("granted", "client", Set.of(Permission.READ))))
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+
+      admin.admin().grant("granted", "client", Set.of(Permission.WRITE));
+      client.write(put).join();
+      assertThat(findErrorCode(() -> client.get("granted", ROW_KEY)))
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+      assertThat(
+              findErrorCode(
+                  () -> client.scan("granted", new byte[0], new byte[0]).iterator().hasNext()))
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+
+      admin.admin().grant("granted", "client", Set.of(Permission.READ));
+      assertThat(client.get("granted", ROW_KEY).orElseThrow().getValue("c")).containsExactly(7);
+      admin.admin().revoke("granted", "client", Set.of(Permission.READ));
+      assertThat(findErrorCode(() -> client.get("granted", ROW_KEY)))
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  private static ErrorCode findErrorCode(ThrowingCallable operation) {
+    Throwable failure = catchThrowable(operation);
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    assertThat(cause).isInstanceOf(RowshardException.class);
+    return ((RowshardException) cause).getCode();
+  }
+
+  private void assertCallsDenied(String identity, int port, List<Method<?, ?>> methods)
+      throws IOException {
+    try (NettyRuntime runtime = createRuntime()) {
+      for (Method<?, ?> method : methods) {
+        assertThat(callAndGetFailure(runtime, identities.get(identity), port, method).getCode())
+            .as(method.name())
+            .isEqualTo(RpcException.Code.PERMISSION_DENIED);
+      }
+    }
+  }
+
+  /** Calls {@code method} with an empty body. */
+  private static RpcException callAndGetFailure(
+      NettyRuntime runtime, TlsCredentials credentials, int port, Method<?, ?> method)
+      throws IOException {
+    Method<ByteBuf, ByteBuf> raw =
+        new Method<>(method.id(), method.name(), Role.CLIENT, Codec.RAW, Codec.RAW);
+    CompletableFuture<ByteBuf> response =
+        runtime.call(
+            () ->
+                new RpcChannel(
+                        runtime.getEventLoop(),
+                        runtime.createNetwork(credentials),
+                        new Address("127.0.0.1", port))
+                    .call(raw, Unpooled.EMPTY_BUFFER, SECONDS.toNanos(30)));
+    Throwable failure = catchThrowable(response::join);
+    assertThat(failure).as(method.name()).hasCauseInstanceOf(RpcException.class);
+    return (RpcException) failure.getCause();
+  }
+
+  private static NettyRuntime createRuntime() {
+    return NettyRuntime.create("probe", Throwable::printStackTrace);
+  }
+
+  private List<Integer> getProtocolPorts() {
+    List<Integer> ports = new ArrayList<>(List.of(clientPort, peerPort, coordinatorPort));
+    ports.addAll(zooKeeperPorts);
+    return ports;
+  }
+
+  private TlsProbe createProbe(String identity) throws Exception {
+    return new TlsProbe(identities.get(identity), identities.get("node"));
+  }
+
+  private RowshardClient connect(String identity) {
+    return RowshardClient.connect(
+        ClientConfig.builder()
+            .bootstrapServers(cluster.getBootstrapServers())
+            .tls(TlsSettings.fromDirectory(tlsDirectory.resolve(identity)))
+            .build());
+  }
+
+  private void issueIdentity(
+      CertificateAuthority authority, Role role, String name, Duration validity)
+      throws IOException {
+    Path directory = tlsDirectory.resolve(name);
+    authority.issue(
+        new PeerIdentity(role, name), List.of(), Instant.now().plus(validity), directory);
+    identities.put(name, TlsCredentials.load(directory));
+  }
+}
