@@ -120,7 +120,10 @@ final class AdminService {
         return setServerState(request.getSetServerState());
       }
       case ALTER_TABLE -> tables.alterTable(request.getAlterTable());
-      case SET_GRANT -> tables.setGrant(request.getSetGrant());
+      case SET_GRANT -> {
+        tables.setGrant(request.getSetGrant());
+        return awaitMapPropagation(metadata.getMap().getVersion());
+      }
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }
@@ -133,6 +136,17 @@ final class AdminService {
             ? null
             : "%d of the %d ranges of table '%s' are not open yet"
                 .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
+  }
+
+  /** Servers check grants against their own map, so a change holds only once they have it. */
+  private Operation awaitMapPropagation(long version) {
+    return () ->
+        metadata.getServers().stream()
+            .filter(Server::isResponsive)
+            .filter(server -> server.log != null && server.log.appliedMapVersion < version)
+            .findFirst()
+            .map(server -> "server " + server + " has not received map version " + version + " yet")
+            .orElse(null);
   }
 
   private Operation startSplit(AdminRequest.SplitRange command) throws RpcException {

@@ -18,6 +18,9 @@ final class Log {
   /** The number of ranges whose unflushed records may be in this log. */
   int dependentRangeCount;
 
+  /** The cluster map version that the server named in its latest watch. */
+  long appliedMapVersion;
+
   Log(Server server, LogRecord record) {
     this.id = record.getLogId();
     this.server = server;

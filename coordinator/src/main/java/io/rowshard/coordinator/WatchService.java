@@ -57,6 +57,7 @@ final class WatchService {
       respondClosed(watch);
       return;
     }
+    log.appliedMapVersion = request.getMapVersion();
     Watch replaced = watches.put(log, watch);
     if (replaced != null) {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
