@@ -50,7 +50,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final int COORDINATOR_COUNT = 3;
   private static final int COORDINATOR_PORT_OFFSET = 1500;
   private static final int COORDINATOR_PORT_STRIDE = 10;
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;

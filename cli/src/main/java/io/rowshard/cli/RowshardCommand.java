@@ -112,7 +112,7 @@ public final class RowshardCommand {
 
   private static int reportUsageError(ParameterException error, String[] arguments) {
     CommandLine command = error.getCommandLine();
-    if (error.getMessage().startsWith("Missing required subcommand")) {
+    if (String.valueOf(error.getMessage()).startsWith("Missing required subcommand")) {
       command.usage(command.getErr());
     } else {
       command.getErr().println("error: " + error.getMessage());
@@ -124,7 +124,9 @@ public final class RowshardCommand {
 
   private static int reportFailure(Exception failure, CommandLine command, ParseResult arguments) {
     Exception cause =
-        failure instanceof UncheckedIOException wrapper ? wrapper.getCause() : failure;
+        failure instanceof UncheckedIOException wrapper && wrapper.getCause() != null
+            ? wrapper.getCause()
+            : failure;
     int exitCode = getExitCode(cause);
     command
         .getErr()

@@ -2,11 +2,10 @@ package io.rowshard.cli.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.coordinator.zookeeper.CoordinatorProcess;
-import io.rowshard.runtime.FileDisk;
+import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,11 +20,11 @@ public final class CoordinatorCommand extends NodeCommand {
   @Override
   Supplier<NodeState> startNode(
       NodeConfig config,
+      Disk disk,
       NettyRuntime runtime,
       @Nullable TlsCredentials credentials,
       MeterRegistry registry)
       throws IOException {
-    FileDisk directoryLock = FileDisk.open(config.getDataDirectory());
     CoordinatorProcess coordinator =
         CoordinatorProcess.start(
             config.createCoordinatorConfig(),
@@ -34,9 +33,6 @@ public final class CoordinatorCommand extends NodeCommand {
             runtime.getEventLoop(),
             runtime.createNetwork(credentials),
             registry);
-    return () -> {
-      Reference.reachabilityFence(directoryLock); // Collecting it would release the lock.
-      return new NodeState(PID, coordinator.isReady(), coordinator.isActive());
-    };
+    return () -> new NodeState(PID, coordinator.isReady(), coordinator.isActive());
   }
 }

@@ -8,6 +8,8 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.rowshard.cli.Version;
 import io.rowshard.cli.status.StatusPage;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.FileDisk;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
@@ -61,6 +63,7 @@ abstract class NodeCommand implements Callable<Integer> {
   /** Opens the node's ports, and returns the source of its state. */
   abstract Supplier<NodeState> startNode(
       NodeConfig config,
+      Disk disk,
       NettyRuntime runtime,
       @Nullable TlsCredentials credentials,
       MeterRegistry registry)
@@ -74,10 +77,20 @@ abstract class NodeCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     TlsCredentials credentials = loadVerifiedCredentials(config);
+    // Also for a coordinator, the open disk locks the directory against a second process.
+    try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
+      startServices(config, disk, credentials);
+      new CountDownLatch(1).await();
+    }
+    return ExitCode.OK;
+  }
+
+  private void startServices(NodeConfig config, Disk disk, @Nullable TlsCredentials credentials)
+      throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> NettyRuntime.halt(failure));
     NettyRuntime runtime = NettyRuntime.create(role.toString(), NettyRuntime::halt);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    Supplier<NodeState> state = startNode(config, runtime, credentials, registry);
+    Supplier<NodeState> state = startNode(config, disk, runtime, credentials, registry);
     new ProcessMetrics(registry).register(config, credentials, state);
     new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
         .listen(
@@ -99,8 +112,6 @@ abstract class NodeCommand implements Callable<Integer> {
     if (credentials == null) {
       LOG.warn("TLS is off: anyone who reaches these ports can read and change all data");
     }
-    new CountDownLatch(1).await();
-    return ExitCode.OK;
   }
 
   private NodeConfig resolveConfig() throws IOException {

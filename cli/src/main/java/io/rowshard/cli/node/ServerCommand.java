@@ -1,7 +1,7 @@
 package io.rowshard.cli.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.rowshard.runtime.FileDisk;
+import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.server.StorageServer;
@@ -20,11 +20,11 @@ public final class ServerCommand extends NodeCommand {
   @Override
   Supplier<NodeState> startNode(
       NodeConfig config,
+      Disk disk,
       NettyRuntime runtime,
       @Nullable TlsCredentials credentials,
       MeterRegistry registry)
       throws IOException {
-    FileDisk disk = FileDisk.open(config.getDataDirectory());
     StorageServer server =
         runtime.call(
             () ->
