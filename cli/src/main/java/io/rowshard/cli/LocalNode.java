@@ -13,9 +13,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -196,13 +193,7 @@ public final class LocalNode {
   }
 
   void checkPortsFree() throws IOException {
-    for (int port : getPorts()) {
-      try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(config.getListenHost(), port));
-      } catch (BindException e) {
-        throw new BindException("%s needs port %d: %s".formatted(this, port, e.getMessage()));
-      }
-    }
+    config.checkPortsFree();
   }
 
   /** Returns a name such as {@code server-0}. */

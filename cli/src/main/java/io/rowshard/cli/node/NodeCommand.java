@@ -79,6 +79,7 @@ abstract class NodeCommand implements Callable<Integer> {
     TlsCredentials credentials = loadVerifiedCredentials(config);
     // Also for a coordinator, the open disk locks the directory against a second process.
     try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
+      config.checkPortsFree();
       startServices(config, disk, credentials);
       new CountDownLatch(1).await();
     }

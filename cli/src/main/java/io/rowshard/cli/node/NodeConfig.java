@@ -7,7 +7,11 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.server.ServerConfig;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -114,6 +118,19 @@ public final class NodeConfig {
             ? IntStream.of(port, getPeerPort())
             : IntStream.range(port, port + CoordinatorProcess.PORT_COUNT);
     return IntStream.concat(protocolPorts, IntStream.of(getHttpAddress().port())).boxed().toList();
+  }
+
+  /** Fails with the address of the first port that cannot be opened. */
+  public void checkPortsFree() throws IOException {
+    for (int port : getPorts()) {
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(new InetSocketAddress(getListenHost(), port));
+      } catch (SocketException e) {
+        throw new BindException(
+            "a %s cannot listen on %s: %s"
+                .formatted(role, new Address(getListenHost(), port), e.getMessage()));
+      }
+    }
   }
 
   public Path getDataDirectory() {
