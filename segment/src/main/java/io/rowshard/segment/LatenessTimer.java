@@ -5,10 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Watches the oldest incomplete call of one writer. Its single timer is left to expire, so a prompt
- * acknowledgement costs no timer operation.
- */
+/** Watches the oldest incomplete call of one writer, with one timer for all its calls. */
 final class LatenessTimer {
   private static final int CONFIRMATION_DIVISOR = 16;
 
@@ -16,7 +13,7 @@ final class LatenessTimer {
   private final LatenessPolicy policy;
   private final Supplier<@Nullable ReplicatedCall> oldestCall;
   private final Consumer<ReplicatedCall> onLate;
-  private boolean scheduled;
+  private EventLoop.@Nullable Timer timer;
 
   /** {@code onLate} runs repeatedly for as long as {@code oldestCall} returns a late call. */
   LatenessTimer(
@@ -32,18 +29,25 @@ final class LatenessTimer {
 
   /** Must follow each new call. */
   void start() {
-    if (!scheduled) {
+    if (timer == null) {
       scheduleCheck(policy.getBaseNanos(), false);
     }
   }
 
+  /** Cancels the timer if no call is incomplete, which saves the loop a wake-up. */
+  void stopIfIdle() {
+    if (timer != null && oldestCall.get() == null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
   private void scheduleCheck(long delayNanos, boolean confirming) {
-    scheduled = true;
-    loop.schedule(delayNanos, () -> checkOldestCall(confirming));
+    timer = loop.schedule(delayNanos, () -> checkOldestCall(confirming));
   }
 
   private void checkOldestCall(boolean confirming) {
-    scheduled = false;
+    timer = null;
     ReplicatedCall call = oldestCall.get();
     if (call == null) {
       return;

@@ -11,8 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The local disk, its I/O buffers and its free space. Runs may not use the reserve, so that logs
- * keep committing on a disk that is nearly full.
+ * The local disk, its I/O buffers and its free space. A disk is full once only the reserve is free,
+ * and then leaves placement. Half of the reserve lets a full cluster still flush and recover
+ * ranges. Runs may not use the other half, so that logs keep committing.
  */
 final class LocalDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
@@ -47,12 +48,9 @@ final class LocalDisk {
     return full;
   }
 
-  /**
-   * Accounts for the next bytes of a run, or returns false. A run that has started may use half of
-   * the reserve, because abandoning it would waste what it has written.
-   */
-  boolean tryAllocateRunBytes(int byteCount, boolean newRun) {
-    if (newRun ? full : freeBytes - byteCount < getReserveBytes() / 2) {
+  /** Accounts for the next bytes of a run, or returns false. */
+  boolean tryAllocateRunBytes(int byteCount) {
+    if (freeBytes - byteCount < getReserveBytes() / 2) {
       return false;
     }
     setFreeBytes(Math.max(0, freeBytes - byteCount));
@@ -116,8 +114,8 @@ final class LocalDisk {
     if (full != (freeBytes < thresholdBytes)) {
       full = !full;
       LOG.warn(
-          "The disk {} new runs: freeBytes={} reserveBytes={}",
-          full ? "refuses" : "again accepts",
+          "The disk is {}: freeBytes={} reserveBytes={}",
+          full ? "full" : "no longer full",
           freeBytes,
           getReserveBytes());
     }

@@ -2,6 +2,7 @@ package io.rowshard.segment;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -30,6 +31,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Only runs are scrubbed, so an idle log must not be the only copy of a record for long. */
+  private static final long MAX_AGE_NANOS = MINUTES.toNanos(30);
+
   /** Without a spare, a segment may grow to this multiple of its normal size. */
   private static final int OVERFLOW_FACTOR = 4;
 
@@ -56,6 +60,12 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private long lastLsn;
   private long committedLsn;
 
+  /** The last LSN that is known to be older than {@link #MAX_AGE_NANOS}. */
+  private long agedLsn;
+
+  private long sampledLsn;
+  private long sampleNanos;
+
   /** The last LSN that was sent to a segment that is not abandoned. */
   private long sentLsn;
 
@@ -70,6 +80,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     this.context = context;
     this.writer = writer;
     this.listener = listener;
+    this.sampleNanos = context.getNowNanos();
     this.catalog = new SegmentCatalog(context, writer.placement(), listener);
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
@@ -114,7 +125,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   @Override
   public long getRequiredFlushLsn() {
-    return catalog.getRequiredFlushLsn();
+    return Math.max(agedLsn, catalog.getRequiredFlushLsn());
   }
 
   @Override
@@ -155,6 +166,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     commitGroups();
     sealSegments();
     scheduleBarrier();
+    latenessTimer.stopIfIdle();
     Waiter waiter;
     while ((waiter = waiters.peekFirst()) != null
         && waiter.lsn <= committedLsn
@@ -200,7 +212,16 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     if (!closed) {
       maintainSegments();
       catalog.updateRequiredFlushLsn();
+      updateAgedLsn();
       context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
+    }
+  }
+
+  private void updateAgedLsn() {
+    if (context.getNowNanos() - sampleNanos >= MAX_AGE_NANOS) {
+      agedLsn = sampledLsn;
+      sampledLsn = committedLsn;
+      sampleNanos = context.getNowNanos();
     }
   }
 

@@ -85,10 +85,13 @@ final class Placement {
     return choose(rotation, server -> !excludedIds.contains(server.getServerId()));
   }
 
-  /** As {@link #chooseLogReplicas}, but never on a full disk. */
+  /** As {@link #chooseLogReplicas}, but on a full disk only if the cluster is full. */
   List<SegmentReplica> chooseRunReplicas(int rotation, IntCollection excludedIds) {
+    boolean useReserve = isClusterFull();
     return choose(
-        rotation, server -> !server.getDiskFull() && !excludedIds.contains(server.getServerId()));
+        rotation,
+        server ->
+            (useReserve || !server.getDiskFull()) && !excludedIds.contains(server.getServerId()));
   }
 
   /** Ranks a set of replicas. It is 0 for healthy servers that include the local one. */

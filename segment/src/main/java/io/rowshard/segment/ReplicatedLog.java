@@ -44,7 +44,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns an LSN that the server should flush past and release, or 0. Segments up to it have lost
-   * a replica, must leave a server, or are too many.
+   * a replica, must leave a server, or are too many or too old.
    */
   long getRequiredFlushLsn();
 

@@ -12,10 +12,9 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.ReplicaName.Kind;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,9 +22,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +39,7 @@ final class RunReplicaStore {
 
   private final SegmentContext context;
   private final LocalDisk disk;
-  private final Long2ObjectSortedMap<ReplicaName> runs = new Long2ObjectAVLTreeMap<>();
+  private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final LongSet corruptFileIds = new LongOpenHashSet();
   private long queuedBytes;
@@ -64,10 +63,13 @@ final class RunReplicaStore {
     return fileIds;
   }
 
-  /** Returns the run with the lowest ID above {@code fileId}, or null. */
-  @Nullable ReplicaName findNextRun(long fileId) {
-    Long2ObjectSortedMap<ReplicaName> laterRuns = runs.tailMap(fileId + 1);
-    return laterRuns.isEmpty() ? null : runs.get(laterRuns.firstLongKey());
+  /** Returns the complete runs, as a view. */
+  Collection<ReplicaName> getRuns() {
+    return runs.values();
+  }
+
+  boolean hasRun(long fileId) {
+    return runs.containsKey(fileId);
   }
 
   CompletableFuture<Empty> write(WriteRunRequest request) throws IOException {
@@ -169,7 +171,7 @@ final class RunReplicaStore {
       throw new RpcException(
           Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);
     }
-    if (!disk.tryAllocateRunBytes(byteCount, existing == null)) {
+    if (!disk.tryAllocateRunBytes(byteCount)) {
       throw new RpcException(
           Code.DISK_FULL, "the disk is full: freeBytes=" + disk.getStatus().freeBytes());
     }

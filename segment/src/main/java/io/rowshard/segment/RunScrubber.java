@@ -3,6 +3,8 @@ package io.rowshard.segment;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
+
 /**
  * Reads all local run replicas again and again at a limited rate, so that corruption is found while
  * the other replicas are intact.
@@ -10,18 +12,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class RunScrubber {
   private final SegmentContext context;
   private final RunReplicaStore store;
+  private final ArrayDeque<ReplicaName> pendingRuns = new ArrayDeque<>();
 
   RunScrubber(SegmentContext context, RunReplicaStore store) {
     this.context = context;
     this.store = store;
   }
 
+  /** A pass covers only the runs that exist now, so it ends however fast new ones arrive. */
   void schedulePass() {
-    context.loop().schedule(context.config().checkIntervalNanos(), () -> scrubNextRun(0));
+    pendingRuns.addAll(store.getRuns());
+    context.loop().schedule(context.config().checkIntervalNanos(), this::scrubNextRun);
   }
 
-  private void scrubNextRun(long previousFileId) {
-    ReplicaName run = store.findNextRun(previousFileId);
+  private void scrubNextRun() {
+    ReplicaName run = pendingRuns.pollFirst();
+    while (run != null && !store.hasRun(run.fileId())) {
+      run = pendingRuns.pollFirst();
+    }
     if (run == null) {
       schedulePass();
     } else {
@@ -35,7 +43,7 @@ final class RunScrubber {
         (int) Math.min(remainingBlockCount, context.config().runChunkBytes() / BLOCK_BYTES);
     int byteCount = blockCount * BLOCK_BYTES;
     long delayNanos = SECONDS.toNanos(byteCount) / context.config().scrubBytesPerSecond();
-    Runnable nextRun = () -> scrubNextRun(run.fileId());
+    Runnable nextRun = this::scrubNextRun;
     Runnable nextChunk = () -> scrubChunk(run, blockIndex + blockCount);
     context
         .loop()

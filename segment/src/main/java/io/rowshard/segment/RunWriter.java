@@ -141,10 +141,7 @@ final class RunWriter implements RunFiles.Writer {
         replicas = writer.placement().chooseRunReplicas(rotation, IntList.of());
       }
       if (replicas.isEmpty()) {
-        abort(
-            writer.placement().isClusterFull()
-                ? new RpcException(Code.DISK_FULL, "fewer than 3 machines have free disk space")
-                : new RpcException(Code.UNAVAILABLE, "fewer than 3 machines are available"));
+        abort(new RpcException(Code.UNAVAILABLE, "fewer than 3 machines are available"));
       } else {
         sendRequest();
       }

@@ -25,7 +25,7 @@ import io.rowshard.runtime.Disk;
  * @param checkIntervalNanos the interval between checks of a run's replicas, and between scrub
  *     passes
  * @param scrubBytesPerSecond the read rate of the background scrub
- * @param reserveBytes the free space, at most a tenth of the disk, below which new runs are refused
+ * @param reserveBytes the free space, at most a tenth of the disk, below which the disk is full
  * @param recoveryCacheBytes the memory for segments that other servers are recovering
  */
 public record SegmentConfig(
@@ -123,7 +123,7 @@ public record SegmentConfig(
     private long reprotectDelayNanos = SECONDS.toNanos(5);
     private long repairDelayNanos = SECONDS.toNanos(60);
     private long checkIntervalNanos = SECONDS.toNanos(30);
-    private long scrubBytesPerSecond = 4 << 20;
+    private long scrubBytesPerSecond = 2 << 20;
     private long reserveBytes = 2L << 30;
     private long recoveryCacheBytes = 128 << 20;
 

@@ -188,7 +188,7 @@ final class SegmentRecovery {
       FenceResponse response = holder.response;
       if (response == null) {
         if (holder.failure == null
-            && nowNanos - lastResponseNanos < context.config().lateLogNanos()) {
+            && nowNanos - lastResponseNanos < 2 * context.config().lateLogNanos()) {
           return null; // A preferred holder is not late against the others yet.
         }
       } else if (!holder.readStarted

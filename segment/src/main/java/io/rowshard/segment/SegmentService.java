@@ -13,7 +13,7 @@ public interface SegmentService {
   /** Selects the records of one range and epoch above {@code flushedLsn}. */
   record ReplayFilter(long rangeId, int epoch, long flushedLsn) {}
 
-  /** The state of the local disk. A full disk accepts no new run. */
+  /** The state of the local disk. A full disk leaves placement. */
   record DiskStatus(long totalBytes, long freeBytes, boolean full) {}
 
   /** The files that one log writes. They share one sequence of file IDs. */

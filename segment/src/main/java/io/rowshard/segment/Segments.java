@@ -73,7 +73,7 @@ public final class Segments implements SegmentService {
         .description("Free space on the data volume")
         .register(registry);
     Gauge.builder("rowshard.segment.disk.full", () -> segments.getDiskStatus().full() ? 1 : 0)
-        .description("1 while the disk refuses new runs")
+        .description("1 while only the disk's reserve is free")
         .register(registry);
     return segments;
   }

@@ -254,6 +254,17 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void asksForAFlushOfOldGroups() {
+    cluster.simulation.runFor(Duration.ofMinutes(45));
+    log.commitGroups(1);
+    assertThat(log.log.getRequiredFlushLsn()).isZero();
+
+    cluster.simulation.runFor(Duration.ofMinutes(20));
+
+    assertThat(log.log.getRequiredFlushLsn()).isEqualTo(1);
+  }
+
+  @Test
   void asksForAFlushWhenSmallGroupsFillManySegments() {
     log.commitGroups(16 * TestCluster.CONFIG.maxSealedCount() - 10);
     assertThat(log.log.getRequiredFlushLsn()).isZero();

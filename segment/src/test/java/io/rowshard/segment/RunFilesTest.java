@@ -186,7 +186,7 @@ class RunFilesTest {
   void refusesRunsButNotGroupsUntilAFullDiskHasSpaceAgain() {
     FileInfo file = write(TestLog.createBody(1, 3_000_000));
     for (Server server : cluster.servers) {
-      server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() * 21 / 20);
+      server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() * 51 / 50);
     }
     simulation.runFor(ofSeconds(2));
     assertThat(owner.service.getDiskStatus().full()).isTrue();
@@ -206,6 +206,22 @@ class RunFilesTest {
     assertThat(files.isClusterFull()).isFalse();
     assertThat(write(CONTENT).getServerIdsList())
         .containsExactlyInAnyOrderElementsOf(file.getServerIdsList());
+  }
+
+  @Test
+  void writesRunsToHalfOfTheReserveOnlyWhenTheClusterIsFull() {
+    cluster.getServer(1).publish(info -> info.setDiskFull(true));
+    assertThat(write(CONTENT).getServerIdsList()).doesNotContain(1);
+
+    for (Server server : cluster.servers) {
+      server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() * 100 / 91);
+      server.publish(info -> info.setDiskFull(true));
+    }
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(cluster.servers).allMatch(server -> server.service.getDiskStatus().full());
+    assertThat(write(new byte[100]).getLength()).isEqualTo(100);
+    assertThatThrownBy(() -> write(CONTENT)).hasMessageContaining("the disk is full");
   }
 
   private void reopenLog() {
