@@ -48,9 +48,8 @@ final class NettyNetwork implements Network {
   private static final RecvByteBufAllocator RECEIVE_BUFFERS =
       new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 512 << 10).maxMessagesPerRead(4);
 
-  /** One relay handles about 70,000 requests per second. Each further one adds wake-ups. */
-  private static final int RELAY_COUNT =
-      Integer.getInteger("relays", Runtime.getRuntime().availableProcessors() >= 8 ? 2 : 1);
+  /** One relay handles about 40,000 requests per second. Each further one adds wake-ups. */
+  private static final int RELAY_COUNT = Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1;
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsCredentials credentials;
@@ -120,9 +119,7 @@ final class NettyNetwork implements Network {
       ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
-    if (Integer.getInteger("relays", 1) == 0) {
-      return listen(address, maxFrameBytes, acceptor);
-    }
+
     List<Consumer<SocketChannel>> relayAcceptors = new ArrayList<>();
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();

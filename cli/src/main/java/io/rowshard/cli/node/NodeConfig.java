@@ -159,6 +159,9 @@ public final class NodeConfig {
       options.add("-Xms" + heapMebibytes + "m");
       options.add("-Xmx" + heapMebibytes + "m");
       options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     } else {
       options.add("-Xms64m");
       options.add("-Xmx" + memoryMebibytes * 3 / 4 + "m");
