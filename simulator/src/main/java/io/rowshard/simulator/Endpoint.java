@@ -10,6 +10,7 @@ import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.ProcessNetwork.Port;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -61,6 +62,7 @@ final class Endpoint implements Connection {
       frame.release();
       return;
     }
+    PoisoningAllocator.excludeFromCount(frame);
     undeliveredBytes += frameBytes;
     process.getMachine().getTraffic().recordSent(frameBytes);
     if (earlyFrames != null) {
@@ -186,13 +188,20 @@ final class Endpoint implements Connection {
   private void deliverFrame(ByteBuf frame) {
     Stream stream = requireNonNull(output);
     Endpoint receiver = requireNonNull(peer);
-    byte[] content = ByteBufUtil.getBytes(frame.skipBytes(LENGTH_BYTES));
-    frame.release();
     if (receiver.isClosed) {
+      frame.release();
       stream.createReverseStream().add(null, this::resetThisEnd);
       return;
     }
-    switch (network.inspectFrame(stream.source, stream.target, content)) {
+    byte[] content =
+        ByteBufUtil.getBytes(
+            frame, frame.readerIndex() + LENGTH_BYTES, frame.readableBytes() - LENGTH_BYTES);
+    Verdict verdict = network.inspectFrame(stream.source, stream.target, content);
+    if (verdict != Verdict.HOLD) {
+      frame.release();
+    }
+    switch (verdict) {
+      case HOLD -> stream.hold(frame, () -> deliverFrame(frame));
       case DELIVER -> receiver.runOnLoop(() -> receiver.receive(content));
       case DISCARD_REST -> stream.discardRest();
       case RESET -> reset();

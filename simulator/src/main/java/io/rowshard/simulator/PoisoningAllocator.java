@@ -42,25 +42,47 @@ final class PoisoningAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-    liveBufferCount++;
-    return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
-      @Override
-      protected byte[] allocateArray(int capacity) {
-        byte[] array = new byte[capacity];
-        Arrays.fill(array, POISON);
-        return array;
-      }
+    return new Buffer(initialCapacity, maxCapacity);
+  }
 
-      @Override
-      protected void freeArray(byte[] array) {
-        Arrays.fill(array, POISON);
-      }
+  /** Stops counting {@code buffer} as live, because the network owns it now. */
+  static void excludeFromCount(ByteBuf buffer) {
+    if (buffer instanceof Buffer counted) {
+      counted.stopCounting();
+    }
+  }
 
-      @Override
-      protected void deallocate() {
-        super.deallocate();
+  private final class Buffer extends UnpooledHeapByteBuf {
+    private boolean isCounted = true;
+
+    Buffer(int initialCapacity, int maxCapacity) {
+      super(PoisoningAllocator.this, initialCapacity, maxCapacity);
+      liveBufferCount++;
+    }
+
+    @Override
+    protected byte[] allocateArray(int capacity) {
+      byte[] array = new byte[capacity];
+      Arrays.fill(array, POISON);
+      return array;
+    }
+
+    @Override
+    protected void freeArray(byte[] array) {
+      Arrays.fill(array, POISON);
+    }
+
+    @Override
+    protected void deallocate() {
+      super.deallocate();
+      stopCounting();
+    }
+
+    void stopCounting() {
+      if (isCounted) {
+        isCounted = false;
         liveBufferCount--;
       }
-    };
+    }
   }
 }

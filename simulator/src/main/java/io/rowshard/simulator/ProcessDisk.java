@@ -19,6 +19,7 @@ final class ProcessDisk implements Disk {
   private final Set<byte[]> alignedArrays =
       Collections.newSetFromMap(new MapMaker().concurrencyLevel(1).weakKeys().makeMap());
   private long elapsedNanos;
+  private int openFileCount;
 
   ProcessDisk(SimulatedProcess process, SimulatedDisk disk) {
     this.process = process;
@@ -73,6 +74,10 @@ final class ProcessDisk implements Disk {
     return buffer;
   }
 
+  int getOpenFileCount() {
+    return openFileCount;
+  }
+
   /** Returns the latency of the operations since the previous call. */
   long takeElapsedNanos() {
     long result = elapsedNanos;
@@ -114,6 +119,7 @@ final class ProcessDisk implements Disk {
       this.name = name;
       this.inode = inode;
       this.mode = mode;
+      openFileCount++;
     }
 
     @Override
@@ -156,7 +162,10 @@ final class ProcessDisk implements Disk {
 
     @Override
     public void close() {
-      isClosed = true;
+      if (!isClosed) {
+        isClosed = true;
+        openFileCount--;
+      }
     }
 
     private void writePrefix(long offset, ByteBuffer source, int maxBytes) {

@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
   /** What happens to a frame and to the rest of its stream. */
   public enum Verdict {
     DELIVER,
+    /** Holds this frame and all later ones in its direction until {@link #releaseHeldFrames}. */
+    HOLD,
     /** Silently discards this frame and all later ones in its direction. */
     DISCARD_REST,
     /** Discards this frame and closes both ends with an error. */
@@ -112,6 +114,12 @@ public final class SimulatedNetwork {
   public void heal() {
     blockedLinks.clear();
     linkDelayNanos.clear();
+    retryBlockedStreams();
+  }
+
+  /** Lets the frames that the filter has held from {@code source} arrive, at the filter again. */
+  public void releaseHeldFrames(SimulatedMachine source) {
+    blockedStreams.stream().filter(stream -> stream.source == source).forEach(Stream::release);
     retryBlockedStreams();
   }
 

@@ -70,9 +70,13 @@ public final class SimulatedProcess implements EventLoop {
     return isPaused;
   }
 
-  /** Returns the buffers from this process's allocator that have not been released. */
+  /** Returns the buffers from this process's allocator that it has neither released nor sent. */
   public long getLiveBufferCount() {
     return network.getAllocator().getLiveBufferCount();
+  }
+
+  public int getOpenFileCount() {
+    return disk.getOpenFileCount();
   }
 
   /** Replaces the default reaction to {@link #abort}, which fails the simulation. */

@@ -26,6 +26,7 @@ final class Stream {
   private @Nullable Packet tail;
   private boolean isArrivalPending;
   private boolean isDiscarding;
+  private boolean isHeld;
 
   Stream(SimulatedNetwork network, SimulatedMachine source, SimulatedMachine target) {
     this.network = network;
@@ -81,8 +82,23 @@ final class Stream {
     }
   }
 
+  /** Returns the packet that is arriving to the head of the queue, until {@link #release}. */
+  void hold(ByteBuf frame, Runnable onArrival) {
+    Packet packet = new Packet(0, frame, onArrival);
+    packet.next = head;
+    head = packet;
+    if (tail == null) {
+      tail = packet;
+    }
+    isHeld = true;
+  }
+
+  void release() {
+    isHeld = false;
+  }
+
   boolean isReachable() {
-    return network.isReachable(source, target);
+    return !isHeld && network.isReachable(source, target);
   }
 
   void scheduleArrival(long timeNanos) {

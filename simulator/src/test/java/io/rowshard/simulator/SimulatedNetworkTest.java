@@ -127,6 +127,19 @@ final class SimulatedNetworkTest {
   }
 
   @Test
+  void filterHoldsRestOfStreamUntilRelease() {
+    network.setFrameFilter(
+        (source, target, content) -> content.getInt(0) == 2 ? Verdict.HOLD : Verdict.DELIVER);
+    List.of(1, 2, 3).forEach(this::sendValue);
+    runOneSecond();
+    assertThat(serverHandler.values).containsExactly(1);
+    network.setFrameFilter(null);
+    network.releaseHeldFrames(client.getMachine());
+    runOneSecond();
+    assertThat(serverHandler.values).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void resetClosesBothEnds() {
     runOneSecond();
     sendValue(1);

@@ -1,6 +1,8 @@
 package io.rowshard.testing.simulation;
 
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
@@ -8,6 +10,7 @@ import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;
 import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import io.rowshard.testing.simulation.SeedRunner.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,13 +40,6 @@ public final class ClusterSimulation {
 
   private static final Duration FILE_MAINTENANCE_TIMEOUT = Duration.ofMinutes(2);
 
-  /**
-   * The outcome of a seed that passed.
-   *
-   * @param traceHash differs between executions that differ in any event or frame
-   */
-  public record Result(long traceHash, Counts counts) {}
-
   private final Simulation simulation;
   private final Choices choices;
   private final SimulatedCluster cluster;
@@ -58,17 +54,17 @@ public final class ClusterSimulation {
   }
 
   /**
-   * Runs one seed on the calling thread.
+   * Runs one seed on the calling thread, with faults of some of {@code faultTypes}.
    *
    * @throws AssertionError if a check fails or a node aborts
    */
-  public static Result runSeed(long seed) {
-    return new ClusterSimulation(seed).run();
+  public static Result runSeed(long seed, List<FaultType> faultTypes) {
+    return new ClusterSimulation(seed).run(faultTypes);
   }
 
-  private Result run() {
+  private Result run(List<FaultType> faultTypes) {
     Administrator administrator = startCluster();
-    runFaultyLoad(administrator);
+    runFaultyLoad(administrator, faultTypes);
     verifyLiveness();
     if (choices.isChosen(0.3)) {
       restartAfterPowerLoss();
@@ -78,6 +74,7 @@ public final class ClusterSimulation {
     if (choices.isChosen(0.3)) {
       cluster.getCounts().increment("check.file_maintenance");
       waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
+      waitUntilAbsent(this::findLeak, RECOVERY_TIMEOUT);
     }
     repeatUntilSuccessful(
         "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
@@ -88,7 +85,7 @@ public final class ClusterSimulation {
     if (counts.get("rowshard.coordinator.commits.invalid") > 0) {
       fail("the coordinator refused a commit as a defect of its server");
     }
-    return new Result(simulation.getTraceHash(), counts);
+    return new Result(simulation.getTraceHash(), counts.asMap());
   }
 
   private Administrator startCluster() {
@@ -120,13 +117,13 @@ public final class ClusterSimulation {
     return administrator;
   }
 
-  private void runFaultyLoad(Administrator administrator) {
-    Duration period = choices.chooseDuration(3_000, 25_000);
+  private void runFaultyLoad(Administrator administrator, List<FaultType> faultTypes) {
+    Duration period = choices.chooseDuration(4_000, 40_000);
     double requestsPerSecond = choices.chooseCount(1_400, 2_200) * 1e9 / period.toNanos();
     clients.forEach(client -> client.startLoad(requestsPerSecond / clients.size()));
     FaultInjector faults = new FaultInjector(cluster, clients);
-    faults.scheduleFaults(period, 20);
-    administrator.scheduleCommands(period, 12);
+    faults.scheduleFaults(faultTypes, period, 40);
+    administrator.scheduleCommands(period, 24);
     simulation.runFor(period);
     if (faults.getFaultCount() == 0) {
       faults.injectFault(FaultType.SERVER_POWER_LOSS);
@@ -214,6 +211,24 @@ public final class ClusterSimulation {
     for (Replica replica : cluster.getMetadata().listRunReplicas()) {
       if (!storedReplicas.contains(replica)) {
         return "a lost run replica is not repaired: " + replica;
+      }
+    }
+    return null;
+  }
+
+  /** An idle process may hold the buffer of an empty group, its identity file and log replicas. */
+  private @Nullable String findLeak() {
+    for (SimulatedMachine machine : simulation.getMachines()) {
+      SimulatedProcess process = machine.findProcess();
+      if (process == null) {
+        continue;
+      }
+      long logReplicaCount =
+          machine.getDisk().listFiles().stream().filter(ReplicaFiles::isLogReplica).count();
+      if (process.getLiveBufferCount() > 1 || process.getOpenFileCount() > logReplicaCount + 1) {
+        return "%s leaks: buffer_count=%d open_file_count=%d log_replica_count=%d"
+            .formatted(
+                machine, process.getLiveBufferCount(), process.getOpenFileCount(), logReplicaCount);
       }
     }
     return null;

@@ -9,14 +9,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Named totals that show which faults and code paths a simulation reached. */
-public final class Counts {
+final class Counts {
   private final SortedMap<String, Long> totals = new TreeMap<>();
 
-  public long get(String name) {
+  long get(String name) {
     return totals.getOrDefault(name, 0L);
   }
 
-  public SortedMap<String, Long> asMap() {
+  SortedMap<String, Long> asMap() {
     return Collections.unmodifiableSortedMap(totals);
   }
 

@@ -61,10 +61,10 @@ final class FaultInjector {
    * bugs than all types mixed, so each seed uses a random subset. Some faults follow the previous
    * one closely, to interrupt its recovery.
    */
-  void scheduleFaults(Duration period, int maxCount) {
+  void scheduleFaults(List<FaultType> allowedTypes, Duration period, int maxCount) {
     List<FaultType> types = new ArrayList<>();
     for (int remaining = choices.chooseInt(1, 20); remaining > 0; remaining--) {
-      types.add(choices.chooseElement(List.of(FaultType.values())));
+      types.add(choices.chooseElement(allowedTypes));
     }
     long delayNanos = 0;
     for (int remaining = choices.chooseInt(2, maxCount); remaining > 0; remaining--) {
@@ -165,6 +165,13 @@ final class FaultInjector {
       }
       case CONNECTION_RESETS -> disturbFrames(chooseMachine(machine), Verdict.RESET, duration);
       case FRAME_LOSS -> disturbFrames(chooseMachine(machine), Verdict.DISCARD_REST, duration);
+      case LATE_FRAMES -> {
+        SimulatedMachine source = chooseMachine(choices.chooseElement(clients).getMachine());
+        disturbFrames(source, Verdict.HOLD, duration);
+        scheduleRepair(
+            duration.plus(choices.chooseDuration(2_000, 20_000)),
+            () -> network.releaseHeldFrames(source));
+      }
       case CLOCK_JUMP -> jumpClock(chooseMachine(machine), duration);
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
       case CLIENT_PAUSE -> scheduleRepair(duration, choices.chooseElement(clients).pause(duration));

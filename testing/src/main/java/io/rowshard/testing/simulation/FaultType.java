@@ -34,6 +34,8 @@ public enum FaultType {
   CONNECTION_RESETS,
   /** Connections from one machine silently stop delivering, which loses requests and replies. */
   FRAME_LOSS,
+  /** Single connections stall, and deliver long after their requests were retried on others. */
+  LATE_FRAMES,
   CLOCK_JUMP,
   CLIENT_CRASH,
   CLIENT_PAUSE

@@ -12,7 +12,11 @@ final class ReplicaFiles {
   private ReplicaFiles() {}
 
   static boolean isReplica(String fileName) {
-    return fileName.endsWith(".log") || fileName.endsWith(".run");
+    return isLogReplica(fileName) || fileName.endsWith(".run");
+  }
+
+  static boolean isLogReplica(String fileName) {
+    return fileName.endsWith(".log");
   }
 
   static Replica parseReplica(SimulatedMachine machine, String fileName) {

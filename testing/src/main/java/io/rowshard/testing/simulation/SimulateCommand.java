@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -13,8 +14,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds on a pool of threads. Exits with 1 if any seed fails. */
@@ -28,7 +31,7 @@ public final class SimulateCommand implements Callable<Integer> {
   private static final int QUEUED_SEEDS_PER_THREAD = 64;
   private static final int PROGRESS_INTERVAL = 1_000;
 
-  private record RunningSeed(long seed, Future<ClusterSimulation.Result> result) {}
+  private record RunningSeed(long seed, Future<SeedRunner.Result> result) {}
 
   @Option(names = "--first-seed", description = "The first seed.")
   private long firstSeed = 1;
@@ -38,6 +41,19 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(names = "--threads", description = "How many seeds run at once.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "TYPE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Restricts the faults to some of: ${COMPLETION-CANDIDATES}.")
+  private List<FaultType> faultTypes = List.of(FaultType.values());
+
+  @Option(
+      names = "--bug",
+      description = "Injects a bug that seeds should fail on: ${COMPLETION-CANDIDATES}.")
+  private @Nullable InjectedBug bug;
 
   @Option(
       names = "--trace",
@@ -64,6 +80,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     configureLogging(isTracing);
+    SeedRunner runner = bug == null ? ClusterSimulation::runSeed : BugClassLoader.createRunner(bug);
     long startNanos = System.nanoTime();
     ExecutorService pool =
         Executors.newFixedThreadPool(
@@ -71,7 +88,7 @@ public final class SimulateCommand implements Callable<Integer> {
     Queue<RunningSeed> runningSeeds = new ArrayDeque<>();
     for (long index = 0; index < seedCount; index++) {
       long seed = firstSeed + index;
-      runningSeeds.add(new RunningSeed(seed, pool.submit(() -> ClusterSimulation.runSeed(seed))));
+      runningSeeds.add(new RunningSeed(seed, pool.submit(() -> runner.runSeed(seed, faultTypes))));
       if (runningSeeds.size() > threadCount * QUEUED_SEEDS_PER_THREAD) {
         awaitSeed(runningSeeds.remove());
       }
@@ -107,7 +124,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void awaitSeed(RunningSeed running) throws InterruptedException {
     try {
-      running.result.get(SEED_TIMEOUT_MINUTES, MINUTES).counts().asMap().forEach(this::addCount);
+      running.result.get(SEED_TIMEOUT_MINUTES, MINUTES).counts().forEach(this::addCount);
     } catch (ExecutionException e) {
       failedCount++;
       String details = Throwables.getStackTraceAsString(e.getCause());

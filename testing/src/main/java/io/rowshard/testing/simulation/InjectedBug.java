@@ -1,0 +1,106 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Rewrite.prependCode;
+import static io.rowshard.testing.simulation.Rewrite.replaceBody;
+import static io.rowshard.testing.simulation.Rewrite.replaceUses;
+
+/** Deliberate defects, each of which some seed must fail on. They prove that the checks work. */
+enum InjectedBug {
+  NO_LOG_SYNC,
+  NO_RUN_SYNC,
+  NO_DIRECTORY_SYNC,
+  COMMIT_AFTER_TWO_REPLICAS,
+  REPLY_BEFORE_COMMIT,
+  NO_FENCE,
+  RESTARTED_REPLICA_TRUSTED,
+  NO_READ_BARRIER,
+  READ_OF_OPEN_GROUP,
+  SESSIONS_NOT_FLUSHED,
+  SESSIONS_NOT_REPLAYED,
+  NO_EXPIRY_FLOOR,
+  NO_PREFIX_RULE,
+  NEW_NONCE_ON_RETRY,
+  UNKNOWN_REPORTED_AS_NOT_APPLIED,
+  RELEASE_WITHOUT_FLUSH,
+  FLUSH_REPORTED_EARLY,
+  FLUSHED_RECORDS_REPLAYED,
+  LOG_RELEASED_EARLY,
+  NO_RUN_CHECKSUM,
+  NO_FILE_ID_FLOOR,
+  COORDINATOR_REPLY_BEFORE_COMMIT;
+
+  Rewrite createRewrite() {
+    return switch (this) {
+      case NO_LOG_SYNC ->
+          replaceUses(
+              "segment.LogReplicaStore",
+              "createFile",
+              "DIRECT_SYNC",
+              "$_ = io.rowshard.runtime.Disk.Mode.DIRECT;");
+      case NO_RUN_SYNC -> replaceUses("segment.RunUpload", "publish", "sync", "");
+      case NO_DIRECTORY_SYNC -> replaceUses("segment.RunUpload", "publish", "syncDirectory", "");
+      case COMMIT_AFTER_TWO_REPLICAS ->
+          replaceUses(
+              "segment.OpenSegment",
+              "broadcast",
+              "isComplete",
+              "$_ = $0.getAcknowledgedCount() == 2;");
+      case REPLY_BEFORE_COMMIT ->
+          replaceUses("server.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
+      case NO_FENCE -> replaceBody("segment.LogAppender", "fence", "{}");
+      case RESTARTED_REPLICA_TRUSTED ->
+          replaceUses(
+              "segment.LogReplicaStore",
+              "fence",
+              "LOWER_BOUND",
+              "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
+      case NO_READ_BARRIER ->
+          replaceUses(
+              "server.ReadProcessor$Read",
+              "hold",
+              "holdForAppendedGroups",
+              "if ($0.getUncommittedBytes() == 0L) { $1.onCommit(); } else { $proceed($$); }");
+      case READ_OF_OPEN_GROUP ->
+          replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
+      case SESSIONS_NOT_FLUSHED ->
+          replaceBody("server.RangeSessions", "createCheckpoint", "return new byte[0];");
+      case SESSIONS_NOT_REPLAYED ->
+          prependCode(
+              "server.MutationRecord",
+              "replay",
+              "$2 = new io.rowshard.server.RangeSessions(new byte[0], $3);");
+      case NO_EXPIRY_FLOOR -> replaceBody("server.RangeSessions", "isExpired", "return false;");
+      case NO_PREFIX_RULE ->
+          replaceUses(
+              "client.internal.WriteSender",
+              "addPrefix",
+              "getHead",
+              "$_ = $proceed(); if ($_.attemptCount == 1 && $_.nextInRange != null) { $_.attemptCount++; $_ = $_.nextInRange; }");
+      case NEW_NONCE_ON_RETRY ->
+          replaceUses(
+              "client.internal.WriteSender",
+              "buildCall",
+              "session",
+              "$_ = new java.util.UUID(loop.getRandom().nextLong(), 0L);");
+      case UNKNOWN_REPORTED_AS_NOT_APPLIED ->
+          prependCode("client.internal.WriteLedger", "fail", "$1.unansweredCount = 0;");
+      case RELEASE_WITHOUT_FLUSH ->
+          replaceUses("server.RangeReleaser", "close", "flush", "$2.run();");
+      case FLUSH_REPORTED_EARLY ->
+          prependCode("server.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
+      case FLUSHED_RECORDS_REPLAYED ->
+          replaceUses("server.RangeOpener", "readLog", "getFlushedLsn", "$_ = 0L;");
+      case LOG_RELEASED_EARLY ->
+          replaceBody("server.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
+      case NO_RUN_CHECKSUM -> replaceBody("segment.RunFormat", "findInvalidBlock", "return -1L;");
+      case NO_FILE_ID_FLOOR ->
+          replaceUses(
+              "coordinator.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");
+      case COORDINATOR_REPLY_BEFORE_COMMIT ->
+          replaceBody(
+              "coordinator.GroupCommitter",
+              "respondAfterCommit",
+              "$1.respond($2.apply(getCommittedVersion()));");
+    };
+  }
+}
