@@ -95,6 +95,21 @@ class FailoverTest {
   }
 
   @Test
+  void rangeThatKeptRefusingLeavesItsServerWhenThatGoesSilent() {
+    ClientSimulation test = new ClientSimulation(3);
+    ClientCore client = test.warmUp(test.connect());
+    test.getServer(0).refusal = WriteOutcome.RETRY;
+    var write = client.write(createIncrement("a"));
+    test.simulation.runFor(ofSeconds(11));
+    test.getProcess(0).pause();
+    test.simulation.runFor(ofSeconds(10));
+
+    test.cluster.failOver(test.getServer(0));
+
+    assertThat(test.measureWait(write)).isLessThan(ofMillis(200));
+  }
+
+  @Test
   void unassignedRangeWaitsForItsOwner() {
     ClientSimulation test = new ClientSimulation(2);
     test.cluster.moveRange("t", "a", 0);

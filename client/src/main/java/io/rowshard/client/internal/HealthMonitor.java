@@ -164,7 +164,7 @@ final class HealthMonitor {
 
   private void assessServer(ServerQueue server, long nowNanos) {
     long stallNanos = server.getStallNanos(nowNanos);
-    boolean hasWrites = server.share.getSizeBytes() > 0;
+    boolean hasWrites = server.hasWrites();
     if (!hasWrites && server.calls.isEmpty()) {
       server.clearFailures();
     } else if (server.failureCount > 0 || stallNanos >= lateNanos) {

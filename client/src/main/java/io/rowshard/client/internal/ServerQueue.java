@@ -4,6 +4,7 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The write state of one server: its ready ranges, requests in flight and recent failures. */
@@ -66,6 +67,15 @@ final class ServerQueue {
   void clearFailures() {
     failureCount = 0;
     lastFailure = null;
+  }
+
+  /**
+   * Returns whether any write waits for this server, even one that another share is charged for.
+   */
+  boolean hasWrites() {
+    return share.getSizeBytes() > 0
+        || Stream.concat(readyRanges.stream(), calls.stream().flatMap(call -> call.ranges.stream()))
+            .anyMatch(queue -> queue.getHead() != null);
   }
 
   /** Returns how long this server makes writes wait, by its last reply and the missing ones. */
