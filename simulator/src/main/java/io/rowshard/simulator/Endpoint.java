@@ -148,6 +148,9 @@ final class Endpoint implements Connection {
   }
 
   private void deliverConnectRequest(SimulatedMachine target, int portNumber) {
+    if (target.isDroppingConnectRequests()) {
+      return;
+    }
     Stream input = requireNonNull(output).createReverseStream();
     SimulatedProcess acceptor = target.findProcess();
     Port port = acceptor == null ? null : acceptor.getProcessNetwork().findPort(portNumber);

@@ -19,6 +19,7 @@ public final class SimulatedMachine {
   private final Traffic traffic = new Traffic();
   private @Nullable SimulatedProcess process;
   private boolean isPowered = true;
+  private boolean isDroppingConnectRequests;
   private long wallClockOffsetMillis;
   private long sendDelayNanos;
 
@@ -88,6 +89,15 @@ public final class SimulatedMachine {
   /** Adds {@code delay} to everything that this machine sends from now on. */
   public void setSendDelay(Duration delay) {
     sendDelayNanos = delay.toNanos();
+  }
+
+  /** Silently drops requests for new connections, as a full backlog does. Open ones still work. */
+  public void setDroppingConnectRequests(boolean isDropping) {
+    isDroppingConnectRequests = isDropping;
+  }
+
+  boolean isDroppingConnectRequests() {
+    return isDroppingConnectRequests;
   }
 
   long getSendDelayNanos() {

@@ -59,12 +59,8 @@ public final class Workload {
 
   synchronized Request generateRequest() {
     int percentile = random.nextInt(100);
-    if (percentile < 15) {
-      RowId row = chooseRowToRead();
-      return new ReadRequest(row, row, 1);
-    }
     if (percentile < 20) {
-      return generateScan();
+      return generateRead();
     }
     if (percentile < 24 && !replayCandidates.isEmpty()) {
       // The newest candidate is often still in flight; the oldest may have been flushed or moved.
@@ -72,6 +68,14 @@ public final class Workload {
           random.nextBoolean() ? replayCandidates.removeLast() : replayCandidates.removeFirst());
     }
     return new WriteRequest(generateWrite());
+  }
+
+  synchronized ReadRequest generateRead() {
+    if (random.nextInt(4) == 0) {
+      return generateScan();
+    }
+    RowId row = chooseRowToRead();
+    return new ReadRequest(row, row, 1);
   }
 
   private RowWrite generateWrite() {

@@ -66,6 +66,11 @@ public final class WorkloadClient {
         : issueRead((ReadRequest) request);
   }
 
+  /** Like {@link #issueRequest}, but always a get or a scan. */
+  public CompletableFuture<?> issueReadRequest() {
+    return issueRead(workload.generateRead());
+  }
+
   /** Returns how many writes, reads and resolves have no outcome yet. */
   public int getPendingCount() {
     return pendingCount.get();

@@ -11,6 +11,7 @@ import io.rowshard.testing.history.WorkloadClient;
 import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
 import io.rowshard.testing.simulation.SeedRunner.Result;
+import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
   private static final int MIN_SAVED_WRITE_COUNT = 1_000;
-  private static final int PROBE_REQUEST_COUNT = 15;
+  private static final int PROBE_REQUEST_COUNT = 25;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -64,8 +65,10 @@ public final class ClusterSimulation {
 
   private Result run(List<FaultType> faultTypes) {
     Administrator administrator = startCluster();
-    runFaultyLoad(administrator, faultTypes);
+    FaultInjector faults = new FaultInjector(cluster, clients);
+    runFaultyLoad(administrator, faults, faultTypes);
     verifyLiveness();
+    faults.deliverExpiredFrames();
     if (choices.isChosen(0.3)) {
       restartAfterPowerLoss();
     }
@@ -81,11 +84,7 @@ public final class ClusterSimulation {
     verifyHistory();
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
-    Counts counts = cluster.collectCounts();
-    if (counts.get("rowshard.coordinator.commits.invalid") > 0) {
-      fail("the coordinator refused a commit as a defect of its server");
-    }
-    return new Result(simulation.getTraceHash(), counts.asMap());
+    return new Result(simulation.getTraceHash(), cluster.collectCounts().asMap());
   }
 
   private Administrator startCluster() {
@@ -112,16 +111,19 @@ public final class ClusterSimulation {
         new WorkloadConfig(tables, choices.chooseInt(8, 200), choices.chooseInt(16, 1_000));
     Workload workload = new Workload(config, choices.random().nextLong());
     for (int index = choices.chooseCount(3, 5); index > 0; index--) {
-      clients.add(new SimulatedClient(cluster, "client-" + clients.size(), workload, recorder));
+      clients.add(
+          new SimulatedClient(
+              cluster, "client-" + clients.size(), Role.WRITER, workload, recorder));
     }
+    clients.add(new SimulatedClient(cluster, "reader", Role.READER, workload, recorder));
     return administrator;
   }
 
-  private void runFaultyLoad(Administrator administrator, List<FaultType> faultTypes) {
+  private void runFaultyLoad(
+      Administrator administrator, FaultInjector faults, List<FaultType> faultTypes) {
     Duration period = choices.chooseDuration(4_000, 40_000);
-    double requestsPerSecond = choices.chooseCount(1_400, 2_200) * 1e9 / period.toNanos();
+    double requestsPerSecond = choices.chooseCount(1_700, 2_600) * 1e9 / period.toNanos();
     clients.forEach(client -> client.startLoad(requestsPerSecond / clients.size()));
-    FaultInjector faults = new FaultInjector(cluster, clients);
     faults.scheduleFaults(faultTypes, period, 40);
     administrator.scheduleCommands(period, 24);
     simulation.runFor(period);

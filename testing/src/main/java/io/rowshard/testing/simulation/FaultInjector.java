@@ -37,6 +37,7 @@ final class FaultInjector {
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
+  private final List<SimulatedMachine> heldFrameSources = new ArrayList<>();
   private int transitionCrashCount;
   private int faultCount;
   private boolean isHealed;
@@ -85,6 +86,15 @@ final class FaultInjector {
     diskOperationsUntilCrash.clear();
     transitionCrashCount = 0;
     List.copyOf(pendingRepairs).forEach(this::runRepair);
+  }
+
+  /** Delivers the frames that are still held, after an idle period in which sessions expire. */
+  void deliverExpiredFrames() {
+    if (!heldFrameSources.isEmpty()) {
+      simulation.runFor(choices.chooseDuration(15_000, 45_000));
+      heldFrameSources.forEach(network::releaseHeldFrames);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   /** Injects a fault, unless no server runs or it would exceed the fault model. */
@@ -154,8 +164,9 @@ final class FaultInjector {
       case SERVER_ISOLATION -> {
         List<SimulatedMachine> side = new ArrayList<>(List.of(machine));
         choices.chooseSubset(clients, 0.5).forEach(client -> side.add(client.getMachine()));
-        partition(side, duration, /* isSymmetric= */ true);
+        partition(side, duration.plusSeconds(choices.chooseCount(0, 3)), /* isSymmetric= */ true);
       }
+      case FALSE_SUSPICION -> causeSuspicion(machine, duration.plusSeconds(2));
       case PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ true);
       case ONE_WAY_PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ false);
       case SLOW_NETWORK -> {
@@ -168,9 +179,13 @@ final class FaultInjector {
       case LATE_FRAMES -> {
         SimulatedMachine source = chooseMachine(choices.chooseElement(clients).getMachine());
         disturbFrames(source, Verdict.HOLD, duration);
-        scheduleRepair(
-            duration.plus(choices.chooseDuration(2_000, 20_000)),
-            () -> network.releaseHeldFrames(source));
+        if (choices.isChosen(0.5)) {
+          scheduleRepair(
+              duration.plus(choices.chooseDuration(500, 10_000)),
+              () -> network.releaseHeldFrames(source));
+        } else {
+          heldFrameSources.add(source);
+        }
       }
       case CLOCK_JUMP -> jumpClock(chooseMachine(machine), duration);
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
@@ -299,6 +314,16 @@ final class FaultInjector {
           }
         }
       }
+    }
+  }
+
+  /** Witnesses ping over new connections, while the log keeps using its open ones. */
+  private void causeSuspicion(SimulatedMachine server, Duration duration) {
+    server.setDroppingConnectRequests(true);
+    scheduleRepair(duration, () -> server.setDroppingConnectRequests(false));
+    for (Node coordinator : cluster.getCoordinators()) {
+      blockLink(server, coordinator.getMachine(), duration);
+      blockLink(coordinator.getMachine(), server, duration);
     }
   }
 

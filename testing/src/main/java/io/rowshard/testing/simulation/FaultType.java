@@ -28,6 +28,10 @@ public enum FaultType {
   SLOW_METADATA,
   /** A server is cut off from all other nodes, but not from every client. */
   SERVER_ISOLATION,
+  /**
+   * A server is evicted while it still reaches its followers and clients, so only a fence stops it.
+   */
+  FALSE_SUSPICION,
   PARTITION,
   ONE_WAY_PARTITION,
   SLOW_NETWORK,

@@ -59,7 +59,7 @@ enum InjectedBug {
               "server.ReadProcessor$Read",
               "hold",
               "holdForAppendedGroups",
-              "if ($0.getUncommittedBytes() == 0L) { $1.onCommit(); } else { $proceed($$); }");
+              "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->

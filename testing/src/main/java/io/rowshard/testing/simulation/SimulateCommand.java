@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     name = "simulate",
     description = "Runs the cluster simulation for a range of seeds.",
     showDefaultValues = true,
-    subcommands = {})
+    sortOptions = false)
 public final class SimulateCommand implements Callable<Integer> {
   private static final int SEED_TIMEOUT_MINUTES = 5;
   private static final int QUEUED_SEEDS_PER_THREAD = 64;

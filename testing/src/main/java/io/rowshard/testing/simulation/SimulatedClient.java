@@ -27,10 +27,19 @@ final class SimulatedClient {
 
   private static final double RESOLVE_PROBABILITY = 0.05;
 
+  /** What a client issues. */
+  enum Role {
+    /** Writes and reads. */
+    WRITER,
+    /** Only reads, so that no write of its own reveals that a server has lost its ranges. */
+    READER
+  }
+
   private record Session(SimulatedProcess process, WorkloadClient client) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
+  private final Role role;
   private final Workload workload;
   private final HistoryRecorder recorder;
   private final Choices choices;
@@ -38,9 +47,14 @@ final class SimulatedClient {
   private long meanIntervalNanos;
 
   SimulatedClient(
-      SimulatedCluster cluster, String host, Workload workload, HistoryRecorder recorder) {
+      SimulatedCluster cluster,
+      String host,
+      Role role,
+      Workload workload,
+      HistoryRecorder recorder) {
     this.cluster = cluster;
     this.machine = cluster.getSimulation().addMachine(host);
+    this.role = role;
     this.workload = workload;
     this.recorder = recorder;
     this.choices = new Choices(cluster.getSimulation().getRandom());
@@ -68,7 +82,8 @@ final class SimulatedClient {
   CompletableFuture<Boolean> issueRequests(int count) {
     List<CompletableFuture<?>> requests = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      requests.add(session.client.issueRequest());
+      requests.add(
+          role == Role.READER ? session.client.issueReadRequest() : session.client.issueRequest());
     }
     return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> requests.stream().allMatch(each -> Boolean.TRUE.equals(each.join())));

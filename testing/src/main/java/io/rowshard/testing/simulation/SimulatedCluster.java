@@ -1,14 +1,17 @@
 package io.rowshard.testing.simulation;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.VerifyException;
+import io.micrometer.core.instrument.Counter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.MetadataStore.Write;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.StorageServer;
@@ -48,6 +51,7 @@ final class SimulatedCluster {
   private final List<Node> servers = new ArrayList<>();
   private final Map<String, Node> nodesByHost = new HashMap<>();
   private final Map<String, StorageServer> storageServersByHost = new HashMap<>();
+  private final List<Counter> invalidCommitCounters = new ArrayList<>();
   private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
 
   /** Starts the coordinators. */
@@ -60,7 +64,7 @@ final class SimulatedCluster {
             .toList();
     coordinatorAddresses =
         machines.stream().map(machine -> machine.getAddress(COORDINATOR_PORT)).toList();
-    store = new SimulatedMetadataStore(simulation, machines, metadata::applyCommit, counts);
+    store = new SimulatedMetadataStore(simulation, machines, this::inspectCommit, counts);
     machines.forEach(this::addCoordinator);
   }
 
@@ -172,9 +176,11 @@ final class SimulatedCluster {
     addNode(
         coordinators,
         machine,
-        (process, registry) ->
-            Coordinator.start(
-                config, process, process.getNetwork(), store.connect(process), registry));
+        (process, registry) -> {
+          Coordinator.start(
+              config, process, process.getNetwork(), store.connect(process), registry);
+          invalidCommitCounters.add(registry.get("rowshard.coordinator.commits.invalid").counter());
+        });
   }
 
   private Node addNode(List<Node> group, SimulatedMachine machine, Node.Program program) {
@@ -183,6 +189,13 @@ final class SimulatedCluster {
     nodesByHost.put(machine.getHost(), node);
     node.start();
     return node;
+  }
+
+  private void inspectCommit(List<Write> writes) {
+    metadata.applyCommit(writes);
+    verify(
+        invalidCommitCounters.stream().allMatch(counter -> counter.count() == 0),
+        "a coordinator refused a commit as a defect of its server");
   }
 
   /** Never injects an error. A log replica is deleted by a rename, so that it can be recycled. */
