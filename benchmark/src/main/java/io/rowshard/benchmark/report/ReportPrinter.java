@@ -1,6 +1,7 @@
 package io.rowshard.benchmark.report;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import io.rowshard.benchmark.workload.Watch;
 import io.rowshard.benchmark.workload.Workload;
 import java.io.PrintWriter;
@@ -147,7 +148,7 @@ public final class ReportPrinter {
   }
 
   @FormatMethod
-  private void printLine(String label, String format, Object... arguments) {
+  private void printLine(String label, @FormatString String format, Object... arguments) {
     output.printf("%-23s%s%n", label, String.format(Locale.ROOT, format, arguments));
     output.flush();
   }

@@ -52,6 +52,8 @@ public record Summary(
   }
 
   /**
+   * The work of all server-side processes.
+   *
    * @param rowsPerCpuSecond includes the measured rows' share of the final flush
    * @param cores CPU seconds per second, summed over all server-side processes
    * @param maxGroupsPerRequest on the server where that ratio is highest
