@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /** A correct store in memory, with an optional defect, for testing the benchmark itself. */
 final class InMemoryStore implements Backend, BackendClient {
@@ -214,7 +214,7 @@ final class InMemoryStore implements Backend, BackendClient {
             && (behavior == Behavior.FIRST_SERVER_REFUSES
                 ? key[0] >= 0
                 : ++affectedCount % 50 == 0);
-    Supplier<Long> apply =
+    LongSupplier apply =
         () -> {
           SortedMap<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
           MapRow stored = tables.get(table).get(key);
@@ -225,25 +225,25 @@ final class InMemoryStore implements Backend, BackendClient {
           return mutation.apply(cells, affected);
         };
     switch (affected ? behavior : Behavior.CORRECT) {
-      case CORRECT, CORRUPT_VALUE, REORDERED_APPEND -> callback.onSaved(apply.get());
+      case CORRECT, CORRUPT_VALUE, REORDERED_APPEND -> callback.onSaved(apply.getAsLong());
       case FIRST_SERVER_REFUSES -> fail(callback, Outcome.NOT_APPLIED, Outcome.NOT_APPLIED);
       case LOST_WRITE -> {
         MapRow previous = tables.get(table).get(key);
-        callback.onSaved(apply.get());
+        callback.onSaved(apply.getAsLong());
         tables.get(table).compute(key, (unusedKey, unusedRow) -> previous);
       }
       case DOUBLED_WRITE -> {
-        apply.get();
-        callback.onSaved(apply.get());
+        var unused = apply.getAsLong();
+        callback.onSaved(apply.getAsLong());
       }
       case APPLIED_BUT_REFUSED -> {
-        apply.get();
+        var unused = apply.getAsLong();
         fail(callback, Outcome.NOT_APPLIED, Outcome.NOT_APPLIED);
       }
       case HONEST_FAILURES -> {
         long variant = affectedCount / 50 % 5;
         if (variant >= 3) {
-          apply.get();
+          var unused = apply.getAsLong();
         }
         Outcome resolved =
             variant == 1 ? Outcome.NOT_APPLIED : variant == 4 ? Outcome.SAVED : Outcome.UNKNOWN;

@@ -119,6 +119,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
     return lingerMillis;
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private void track(Mutation mutation, CompletableFuture<?> write) {
     CompletableFuture<?> recorded =
         write.exceptionally(

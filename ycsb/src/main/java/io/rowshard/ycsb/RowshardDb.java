@@ -92,7 +92,7 @@ public final class RowshardDb extends DB {
   }
 
   @Override
-  @SuppressWarnings("JdkObsolete") // YCSB's signature.
+  @SuppressWarnings({"JdkObsolete", "NonApiType"}) // YCSB's signature.
   public Status scan(
       String table,
       String startKey,

@@ -8,7 +8,7 @@ import java.util.Properties;
 import java.util.stream.IntStream;
 import site.ycsb.workloads.CoreWorkload;
 
-/** The table of a YCSB run, from the properties {@code table} and {@code rangecount}. */
+/** The table of a YCSB run, from the properties "table" and "rangecount". */
 public record TableLayout(String name, int rangeCount) {
   /** YCSB's keys are "user" and a hash below 2^63, so most begin with 1000 to 9223. */
   private static final int LOWEST_PREFIX = 1_000;

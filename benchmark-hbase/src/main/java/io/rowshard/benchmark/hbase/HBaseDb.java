@@ -90,7 +90,7 @@ public final class HBaseDb extends DB {
   }
 
   @Override
-  @SuppressWarnings("JdkObsolete") // YCSB's signature.
+  @SuppressWarnings({"JdkObsolete", "NonApiType"}) // YCSB's signature.
   public Status scan(
       String name,
       String startKey,

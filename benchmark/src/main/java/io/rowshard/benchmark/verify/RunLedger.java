@@ -63,7 +63,7 @@ public final class RunLedger {
   }
 
   public Workload awaitWorkload() {
-    byte[] json = poll("the workload", () -> read(runId + "/workload"));
+    byte[] json = poll("find the workload", () -> read(runId + "/workload"));
     return Json.parse(new String(json, UTF_8), Workload.class);
   }
 
@@ -93,7 +93,7 @@ public final class RunLedger {
   }
 
   public void awaitMeasurementEnd() {
-    poll("the final flush", () -> read(runId + "/measured"));
+    poll("find the end of the final flush", () -> read(runId + "/measured"));
   }
 
   private void writePart(String topic, Slice clientSlice, byte[] value) {
@@ -103,7 +103,7 @@ public final class RunLedger {
   private Map<Slice, byte[]> awaitParts(String topic, int clientCount) {
     String prefix = runId + "/" + topic;
     return poll(
-        "the " + topic + " rows of all " + clientCount + " clients",
+        "find the " + topic + " rows of all " + clientCount + " clients",
         () -> {
           Map<Slice, byte[]> parts = new HashMap<>();
           // '0' is the successor of '/'.
@@ -129,7 +129,7 @@ public final class RunLedger {
 
   private void write(String key, byte[] value) {
     poll(
-        "the write of row " + key,
+        "write row " + key,
         () -> {
           CompletableFuture<Boolean> saved = new CompletableFuture<>();
           client.put(
@@ -166,12 +166,12 @@ public final class RunLedger {
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new IllegalStateException(
-            "timed out after %d s waiting for %s of run_id=%d in table=%s%s"
+            "could not %s of run_id=%d in table=%s within %d s%s"
                 .formatted(
-                    timeout.toSeconds(),
                     description,
                     runId,
                     table,
+                    timeout.toSeconds(),
                     failure == null ? "" : ": " + failure),
             failure);
       }
