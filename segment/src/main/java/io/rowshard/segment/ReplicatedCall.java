@@ -30,7 +30,7 @@ final class ReplicatedCall {
   }
 
   boolean isComplete() {
-    return getAcknowledgedCount() == replicas.size();
+    return getAcknowledgedCount() >= Placement.REPLICA_COUNT;
   }
 
   IntList getPendingServerIds() {
