@@ -150,7 +150,7 @@ final class OpenSegment {
           request,
           acknowledged -> {
             call.acknowledge(replicaIndex, context.getNowNanos());
-            if (call.getAcknowledgedCount() == Placement.REPLICA_COUNT) {
+            if (call.isComplete()) {
               onComplete.run();
             }
           },

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class Placement {
   static final int REPLICA_COUNT = 3;
 
-  /** A group is sent to this many replicas, and commits on any {@link #REPLICA_COUNT} of them. */
-  static final int LOG_REPLICA_COUNT = 4;
-
   private static final int SCATTER_WIDTH = 8;
   private static final int INACTIVE_PENALTY = 2;
   private static final int SUSPECT_PENALTY = 4;
@@ -85,15 +82,13 @@ final class Placement {
 
   /** Returns the replicas of a new segment, or an empty list if three machines are not left. */
   List<SegmentReplica> chooseLogReplicas(int rotation, IntCollection excludedIds) {
-    return choose(
-        LOG_REPLICA_COUNT, rotation, server -> !excludedIds.contains(server.getServerId()));
+    return choose(rotation, server -> !excludedIds.contains(server.getServerId()));
   }
 
   /** As {@link #chooseLogReplicas}, but on a full disk only if the cluster is full. */
   List<SegmentReplica> chooseRunReplicas(int rotation, IntCollection excludedIds) {
     boolean useReserve = isClusterFull();
     return choose(
-        REPLICA_COUNT,
         rotation,
         server ->
             (useReserve || !server.getDiskFull()) && !excludedIds.contains(server.getServerId()));
@@ -153,8 +148,7 @@ final class Placement {
   }
 
   /** Relaxes its preferences step by step: first distinct racks, and only then healthy servers. */
-  private List<SegmentReplica> choose(
-      int replicaCount, int rotation, Predicate<ServerInfo> eligible) {
+  private List<SegmentReplica> choose(int rotation, Predicate<ServerInfo> eligible) {
     Topology current = getTopology();
     List<ServerInfo> ring = current.successors;
     int start =
@@ -162,7 +156,7 @@ final class Placement {
     List<ServerInfo> chosen = new ArrayList<>(REPLICA_COUNT);
     for (int limit = 0; limit <= SUSPECT_PENALTY + INACTIVE_PENALTY; limit += INACTIVE_PENALTY) {
       for (boolean distinctRacks : new boolean[] {true, false}) {
-        for (int i = -1; i < ring.size() && chosen.size() < replicaCount; i++) {
+        for (int i = -1; i < ring.size() && chosen.size() < REPLICA_COUNT; i++) {
           ServerInfo server = i < 0 ? current.local : ring.get((start + i) % ring.size());
           if (server != null
               && isIndependent(server, chosen, distinctRacks)
@@ -173,7 +167,7 @@ final class Placement {
         }
       }
     }
-    return chosen.size() < replicaCount
+    return chosen.size() < REPLICA_COUNT
         ? List.of()
         : chosen.stream().map(Placement::toReplica).toList();
   }

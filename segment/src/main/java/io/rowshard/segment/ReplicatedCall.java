@@ -30,7 +30,7 @@ final class ReplicatedCall {
   }
 
   boolean isComplete() {
-    return getAcknowledgedCount() >= Placement.REPLICA_COUNT;
+    return getAcknowledgedCount() == replicas.size();
   }
 
   IntList getPendingServerIds() {

@@ -16,16 +16,23 @@ final class SegmentEvidence {
   /**
    * Returns a response whose groups include every group that committed through the segment.
    *
-   * <p>One replica may lack a committed group, so it takes the longer of two authoritative
-   * responses, and one more of the other responses than if every replica had to acknowledge.
+   * <p>A commit needs all replicas, so any authoritative response suffices, and the shortest is the
+   * one that most replicas can serve. Other responses are lower bounds, because the disk may be old
+   * or damaged. The longest of them is right unless every one of them has lost data.
+   *
+   * @param responses at most one from each replica; a failed call is not a response
+   * @param waited whether the third replica has had its time to respond
    */
   static Optional<FenceResponse> decide(List<FenceResponse> responses, boolean waited) {
-    List<FenceResponse> present =
-        responses.stream().filter(each -> each.getState() != State.MISSING).toList();
+    Optional<FenceResponse> authoritative =
+        responses.stream().filter(each -> each.getState() == State.AUTHORITATIVE).min(BY_LENGTH);
+    if (authoritative.isPresent()) {
+      return authoritative;
+    }
+    List<FenceResponse> lowerBounds =
+        responses.stream().filter(each -> each.getState() == State.LOWER_BOUND).toList();
     boolean sufficient =
-        present.stream().filter(each -> each.getState() == State.AUTHORITATIVE).count() >= 2
-            || responses.size() == Placement.LOG_REPLICA_COUNT
-            || (waited && present.size() >= 3);
-    return sufficient ? present.stream().max(BY_LENGTH) : Optional.empty();
+        responses.size() == Placement.REPLICA_COUNT || (waited && lowerBounds.size() >= 2);
+    return sufficient ? lowerBounds.stream().max(BY_LENGTH) : Optional.empty();
   }
 }

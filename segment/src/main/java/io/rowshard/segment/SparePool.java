@@ -204,7 +204,7 @@ final class SparePool {
   private void onReplicaCreated(Spare spare) {
     if (closed
         || spare.state != State.CREATING
-        || ++spare.createdReplicaCount < Placement.LOG_REPLICA_COUNT) {
+        || ++spare.createdReplicaCount < Placement.REPLICA_COUNT) {
       return;
     }
     spare.state = State.REGISTERING;
