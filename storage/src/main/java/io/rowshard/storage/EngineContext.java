@@ -14,6 +14,7 @@ import io.rowshard.storage.memtable.Memtable;
 record EngineContext(
     StorageConfig config,
     EventLoop loop,
+    ExpiryClock expiryClock,
     ByteBufAllocator allocator,
     StorageMetrics metrics,
     ChunkPool chunks,

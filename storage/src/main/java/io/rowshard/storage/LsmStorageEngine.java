@@ -34,6 +34,7 @@ final class LsmStorageEngine implements StorageEngine {
         new EngineContext(
             config,
             loop,
+            new ExpiryClock(loop),
             allocator,
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),

@@ -17,12 +17,14 @@ final class RangeClock {
   private static final long DEFAULT_KEY_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
 
   private final EventLoop loop;
+  private final ExpiryClock expiryClock;
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
 
-  RangeClock(EventLoop loop, Supplier<TableInfo> table) {
+  RangeClock(EventLoop loop, ExpiryClock expiryClock, Supplier<TableInfo> table) {
     this.loop = loop;
+    this.expiryClock = expiryClock;
     this.table = table;
   }
 
@@ -47,17 +49,17 @@ final class RangeClock {
   }
 
   Cutoffs readCutoffs() {
-    readMillis();
+    long expiryMillis = Math.min(readMillis(), expiryClock.readMillis());
     TableInfo info = table.get();
     long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
     rowCutoffMillis = Math.max(rowCutoffMillis, info.getExpiredBeforeMillis());
     if (timeToLiveMillis > 0) {
-      rowCutoffMillis = Math.max(rowCutoffMillis, nowMillis - timeToLiveMillis);
+      rowCutoffMillis = Math.max(rowCutoffMillis, expiryMillis - timeToLiveMillis);
     }
     long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
     return new Cutoffs(
         nowMillis,
         rowCutoffMillis,
-        nowMillis - (retentionMillis > 0 ? retentionMillis : DEFAULT_KEY_RETENTION_MILLIS));
+        expiryMillis - (retentionMillis > 0 ? retentionMillis : DEFAULT_KEY_RETENTION_MILLIS));
   }
 }
