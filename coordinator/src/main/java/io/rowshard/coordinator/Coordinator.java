@@ -1,6 +1,7 @@
 package io.rowshard.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.protocol.Methods;
@@ -130,14 +131,16 @@ public final class Coordinator {
       activation.term().close();
       return;
     }
+    long startNanos = loop.getMonotonicNanos();
     ActiveCoordinator coordinator =
         new ActiveCoordinator(config, loop, network, activation, metrics, this::stepDown);
     activeTerm = new ActiveTerm(activation.term(), coordinator);
     metrics.terms.increment();
     LOG.info(
-        "Active with metadata_version={} record_count={}",
+        "Active with metadata_version={} record_count={} load_millis={}",
         activation.version(),
-        activation.entries().size());
+        activation.entries().size(),
+        NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos));
     coordinator.start(activation.term());
   }
 

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,12 +21,14 @@ final class WatchService {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   /** Bounds the send buffers when every server needs megabytes of the map at once. */
-  private static final int MAX_LARGE_TRANSFER_COUNT = 8;
+  private static final long MAX_TRANSFER_BYTES = 32 << 20;
 
-  private static final long LARGE_TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private record Watch(
       WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
+
+  private record Transfer(int sizeBytes, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -36,8 +39,10 @@ final class WatchService {
   /** Logs whose watch waits for one of the large transfers to finish. */
   private final Set<Log> queuedLogs = new LinkedHashSet<>();
 
-  /** The deadline of each large transfer. The log's next watch ends it earlier. */
-  private final Map<Log, Long> largeTransfers = new LinkedHashMap<>();
+  /** The large pages in transit. The log's next watch acknowledges one. */
+  private final Map<Log, Transfer> transfers = new LinkedHashMap<>();
+
+  private long transferBytes;
 
   private long notifiedMapVersion;
 
@@ -62,9 +67,8 @@ final class WatchService {
     if (replaced != null) {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
     }
-    if (largeTransfers.remove(log) != null) {
-      resumeQueuedWatches();
-    }
+    endTransfer(log);
+    resumeQueuedWatches();
     evaluateWatch(log);
   }
 
@@ -82,7 +86,10 @@ final class WatchService {
   void expireWatches() {
     long nowNanos = loop.getMonotonicNanos();
     pages.expirePages(nowNanos);
-    largeTransfers.values().removeIf(deadlineNanos -> deadlineNanos <= nowNanos);
+    transfers.keySet().stream()
+        .filter(log -> requireNonNull(transfers.get(log)).deadlineNanos() <= nowNanos)
+        .toList()
+        .forEach(this::endTransfer);
     resumeQueuedWatches();
     watches.entrySet().stream()
         .filter(entry -> entry.getValue().deadlineNanos() <= nowNanos)
@@ -91,8 +98,15 @@ final class WatchService {
         .forEach(this::evaluateWatch);
   }
 
+  private void endTransfer(Log log) {
+    Transfer transfer = transfers.remove(log);
+    if (transfer != null) {
+      transferBytes -= transfer.sizeBytes();
+    }
+  }
+
   private void resumeQueuedWatches() {
-    while (largeTransfers.size() < MAX_LARGE_TRANSFER_COUNT && !queuedLogs.isEmpty()) {
+    while (transferBytes < MAX_TRANSFER_BYTES && !queuedLogs.isEmpty()) {
       Log log = queuedLogs.iterator().next();
       queuedLogs.remove(log);
       evaluateWatch(log);
@@ -114,8 +128,9 @@ final class WatchService {
     boolean expired = nowNanos >= watch.deadlineNanos();
     MapPages.Page page = pages.getPage(request.getMapVersion());
     if (page.isLarge()) {
-      if (largeTransfers.size() < MAX_LARGE_TRANSFER_COUNT) {
-        largeTransfers.put(log, nowNanos + LARGE_TRANSFER_TIMEOUT_NANOS);
+      if (transferBytes < MAX_TRANSFER_BYTES) {
+        transfers.put(log, new Transfer(page.encoding().size(), nowNanos + TRANSFER_TIMEOUT_NANOS));
+        transferBytes += page.encoding().size();
       } else {
         queuedLogs.add(log);
         if (!expired) {

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** Configures and runs this process's member of the ZooKeeper ensemble. */
 final class EmbeddedZooKeeper implements AutoCloseable {
+  /** The same on every member and client, since this class configures all of them. */
+  static final int MAX_REQUEST_BYTES = 8 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
 
   // ZooKeeper's ports follow the coordinator's own.
@@ -52,9 +55,15 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final int PURGE_INTERVAL_SECONDS = 30;
 
+  /**
+   * ZooKeeper's default of 500 would hold gigabytes. A lagging member reads older ones from disk.
+   */
+  private static final int CACHED_TRANSACTION_COUNT = 8;
+
   /** ZooKeeper reads these settings only from system properties. */
   private static final Map<String, String> SYSTEM_PROPERTIES =
       Map.ofEntries(
+          Map.entry("jute.maxbuffer", Integer.toString(MAX_REQUEST_BYTES)),
           Map.entry("zookeeper.admin.enableServer", "false"),
           Map.entry("zookeeper.jmx.log4j.disable", "true"),
           Map.entry("zookeeper.4lw.commands.whitelist", ""),
@@ -135,9 +144,11 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   /** Reads the database in {@code directory}, which is created if it is absent. */
   void loadDatabase(Path directory) throws IOException {
     peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
-    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    ZKDatabase database = new ZKDatabase(peer.getTxnFactory());
+    database.commitLogCount = CACHED_TRANSACTION_COUNT;
+    peer.setZKDatabase(database);
     peer.initConfigInZKDatabase();
-    peer.getDatabase().loadDataBase();
+    database.loadDataBase();
   }
 
   /** Opens the ports and starts to look for a leader. */

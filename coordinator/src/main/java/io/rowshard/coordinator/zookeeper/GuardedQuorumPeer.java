@@ -11,6 +11,8 @@ import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
@@ -21,6 +23,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * candidate lacks nothing. A candidate cannot lead without followers that accepted the result.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
+  private static final int HANDSHAKE_THREAD_COUNT = 20;
+
   private final Supplier<VersionEvidence> evidenceSupplier;
   private final Runnable stateListener;
   private volatile boolean verified;
@@ -61,7 +65,19 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Election createElectionAlgorithm(int algorithm) {
-    QuorumCnxManager connections = createCnxnManager();
+    // The last argument only moves each handshake off the accepting thread, so that one idle
+    // connection cannot delay an election.
+    QuorumCnxManager connections =
+        new QuorumCnxManager(
+            this,
+            getMyId(),
+            getView(),
+            new NullQuorumAuthServer(),
+            new NullQuorumAuthLearner(),
+            getTickTime() * getSyncLimit(),
+            getQuorumListenOnAllIPs(),
+            HANDSHAKE_THREAD_COUNT,
+            true);
     connections.listener.start();
     GuardedElection election = new GuardedElection(connections);
     election.start();

@@ -40,17 +40,17 @@ final class ZooKeeperSession {
   private static final int ANY_VERSION = -1;
   private static final int DELETION_LENGTH = -1;
 
-  /** Half of ZooKeeper's limit on a request, which leaves room for one more value. */
-  private static final int CHUNK_BYTES = 512 << 10;
-
   /** An upper bound on the encoding of an operation's type, path and access list. */
   private static final int OPERATION_OVERHEAD_BYTES = 128;
 
   private final ZooKeeper client;
   private final ZKDatabase database;
+  private final int chunkBytes;
   private int termNumber;
 
-  ZooKeeperSession(ZooKeeper client, ZKDatabase database) {
+  /** A transaction ends with the write that reaches {@code chunkBytes}. */
+  ZooKeeperSession(ZooKeeper client, ZKDatabase database, int chunkBytes) {
+    this.chunkBytes = chunkBytes;
     this.client = client;
     this.database = database;
   }
@@ -167,12 +167,12 @@ final class ZooKeeperSession {
     return Op.create(path, data, OPEN_ACL_UNSAFE, PERSISTENT);
   }
 
-  private static List<List<Write>> partitionWrites(List<Write> writes) {
+  private List<List<Write>> partitionWrites(List<Write> writes) {
     List<List<Write>> chunks = new ArrayList<>();
     int startIndex = 0;
     int sizeBytes = 0;
     for (int index = 0; index < writes.size(); index++) {
-      if (sizeBytes >= CHUNK_BYTES) {
+      if (sizeBytes >= chunkBytes) {
         chunks.add(writes.subList(startIndex, index));
         startIndex = index;
         sizeBytes = 0;

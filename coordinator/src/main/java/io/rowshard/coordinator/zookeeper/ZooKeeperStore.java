@@ -176,7 +176,8 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     ZooKeeperTerm(ZooKeeper client) {
       this.client = client;
-      this.session = new ZooKeeperSession(client, peer.getDatabase());
+      this.session =
+          new ZooKeeperSession(client, peer.getDatabase(), EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
     }
 
     @Override

@@ -103,7 +103,8 @@ class ZooKeeperStoreTest {
     for (int transactionCount = 0; transactionCount < 8; transactionCount++) {
       ByteString value = ByteString.copyFromUtf8("value-" + transactionCount).concat(padding);
       try (FailingClient client = new FailingClient(leader)) {
-        ZooKeeperSession session = new ZooKeeperSession(client, leader.getPeer().getDatabase());
+        ZooKeeperSession session =
+            new ZooKeeperSession(client, leader.getPeer().getDatabase(), 5 * padding.size());
         session.claimTerm();
         client.remainingCount = transactionCount;
         assertThatThrownBy(() -> session.commit(createWrites(15, value)))
