@@ -64,6 +64,8 @@ final class AdminService {
       responder.fail(Code.UNAVAILABLE, MAX_PENDING_COMMAND_COUNT + " commands are already waiting");
       return;
     }
+    // A deposed coordinator must not confirm a command that changes nothing in its stale state.
+    metadata.forceWrite();
     try {
       PendingCommand command =
           new PendingCommand(

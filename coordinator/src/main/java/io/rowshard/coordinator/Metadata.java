@@ -393,6 +393,11 @@ final class Metadata {
     pendingWrites.put(key, new Write(key, value));
   }
 
+  /** Makes the next batch non-empty, so that its commit proves this term to be the latest. */
+  void forceWrite() {
+    write(MetadataKeys.CLUSTER, cluster.build().toByteString());
+  }
+
   /** Notes that a log's assignment list has changed, or that the log has closed. */
   void markChanged(Log log) {
     changedLogs.add(log);

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,10 +13,13 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.simulator.SimulatedProcess;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -87,7 +91,7 @@ class AdminTest {
     otherToken.getCreateTableBuilder().setToken(2);
     AdminRequest.Builder negativeTimeToLive = AdminRequests.createTable("other", 1).toBuilder();
     negativeTimeToLive.getCreateTableBuilder().getOptionsBuilder().setTimeToLiveMillis(-5);
-    long version = cluster.store.version;
+    Map<String, ByteString> entries = Map.copyOf(cluster.store.entries);
 
     assertRefused(otherToken.build(), Code.ALREADY_EXISTS, "'events'");
     assertRefused(negativeTimeToLive.build(), Code.INVALID_ARGUMENT, "time_to_live_millis=-5");
@@ -105,7 +109,7 @@ class AdminTest {
     assertRefused(AdminRequests.splitRange(99, key), Code.NOT_FOUND, "range_id=99");
     assertRefused(AdminRequests.moveRange(1, "absent:1"), Code.NOT_FOUND, "'absent:1'");
     assertRefused(AdminRequest.getDefaultInstance(), Code.INVALID_ARGUMENT, "no known command");
-    assertThat(cluster.store.version).isEqualTo(version);
+    assertThat(cluster.store.entries).isEqualTo(entries);
   }
 
   @Test
@@ -134,6 +138,26 @@ class AdminTest {
     TableOptions options = cluster.getStatus().getTables(0).getOptions();
     assertThat(options.getReadersList()).containsExactly("worker");
     assertThat(options.getWritersList()).isEmpty();
+  }
+
+  @Test
+  void deposedCoordinatorDoesNotConfirmACommandThatChangesNothing() {
+    SimulatedProcess deposed = cluster.getActiveCoordinator();
+    deposed.pause();
+    cluster.store.expireTerm();
+    cluster.runForSeconds(0.1);
+    SimulatedProcess operator = cluster.simulation.findMachine("operator").findProcess();
+    RpcChannel channel =
+        new RpcChannel(
+            operator, operator.getNetwork(), deposed.getMachine().getAddress(ControlPlane.PORT));
+    CompletableFuture<AdminResponse> response =
+        channel.call(
+            Methods.ADMIN,
+            AdminRequests.setServerState(
+                cluster.servers.get(0).getAddress(), ServerInfo.State.ACTIVE),
+            SECONDS.toNanos(1));
+    deposed.resume();
+    assertThatThrownBy(() -> cluster.simulation.await(response)).hasMessageContaining("standby");
   }
 
   @Test

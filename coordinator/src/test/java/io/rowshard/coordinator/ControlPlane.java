@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /** Simulated coordinators and {@link ModelServer}s, with queries of the committed metadata. */
 final class ControlPlane {
-  private static final int PORT = 7000;
+  static final int PORT = 7000;
   private static final int COORDINATOR_COUNT = 3;
 
   final Simulation simulation = new Simulation(1);

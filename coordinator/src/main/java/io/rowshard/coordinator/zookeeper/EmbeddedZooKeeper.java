@@ -148,7 +148,14 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     database.commitLogCount = CACHED_TRANSACTION_COUNT;
     peer.setZKDatabase(database);
     peer.initConfigInZKDatabase();
-    database.loadDataBase();
+    try {
+      database.loadDataBase();
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot read the metadata in %s (%s); if the other coordinators are intact, empty this directory and start again"
+              .formatted(directory, e.getMessage()),
+          e);
+    }
   }
 
   /** Opens the ports and starts to look for a leader. */

@@ -65,8 +65,11 @@ final class VersionSurvey {
             loop.schedule(ROUND_INTERVAL_NANOS, () -> startRound(servers, isFinished));
           }
         };
-    pendingPingCount = servers.size() + 1;
-    servers.forEach(server -> pingServer(server, finishPing));
+    // One answer is enough: any later commit reaches both other members, since this one is absent.
+    List<Address> unansweredServers =
+        servers.stream().filter(server -> !answeredServers.contains(server)).toList();
+    pendingPingCount = unansweredServers.size() + 1;
+    unansweredServers.forEach(server -> pingServer(server, finishPing));
     finishPing.run();
   }
 

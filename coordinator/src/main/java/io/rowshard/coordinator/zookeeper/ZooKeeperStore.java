@@ -49,6 +49,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     this.loop = loop;
     this.survey = new VersionSurvey(loop, network);
     this.peer = new GuardedQuorumPeer(survey::getEvidence, this::onPeerStateChanged);
+    peer.setUncaughtExceptionHandler((thread, failure) -> loop.abort(failure));
     this.zooKeeper = new EmbeddedZooKeeper(peer, config, secure);
   }
 
