@@ -30,8 +30,7 @@ public final class CoordinatorCommand extends NodeCommand {
             config.createCoordinatorConfig(),
             config.getDataDirectory(),
             credentials,
-            runtime.getEventLoop(),
-            runtime.createNetwork(credentials),
+            runtime,
             registry);
     return () -> new NodeState(PID, coordinator.isReady(), coordinator.isActive());
   }

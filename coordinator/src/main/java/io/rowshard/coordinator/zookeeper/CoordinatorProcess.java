@@ -2,18 +2,15 @@ package io.rowshard.coordinator.zookeeper;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,32 +35,32 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   /**
    * Loads the metadata in {@code directory} and opens the ports, without waiting for a quorum. This
-   * blocks, so it must not be called on {@code loop}.
+   * blocks, so it must not be called on the event loop.
    *
-   * @param credentials the node certificate for ZooKeeper's ports, or null to use no TLS
+   * @param credentials the node certificate for every port, or null to use no TLS
    */
   public static CoordinatorProcess start(
       CoordinatorConfig config,
       Path directory,
       @Nullable TlsCredentials credentials,
-      EventLoop loop,
-      Network network,
+      NettyRuntime runtime,
       MeterRegistry registry)
       throws IOException {
     checkArgument(
         config.coordinators().size() >= 3,
         "a cluster needs at least 3 coordinators, but coordinators=%s",
         config.coordinators());
+    EventLoop loop = runtime.getEventLoop();
+    Network network = runtime.createNetwork(credentials);
     ZooKeeperStore store = ZooKeeperStore.start(config, directory, credentials, loop, network);
-    FutureTask<Coordinator> startTask =
-        new FutureTask<>(() -> Coordinator.start(config, loop, network, store, registry));
-    loop.execute(startTask);
     try {
-      return new CoordinatorProcess(loop, store, Uninterruptibles.getUninterruptibly(startTask));
-    } catch (ExecutionException e) {
+      return new CoordinatorProcess(
+          loop,
+          store,
+          runtime.call(() -> Coordinator.start(config, loop, network, store, registry)));
+    } catch (IOException e) {
       store.close();
-      Throwables.throwIfInstanceOf(Throwables.getRootCause(e), IOException.class);
-      throw new IllegalStateException("cannot start the coordinator", e);
+      throw e;
     }
   }
 
