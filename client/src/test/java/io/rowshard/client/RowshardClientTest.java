@@ -162,6 +162,33 @@ class RowshardClientTest {
   }
 
   @Test
+  void futuresBecomeDoneInOrderWhileWorkersReplaceBlockedOnes() {
+    CountDownLatch release = new CountDownLatch(1);
+    try (RowshardClient client = RowshardClient.connect(config.linger(ofSeconds(20)).build())) {
+      var writes =
+          IntStream.range(0, 2_000).mapToObj(i -> client.write(createIncrement("a"))).toList();
+      List<CompletableFuture<Boolean>> checks = new ArrayList<>();
+      for (int i = 200; i < writes.size(); i += 200) {
+        var earlier = writes.subList(0, i);
+        checks.add(
+            writes
+                .get(i)
+                .thenApply(
+                    result -> {
+                      boolean areEarlierDone = earlier.stream().allMatch(CompletableFuture::isDone);
+                      Uninterruptibles.awaitUninterruptibly(release);
+                      return areEarlierDone;
+                    }));
+      }
+
+      client.flush();
+      release.countDown();
+
+      assertThat(checks).allMatch(CompletableFuture::join);
+    }
+  }
+
+  @Test
   void closingResourcesFirstGivesPendingWritesAnOutcome() {
     ClientResources resources = ClientResources.create(1);
     RowshardClient client =

@@ -10,20 +10,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes users' futures on worker threads, so that no callback runs on the event loop. The
+ * Completes users' futures on a worker thread, so that no callback runs on the event loop. The
  * clients of one loop may share a dispatcher.
  *
  * <p>Futures become done in dispatch order, which lets a flush promise that earlier writes' futures
- * are done. One worker normally serves the whole queue. If callbacks hold it up, more workers
- * start, so a callback may wait for another write, a flush or a close.
+ * are done. One worker at a time owns the queue. If a callback blocks it, a new worker takes over,
+ * so a callback may wait for another write, a flush or a close.
  */
 public final class CallbackDispatcher {
   private static final long STALL_CHECK_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_WORKER_COUNT = 256;
-
-  /** Fewer completions than this per stall check mean that callbacks block. */
-  private static final int MIN_DELIVERIES_PER_CHECK = 16;
-
   private static final int MAX_BACKLOG = 1 << 18;
 
   private final EventLoop loop;
@@ -31,12 +27,16 @@ public final class CallbackDispatcher {
 
   // Guarded by this.
   private final Set<Thread> workerThreads = new HashSet<>();
+  private @Nullable Thread owner;
+  private boolean isWorkerStarting;
   private @Nullable Completion<?> head;
   private @Nullable Completion<?> tail;
   private @Nullable Completion<?> lastTaken;
-  private int workerCount;
+  private long dispatchedCount;
   private long takenCount;
-  private volatile int backlog;
+
+  /** Written under the lock. */
+  private volatile boolean isBacklogged;
 
   // Confined to the loop.
   private boolean isStartScheduled;
@@ -58,18 +58,24 @@ public final class CallbackDispatcher {
         tail.nextCompletion = completion;
       }
       tail = completion;
-      backlog = backlog + 1;
+      if (++dispatchedCount - takenCount == MAX_BACKLOG) {
+        isBacklogged = true;
+      }
     }
     if (!isStartScheduled) {
       // Deferred, so that all replies of this loop iteration cost one thread wake-up.
       isStartScheduled = true;
-      loop.execute(this::startFirstWorker);
+      loop.execute(
+          () -> {
+            isStartScheduled = false;
+            ensureWorker(false);
+          });
     }
   }
 
   /** Returns whether the calling thread should wait for callbacks before it writes more. */
   public boolean isBacklogged() {
-    if (backlog < MAX_BACKLOG) {
+    if (!isBacklogged) {
       return false;
     }
     synchronized (this) {
@@ -77,82 +83,82 @@ public final class CallbackDispatcher {
     }
   }
 
-  private void startFirstWorker() {
-    isStartScheduled = false;
-    boolean isIdle;
+  /** Starts a worker if the queue has no owner, or its owner has stalled. */
+  private void ensureWorker(boolean isStalled) {
+    boolean shouldStart;
     synchronized (this) {
       if (head == null) {
         return;
       }
-      isIdle = workerCount == 0;
-      if (isIdle) {
-        workerCount++;
-      }
-      if (!isIdle || head != tail) {
-        scheduleStallCheck();
+      boolean isIdle = owner == null && !isWorkerStarting;
+      shouldStart =
+          (isIdle || (isStalled && !isWorkerStarting)) && workerThreads.size() < MAX_WORKER_COUNT;
+      isWorkerStarting |= shouldStart;
+      // A lone completion on a new worker cannot be held up by another's callback.
+      if (!isIdle || !shouldStart || head != tail) {
+        scheduleStallCheck(takenCount);
       }
     }
-    if (isIdle) {
+    if (shouldStart) {
       workers.execute(this::deliverAll);
     }
   }
 
-  private synchronized void scheduleStallCheck() {
+  private void scheduleStallCheck(long takenCountAtStart) {
     if (!isStallCheckScheduled) {
       isStallCheckScheduled = true;
-      long takenCountAtStart = takenCount;
-      long dispatchedCountAtStart = takenCount + backlog;
-      loop.schedule(STALL_CHECK_NANOS, () -> checkStall(takenCountAtStart, dispatchedCountAtStart));
+      loop.schedule(
+          STALL_CHECK_NANOS,
+          () -> {
+            isStallCheckScheduled = false;
+            ensureWorker(getTakenCount() == takenCountAtStart);
+          });
     }
   }
 
-  private void checkStall(long takenCountAtStart, long dispatchedCountAtStart) {
-    isStallCheckScheduled = false;
-    synchronized (this) {
-      if (head == null) {
-        return;
-      }
-      scheduleStallCheck();
-      boolean isStalled =
-          takenCount < dispatchedCountAtStart
-              && takenCount - takenCountAtStart < MIN_DELIVERIES_PER_CHECK;
-      if (!isStalled || workerCount == MAX_WORKER_COUNT) {
-        return;
-      }
-      workerCount++;
-    }
-    workers.execute(this::deliverAll);
+  private synchronized long getTakenCount() {
+    return takenCount;
   }
 
   private void deliverAll() {
+    Thread thread = Thread.currentThread();
+    Completion<?> predecessor;
     synchronized (this) {
-      workerThreads.add(Thread.currentThread());
+      workerThreads.add(thread);
+      owner = thread;
+      predecessor = lastTaken;
     }
-    while (true) {
-      Completion<?> completion;
-      Completion<?> predecessor;
-      synchronized (this) {
-        completion = head;
-        if (completion == null) {
-          workerCount--;
-          workerThreads.remove(Thread.currentThread());
-          return;
-        }
-        head = completion.nextCompletion;
-        completion.nextCompletion = null;
-        if (head == null) {
-          tail = null;
-        }
-        predecessor = lastTaken;
-        lastTaken = completion;
-        takenCount++;
-        backlog = backlog - 1;
-      }
-      // A future is done before its callbacks run, so this never waits for user code.
-      while (predecessor != null && !predecessor.isDone()) {
-        LockSupport.parkNanos(1_000);
-      }
+    // A future is done before its callbacks run, so this never waits for user code.
+    while (predecessor != null && !predecessor.isDone()) {
+      LockSupport.parkNanos(STALL_CHECK_NANOS / 100);
+    }
+    synchronized (this) {
+      isWorkerStarting = false;
+    }
+    for (Completion<?> completion; (completion = takeNext(thread)) != null; ) {
       completion.deliverOutcome();
     }
+  }
+
+  /** Returns the next completion, or retires the worker if there is none or it was replaced. */
+  private synchronized @Nullable Completion<?> takeNext(Thread thread) {
+    Completion<?> completion = thread.equals(owner) ? head : null;
+    if (completion == null) {
+      workerThreads.remove(thread);
+      if (thread.equals(owner)) {
+        owner = null;
+      }
+      return null;
+    }
+    head = completion.nextCompletion;
+    completion.nextCompletion = null;
+    if (head == null) {
+      tail = null;
+    }
+    lastTaken = completion;
+    if (dispatchedCount - ++takenCount == MAX_BACKLOG / 2) {
+      isBacklogged = false;
+    }
+    return completion;
   }
 }

@@ -380,7 +380,7 @@ final class WriteSender {
       // The connection never opened, or the server refused the call before it read the body.
       call.writes.forEach(write -> write.unansweredCount--);
     }
-    if (code == Code.TIMEOUT) {
+    if (code == Code.TIMEOUT || code == Code.UNREACHABLE) {
       call.server.timeoutCount++;
     }
     call.ranges.forEach(this::resumeRange);

@@ -1,6 +1,7 @@
 package io.rowshard.protocol.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * its other calls fail, so that a dead connection is never reused.
  */
 public final class RpcChannel {
+  private static final long LOCAL_STALL_NANOS = MILLISECONDS.toNanos(100);
+
   private final EventLoop loop;
   private final Network network;
   private final Address address;
@@ -129,7 +132,16 @@ public final class RpcChannel {
       timer.cancel();
     }
     timerDeadlineNanos = deadlineNanos;
-    timer = loop.schedule(deadlineNanos - loop.getMonotonicNanos(), this::expireCalls);
+    timer = loop.schedule(deadlineNanos - loop.getMonotonicNanos(), this::handleTimer);
+  }
+
+  /** A late timer means that this process stalled, and responses may be waiting to be read. */
+  private void handleTimer() {
+    if (!calls.isEmpty() && loop.getMonotonicNanos() - timerDeadlineNanos > LOCAL_STALL_NANOS) {
+      timer = loop.schedule(LOCAL_STALL_NANOS, this::expireCalls);
+    } else {
+      expireCalls();
+    }
   }
 
   private void expireCalls() {
