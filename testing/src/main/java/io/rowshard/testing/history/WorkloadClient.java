@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * #readAllRows} on one until they succeed, and then calls {@link HistoryRecorder#checkHistory}.
  */
 public final class WorkloadClient {
+  private static final int MAX_CONCURRENT_RESOLVES = 200;
   private static final int ROWS_PER_FINAL_SCAN = 1_000;
 
   private record UnknownWrite(WriteOperation operation, WriteException failure) {}
@@ -93,17 +94,22 @@ public final class WorkloadClient {
   }
 
   /**
-   * Resolves each increment and append that is still {@code UNKNOWN}. May run during faults.
+   * Resolves the increments and appends that are still {@code UNKNOWN}, a bounded number per call
+   * so that the resolves do not overload a recovering cluster. May run during faults.
    *
-   * @return whether all of them were settled
+   * @return whether all of them are settled now
    */
   public CompletableFuture<Boolean> resolveUnknownWrites() {
     List<CompletableFuture<Boolean>> results = new ArrayList<>();
-    for (int remaining = unknownWrites.size(); remaining > 0; remaining--) {
+    int unknownCount = unknownWrites.size();
+    for (int i = 0; i < Math.min(unknownCount, MAX_CONCURRENT_RESOLVES); i++) {
       results.add(resolveWrite(unknownWrites.remove()));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> results.stream().allMatch(CompletableFuture::join));
+        .thenApply(
+            unused ->
+                results.size() == unknownCount
+                    && results.stream().allMatch(CompletableFuture::join));
   }
 
   /**

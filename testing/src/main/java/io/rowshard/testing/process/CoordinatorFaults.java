@@ -3,6 +3,8 @@ package io.rowshard.testing.process;
 import io.rowshard.cli.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -57,6 +59,53 @@ final class CoordinatorFaults {
     LocalNode coordinator = run.getCluster().waitForActiveCoordinator();
     Path copy = run.getCluster().copyDisk(coordinator);
     loseCommittedMetadata(run, coordinator, node -> run.getCluster().restoreDisk(node, copy));
+  }
+
+  /** The simulation replaces ZooKeeper, so only this scenario mixes faults of the real ensemble. */
+  static void injectRandomFaults(FaultRun run) {
+    Maintenance.runDuringSplitsAndMoves(
+        run,
+        () -> {
+          for (int round = 0; round < 8; round++) {
+            injectRandomFault(run);
+            run.getCluster().waitUntilReady(run.getCluster().getCoordinators());
+            run.flushTables();
+          }
+        });
+    // A restart would reveal files that were deleted for metadata which was then lost.
+    ServerFaults.killCluster(run);
+  }
+
+  /** Pauses or kills one to three coordinators. At most one of them loses data. */
+  private static void injectRandomFault(FaultRun run) {
+    TestCluster cluster = run.getCluster();
+    List<LocalNode> shuffled = new ArrayList<>(cluster.getCoordinators());
+    Collections.shuffle(shuffled, run.getRandom());
+    List<LocalNode> victims = shuffled.subList(0, run.getRandom().nextInt(1, 4));
+    LocalNode damaged = victims.get(0);
+    switch (run.getRandom().nextInt(4)) {
+      case 0 -> {
+        victims.forEach(cluster::pause);
+        run.holdFault(500, 5_000);
+        victims.forEach(cluster::resume);
+        return;
+      }
+      case 1 -> cluster.kill(victims);
+      case 2 -> {
+        cluster.kill(victims);
+        cluster.eraseDisk(damaged);
+      }
+      default -> {
+        Path copy = cluster.copyDisk(damaged);
+        run.holdFault(500, 2_000);
+        cluster.kill(victims);
+        cluster.restoreDisk(damaged, copy);
+      }
+    }
+    for (LocalNode victim : victims) {
+      cluster.launch(List.of(victim));
+      run.holdFault(0, 2_000);
+    }
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,18 @@ final class FaultProxy implements AutoCloseable {
     resolver = new CallerResolver(processNames);
   }
 
+  /** Forwards a port to which only the process {@code callerName} connects. */
+  void forwardPort(String processName, int port, String callerName) {
+    listen(processName, port, ports -> CompletableFuture.completedFuture(callerName));
+  }
+
+  /** Forwards a port to which any process may connect. */
   void forwardPort(String processName, int port) {
+    listen(processName, port, resolver::findCallerName);
+  }
+
+  private void listen(
+      String processName, int port, Function<PortPair, CompletableFuture<String>> callerFinder) {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
@@ -76,7 +88,8 @@ final class FaultProxy implements AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel caller) {
-                    connectTarget(caller, processName, port);
+                    PortPair ports = new PortPair(caller.remoteAddress().getPort(), port);
+                    connectTarget(caller, callerFinder.apply(ports), processName, port);
                   }
                 })
             .bind(HOST, port);
@@ -137,9 +150,8 @@ final class FaultProxy implements AutoCloseable {
     group.submit(task).syncUninterruptibly();
   }
 
-  private void connectTarget(SocketChannel caller, String targetName, int port) {
-    CompletableFuture<String> callerName =
-        resolver.findCallerName(new PortPair(caller.remoteAddress().getPort(), port));
+  private void connectTarget(
+      SocketChannel caller, CompletableFuture<String> callerName, String targetName, int port) {
     CompletableFuture<String> knownName = CompletableFuture.completedFuture(targetName);
     ChannelFuture connection =
         new Bootstrap()

@@ -34,6 +34,7 @@ enum FaultScenario {
   KILL_ALL_COORDINATORS(DIRECT, CoordinatorFaults::killAllCoordinators),
   EMPTY_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithEmptyDisk),
   OLD_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithOldDisk),
+  RANDOM_COORDINATOR_FAULTS(DIRECT, CoordinatorFaults::injectRandomFaults),
 
   ROLLING_RESTART(DIRECT, Maintenance::restartEveryNode),
   GROW_AND_DECOMMISSION(DIRECT, Maintenance::growAndDecommission),

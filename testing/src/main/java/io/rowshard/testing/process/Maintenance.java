@@ -67,19 +67,30 @@ final class Maintenance {
   /** Kills a server, the active coordinator or both, at whatever step the commands have reached. */
   static void killDuringSplitsAndMoves(FaultRun run) {
     TestCluster cluster = run.getCluster();
+    runDuringSplitsAndMoves(
+        run,
+        () -> {
+          for (int round = 0; round < 6; round++) {
+            List<LocalNode> candidates =
+                List.of(run.chooseOwner(), cluster.waitForActiveCoordinator());
+            List<LocalNode> nodes =
+                round % 3 == 2 ? candidates : List.of(candidates.get(round % 3));
+            run.holdFault(200, 1_000);
+            cluster.kill(nodes);
+            cluster.start(nodes);
+            run.waitUntilAvailable();
+          }
+        });
+  }
+
+  /** Runs {@code faults} while another thread keeps changing the metadata. */
+  static void runDuringSplitsAndMoves(FaultRun run, Runnable faults) {
     AtomicBoolean running = new AtomicBoolean(true);
     CompletableFuture<Void> commands =
         CompletableFuture.runAsync(
             () -> repeatSplitsAndMoves(run, running), task -> new Thread(task).start());
     try {
-      for (int round = 0; round < 6; round++) {
-        List<LocalNode> candidates = List.of(run.chooseOwner(), cluster.waitForActiveCoordinator());
-        List<LocalNode> nodes = round % 3 == 2 ? candidates : List.of(candidates.get(round % 3));
-        run.holdFault(200, 1_000);
-        cluster.kill(nodes);
-        cluster.start(nodes);
-        run.waitUntilAvailable();
-      }
+      faults.run();
     } finally {
       running.set(false);
     }

@@ -230,10 +230,15 @@ final class TestCluster implements AutoCloseable {
 
   /** A server's first two ports are for clients and peers; a coordinator's first is for servers. */
   private void forwardPorts(LocalNode node) {
-    if (proxy != null) {
-      for (int port : node.getPorts().subList(0, getServers().contains(node) ? 2 : 1)) {
-        proxy.forwardPort(node.toString(), port);
-      }
+    if (proxy == null) {
+      return;
+    }
+    List<Integer> ports = node.getPorts();
+    if (getServers().contains(node)) {
+      proxy.forwardPort(node.toString(), ports.get(0), CLIENT);
+      proxy.forwardPort(node.toString(), ports.get(1));
+    } else {
+      proxy.forwardPort(node.toString(), ports.get(0));
     }
   }
 

@@ -1,0 +1,247 @@
+package io.rowshard.testing.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.client.Append;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.AsyncAdmin;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Five simulated servers and a table of one range, with the steps that scripted tests share. */
+final class Scenario {
+  static final String TABLE = "table";
+  static final byte[] KEY = toBytes("row");
+  static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A frame starts with its version, its method and a call ID of 4 bytes. */
+  private static final int FRAME_HEADER_BYTES = 6;
+
+  final Simulation simulation = new Simulation(1);
+  final SimulatedNetwork network = simulation.getNetwork();
+  final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new SimulatedCluster.Settings(
+              coordinator -> coordinator.balancingEnabled(false),
+              server ->
+                  server
+                      .memoryBytes(8 << 20)
+                      .segment(
+                          SegmentConfig.builder()
+                              .segmentBytes(64 << 10)
+                              .runChunkBytes(16 << 10)
+                              .build())));
+
+  /** The machine of {@link #client}, which faults may cut off. */
+  final SimulatedMachine clientMachine = simulation.addMachine("client");
+
+  final ClientCore client;
+
+  /** A second client, for commands and for checking the result. */
+  final ClientCore observer;
+
+  private final SimulatedProcess observerProcess = simulation.addMachine("observer").startProcess();
+
+  Scenario() {
+    for (int i = 0; i < 5; i++) {
+      cluster.addServer("");
+    }
+    simulation.runUntil(() -> cluster.getServers().stream().allMatch(cluster::isReady));
+    client = createClient(clientMachine.startProcess());
+    observer = createClient(observerProcess);
+    simulation.await(getAdmin().createTable(TABLE, List.of()));
+    save(createPut("first"));
+    // A new coordinator evicts no server, and each log registers its spare segments.
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  static byte[] toBytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  static Put createPut(String value) {
+    return new Put(TABLE, KEY).add("value", toBytes(value));
+  }
+
+  static Increment createIncrement(long delta) {
+    return new Increment(TABLE, KEY).add("count", delta);
+  }
+
+  static Append createAppend(String suffix) {
+    return new Append(TABLE, KEY).add("list", toBytes(suffix));
+  }
+
+  ClientCore createClient(SimulatedProcess process) {
+    ClientConfig.Builder config =
+        ClientConfig.builder().linger(Duration.ZERO).deliveryTimeout(DELIVERY_TIMEOUT);
+    return SimulatedCluster.createClient(
+        process, cluster.getServers(), config, ClientTuning.defaults());
+  }
+
+  AsyncAdmin getAdmin() {
+    return observer.getAdmin();
+  }
+
+  WriteResult save(Mutation mutation) {
+    return simulation.await(client.write(mutation));
+  }
+
+  WriteException awaitFailure(CompletableFuture<WriteResult> write) {
+    Throwable thrown = catchThrowable(() -> simulation.await(write));
+    assertThat(thrown).as("the failure of the write").hasCauseInstanceOf(WriteException.class);
+    return (WriteException) thrown.getCause();
+  }
+
+  Row readRow() {
+    return simulation.await(observer.get(TABLE, KEY)).orElseThrow();
+  }
+
+  String readText(String column) {
+    byte[] value = readRow().getValue(column);
+    return value == null ? "" : new String(value, UTF_8);
+  }
+
+  long getCount(String counterName) {
+    return cluster.collectCounts().get("rowshard." + counterName);
+  }
+
+  /** Returns the record of the range of {@link #KEY}, which is always the table's last range. */
+  RangeRecord getRange() {
+    return cluster.getMetadata().getRanges().stream()
+        .filter(range -> range.getEndKey().isEmpty())
+        .findAny()
+        .orElseThrow();
+  }
+
+  Node getOwner() {
+    return cluster.findNode(cluster.getMetadata().findOwnerHost(getRange()));
+  }
+
+  /** Returns a server that does not own the range. */
+  Node findOtherServer() {
+    List<Node> servers = cluster.getServers();
+    return servers.get((servers.indexOf(getOwner()) + 1) % servers.size());
+  }
+
+  void flushTable() {
+    simulation.await(getAdmin().flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(2)); // The manifest is committed.
+  }
+
+  CompletableFuture<Void> startMove(Node target) {
+    return getAdmin().moveRange(TABLE, KEY, SimulatedCluster.getClientAddress(target));
+  }
+
+  CompletableFuture<Void> startSplit() {
+    return getAdmin().splitRange(TABLE, toBytes("m"));
+  }
+
+  /**
+   * Cuts the owner's power, waits until the range is open elsewhere, and starts the server again.
+   */
+  void crashOwner() {
+    Node owner = getOwner();
+    owner.getMachine().cutPower();
+    awaitOwnerOtherThan(owner);
+    owner.start();
+    simulation.runUntil(() -> cluster.isReady(owner));
+  }
+
+  void awaitOwnerOtherThan(Node formerOwner) {
+    simulation.runUntil(
+        () -> cluster.getMetadata().isOpen(getRange()) && getOwner() != formerOwner);
+  }
+
+  /** Lets the client's requests arrive, but no reply. */
+  void blockReplies() {
+    cluster.getServers().forEach(server -> network.block(server.getMachine(), clientMachine));
+  }
+
+  /** Drops what the client's connections hold, and ends all partitions. */
+  void dropRepliesAndHeal() {
+    network.resetConnections(clientMachine);
+    network.heal();
+  }
+
+  /**
+   * Discards each write request of the client until the frame filter is replaced.
+   *
+   * @return the bodies of the discarded requests, for {@link #deliverRequest}
+   */
+  List<byte[]> interceptRequests() {
+    List<byte[]> bodies = new ArrayList<>();
+    network.setFrameFilter(
+        (source, target, content) -> {
+          if (source != clientMachine
+              || content.get(content.position() + 1) != Methods.WRITE.id()) {
+            return Verdict.DELIVER;
+          }
+          byte[] body = new byte[content.remaining() - FRAME_HEADER_BYTES];
+          content.get(content.position() + FRAME_HEADER_BYTES, body);
+          bodies.add(body);
+          return Verdict.DISCARD_REST;
+        });
+    return bodies;
+  }
+
+  /**
+   * Sends a request of one range to its present owner, and returns the outcomes. The request gets
+   * the range's present ID and epoch, so that only the session state can stop it.
+   */
+  CompletableFuture<List<WriteOutcome>> deliverRequest(byte[] body) {
+    ByteBuf request =
+        Unpooled.copiedBuffer(body)
+            .setLong(WriteRequest.HEADER_BYTES, getRange().getRangeId())
+            .setInt(WriteRequest.HEADER_BYTES + Long.BYTES, getRange().getEpoch());
+    return openChannel(getOwner())
+        .call(Methods.WRITE, request, DELIVERY_TIMEOUT.toNanos())
+        .thenApply(Scenario::readOutcomes);
+  }
+
+  RpcChannel openChannel(Node server) {
+    Address address = Address.parse(SimulatedCluster.getClientAddress(server));
+    return new RpcChannel(observerProcess, observerProcess.getNetwork(), address);
+  }
+
+  private static List<WriteOutcome> readOutcomes(ByteBuf response) {
+    List<WriteOutcome> outcomes = new ArrayList<>();
+    try {
+      for (response.skipBytes(WriteOutcome.RESPONSE_HEADER_BYTES); response.isReadable(); ) {
+        outcomes.add(WriteOutcome.fromId(response.skipBytes(Long.BYTES).readByte()));
+        response.skipBytes(response.readInt());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return outcomes;
+  }
+}
