@@ -36,6 +36,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final FrameReader reader;
   private final List<ByteBuf> queuedFrames = new ArrayList<>(0);
   private long queuedBytes;
+  private boolean inputReceived;
   private State state = State.OPENING;
   private PeerIdentity peerIdentity = PeerIdentity.UNAUTHENTICATED;
   private @Nullable Channel channel;
@@ -203,6 +204,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    inputReceived = true;
     try {
       if (state == State.OPENING && context.pipeline().get(SslHandler.class) == null) {
         open(); // The peer sent a frame before the deferred opening ran.
@@ -229,7 +231,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (state != State.CLOSED) {
-      eventLoop.execute(() -> fail(new EOFException("the peer closed the connection")));
+      boolean mayRequireTls = !inputReceived && peerIdentity.equals(PeerIdentity.UNAUTHENTICATED);
+      String hint =
+          acceptor == null && mayRequireTls ? " without a response; it may require TLS" : "";
+      eventLoop.execute(() -> fail(new EOFException("the peer closed the connection" + hint)));
     }
   }
 

@@ -2,12 +2,14 @@ package io.rowshard.runtime;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +30,7 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
   private final ServerSocketChannel channel;
   private final Consumer<SocketChannel> socketAcceptor;
   private final Set<SocketChannel> sockets = ConcurrentHashMap.newKeySet();
+  private final long maxConnectionCount = computeMaxConnectionCount();
 
   private NettyListener(
       EventLoop eventLoop, ServerSocketChannel channel, Consumer<SocketChannel> socketAcceptor) {
@@ -72,18 +75,42 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
               }
             });
     socketAcceptor.accept(socket);
+    if (sockets.size() >= maxConnectionCount) {
+      pauseAccepting(sockets.size() + " connections take three quarters of the descriptor limit");
+    }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (!(failure instanceof IOException)) {
       eventLoop.abort(failure);
-    } else if (channel.config().isAutoRead()) {
-      // Typically the descriptor limit. The socket stays readable, so retrying now would spin.
-      LOG.warn("Cannot accept on {}: {}", channel.localAddress(), failure.getMessage());
-      channel.config().setAutoRead(false);
-      eventLoop.schedule(ACCEPT_RETRY_NANOS, () -> channel.config().setAutoRead(true));
+    } else {
+      // The socket stays readable, so retrying now would spin.
+      pauseAccepting(String.valueOf(failure.getMessage()));
     }
+  }
+
+  private void pauseAccepting(String reason) {
+    if (channel.config().isAutoRead()) {
+      LOG.warn("Pausing accepts on {}: {}", channel.localAddress(), reason);
+      channel.config().setAutoRead(false);
+      eventLoop.schedule(ACCEPT_RETRY_NANOS, this::resumeAccepting);
+    }
+  }
+
+  private void resumeAccepting() {
+    if (sockets.size() < maxConnectionCount) {
+      channel.config().setAutoRead(true);
+    } else {
+      eventLoop.schedule(ACCEPT_RETRY_NANOS, this::resumeAccepting);
+    }
+  }
+
+  /** Keeps a quarter of the descriptors for files and for the other ports. */
+  private static long computeMaxConnectionCount() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? system.getMaxFileDescriptorCount() / 4 * 3
+        : Long.MAX_VALUE;
   }
 
   @Override
