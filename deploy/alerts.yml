@@ -81,11 +81,11 @@ groups:
           summary: "{{ $labels.instance }} found replicas with a wrong checksum"
 
       - alert: RowshardDescriptorsLow
-        expr: process_open_fds{job="rowshard"} / process_max_fds > 0.8
+        expr: process_open_fds{job="rowshard"} / process_max_fds > 0.65
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses more than 80% of its file descriptors"
+          summary: "{{ $labels.instance }} uses more than 65% of its file descriptors"
 
       - alert: RowshardCertificateExpiring
         expr: rowshard_certificate_expiry_seconds - time() < 30 * 24 * 3600

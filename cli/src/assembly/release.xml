@@ -15,6 +15,7 @@
         <include>README.md</include>
         <include>deploy/*.*</include>
         <include>docs/**</include>
+        <include>examples/**</include>
       </includes>
     </fileSet>
     <fileSet>

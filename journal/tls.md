@@ -1,0 +1,36 @@
+# Mutual TLS
+
+## Problem
+
+Every port needs authentication, and a client's certificate must not be able to fence a log or change metadata.
+
+## Decisions
+
+- **The role is in the certificate** (`OU`), so the RPC layer checks it before decoding a request, with no lookup. Grants are
+  in the table's metadata instead, because they must be revocable without a revocation list.
+- **Callers check the role `node`, not the host name.** Any node can already read and change all data, so a host check would
+  protect nothing, and it would tie certificates to addresses.
+- **BoringSSL through Netty, with the JDK as the fallback.** The JDK's engine was not measured.
+- **Validity is checked again after the handshake**, because a resumed session skips the trust manager.
+
+## Cost
+
+Three servers, 4,000 clients, 20,000 rows/s, alternating runs at commit 19636fa, on a 32-core guest that was shared with
+heavy unrelated load.
+
+| | Rows per CPU second | Relay threads, ms/s | Server loop, ms/s | G1 refinement, ms/s |
+|---|---|---|---|---|
+| Plain | 8,776; 8,849; 9,299 | 216; 208; 201 | 179; 174; 168 | 7; 12; 11 |
+| TLS | 6,823; 6,951; 6,836 | 284; 301; 283 | 200; 207; 196 | 52; 46; 52 |
+
+TLS costs 23%. Before the relay threads and longer log groups it cost 19% (5,864; 6,056; 5,707 against 7,427; 6,919; 7,315):
+its cost per request stayed while the rest fell. About a quarter of the added CPU is card refinement, not cryptography,
+presumably because each record writes references into long-lived per-connection objects.
+
+## What went wrong
+
+- The first test of "every port refuses a bad certificate" passed on ZooKeeper's ports while they were still plaintext,
+  since a plaintext port also fails a handshake. Only the control, that every port accepts a node certificate, revealed it.
+- `grant` returned when the metadata was committed, but servers check their own copy of the map. A read right after a grant
+  was denied, and one right after a revoke could succeed. The coordinator now answers once the responsive servers have that
+  map version.
