@@ -1,6 +1,11 @@
 package io.rowshard.testing.history;
 
-/** The mutations that a workload row receives. The two low bits of its key hold the ordinal. */
+import com.google.common.collect.ImmutableList;
+
+/**
+ * The mutations that a workload row receives. The two low bits of its key hold the index in {@link
+ * #ALL}.
+ */
 enum RowKind {
   /** Puts that overwrite the same two columns, and deletes. */
   REGISTER,
@@ -9,5 +14,7 @@ enum RowKind {
   /** Increments that each add a distinct power of two to one column and 1 to another. */
   COUNTER,
   /** Appends of distinct entries to one column. */
-  LIST
+  LIST;
+
+  static final ImmutableList<RowKind> ALL = ImmutableList.copyOf(values());
 }

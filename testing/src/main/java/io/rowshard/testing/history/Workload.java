@@ -128,7 +128,7 @@ public final class Workload {
   }
 
   private ActiveRow createRow() {
-    RowKind kind = RowKind.values()[random.nextInt(RowKind.values().length)];
+    RowKind kind = RowKind.ALL.get(random.nextInt(RowKind.ALL.size()));
     RowId id = RowId.create(random.nextInt(config.tables().size()), random.nextLong(), kind);
     allRows.add(id);
     return new ActiveRow(id, random.nextInt(1, RowWrite.MAX_WRITES_PER_ROW + 1));

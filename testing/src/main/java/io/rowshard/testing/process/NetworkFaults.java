@@ -22,7 +22,7 @@ final class NetworkFaults {
   }
 
   static void dropReplies(FaultRun run) {
-    LinkFilter replies = (sender, receiver) -> receiver.equals(CLIENT);
+    LinkFilter replies = selectReplies(run.getCluster().getServers());
     for (int round = 0; round < 10; round++) {
       run.getProxy().blockLinks(replies);
       run.holdFault(20, 1_000);
@@ -38,8 +38,7 @@ final class NetworkFaults {
   static void dropRepliesThenKill(FaultRun run) {
     for (int round = 0; round < 2; round++) {
       LocalNode server = run.chooseOwner();
-      LinkFilter replies =
-          (sender, receiver) -> sender.equals(server.toString()) && receiver.equals(CLIENT);
+      LinkFilter replies = selectReplies(List.of(server));
       run.getProxy().blockLinks(replies);
       run.holdFault(300, 1_000);
       run.getCluster().kill(server);
@@ -94,6 +93,18 @@ final class NetworkFaults {
       run.getProxy().heal();
       run.holdFault(0, 1_000);
     }
+  }
+
+  /** Selects the links from {@code servers} to the clients. */
+  static LinkFilter selectReplies(List<LocalNode> servers) {
+    List<String> names = servers.stream().map(LocalNode::toString).toList();
+    return (sender, receiver) -> names.contains(sender) && receiver.equals(CLIENT);
+  }
+
+  /** Selects the links from the clients to {@code servers}. */
+  static LinkFilter selectRequests(List<LocalNode> servers) {
+    LinkFilter replies = selectReplies(servers);
+    return (sender, receiver) -> replies.test(receiver, sender);
   }
 
   private static LinkFilter selectLinksOf(LocalNode node) {

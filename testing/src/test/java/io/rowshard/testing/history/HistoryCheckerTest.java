@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
-import io.rowshard.testing.history.RowWrite.Type;
 import io.rowshard.testing.history.Violation.Kind;
 import java.time.Duration;
 import java.util.List;
@@ -117,7 +116,7 @@ class HistoryCheckerTest {
   void detectsRowThatReappearsAfterUnknownDelete() {
     selectRow(RowKind.REGISTER);
     completeWrite(clientA, 0, SAVED);
-    recorder.endWrite(startWrite(clientB, 1, Type.DELETE), UNKNOWN, null);
+    recorder.endWrite(startWrite(clientB, 1, RowWrite.Type.DELETE), UNKNOWN, null);
     readState();
     assertViolations();
     readState(0);
@@ -127,7 +126,7 @@ class HistoryCheckerTest {
   @Test
   void detectsUnknownDeleteAfterLaterSavedPutOfSameClient() {
     selectRow(RowKind.REGISTER);
-    recorder.endWrite(startWrite(clientA, 0, Type.DELETE), UNKNOWN, null);
+    recorder.endWrite(startWrite(clientA, 0, RowWrite.Type.DELETE), UNKNOWN, null);
     completeWrite(clientA, 1, SAVED);
     readState();
     assertViolations(Kind.LOST_WRITE);
@@ -135,8 +134,8 @@ class HistoryCheckerTest {
 
   @Test
   void detectsTwoIncrementsWithSameResult() {
-    WriteOperation first = startWrite(clientA, 0, Type.UPDATE);
-    WriteOperation second = startWrite(clientB, 1, Type.UPDATE);
+    WriteOperation first = startWrite(clientA, 0, RowWrite.Type.UPDATE);
+    WriteOperation second = startWrite(clientB, 1, RowWrite.Type.UPDATE);
     recorder.endWrite(first, SAVED, RowState.ofLastWrite(0b11, 0));
     recorder.endWrite(second, SAVED, RowState.ofLastWrite(0b11, 1));
     assertViolations(Kind.NOT_LINEARIZABLE);
@@ -145,19 +144,20 @@ class HistoryCheckerTest {
   @Test
   void detectsReplayWithDifferentResult() {
     recorder.endWrite(
-        startWrite(clientA, 0, Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b01, 0));
-    recorder.endWrite(startWrite(clientA, 1, Type.UPDATE), SAVED, RowState.ofLastWrite(0b11, 1));
+        startWrite(clientA, 0, RowWrite.Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b01, 0));
     recorder.endWrite(
-        startWrite(clientB, 0, Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b01, 0));
+        startWrite(clientA, 1, RowWrite.Type.UPDATE), SAVED, RowState.ofLastWrite(0b11, 1));
+    recorder.endWrite(
+        startWrite(clientB, 0, RowWrite.Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b01, 0));
     assertViolations();
     recorder.endWrite(
-        startWrite(clientB, 0, Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b11, 0));
+        startWrite(clientB, 0, RowWrite.Type.IDEMPOTENT), SAVED, RowState.ofLastWrite(0b11, 0));
     assertViolations(Kind.WRONG_RESULT);
   }
 
   @Test
   void requiresOutcomeUnlessClientCrashed() {
-    startWrite(clientA, 0, Type.UPDATE);
+    startWrite(clientA, 0, RowWrite.Type.UPDATE);
     assertViolations(Kind.MISSING_OUTCOME);
     recorder.recordCrash(clientA);
     assertViolations();
@@ -165,7 +165,7 @@ class HistoryCheckerTest {
 
   @Test
   void requiresTimelyOutcomeUnlessClientWasPaused() {
-    WriteOperation write = startWrite(clientA, 0, Type.UPDATE);
+    WriteOperation write = startWrite(clientA, 0, RowWrite.Type.UPDATE);
     clock.set(Duration.ofSeconds(31).toNanos());
     recorder.endWrite(write, UNKNOWN, null);
     assertViolations(Kind.LATE_OUTCOME);
@@ -192,12 +192,12 @@ class HistoryCheckerTest {
     row = RowId.create(0, 64, kind);
   }
 
-  private WriteOperation startWrite(Session session, int index, Type type) {
+  private WriteOperation startWrite(Session session, int index, RowWrite.Type type) {
     return recorder.startWrite(session, new RowWrite(row, index, type));
   }
 
   private WriteOperation completeWrite(Session session, int index, WriteStatus status) {
-    WriteOperation write = startWrite(session, index, Type.UPDATE);
+    WriteOperation write = startWrite(session, index, RowWrite.Type.UPDATE);
     recorder.endWrite(write, status, null);
     return write;
   }

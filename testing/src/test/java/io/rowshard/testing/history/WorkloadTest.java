@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the workload, the recorder and the checker together against {@link ModelStore}. */
+@SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
 class WorkloadTest {
   private static final int CLIENT_COUNT = 4;
 

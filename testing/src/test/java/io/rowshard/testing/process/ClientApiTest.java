@@ -28,8 +28,10 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.runtime.Address;
 import io.rowshard.testing.history.ModelTable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -66,6 +68,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The public API against a healthy cluster of real processes. Each test has a table of its own. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("FutureReturnValueIgnored") // A later flush or close reports any failure.
 class ClientApiTest {
   private static final int MIB = 1 << 20;
   private static final byte[] KEY = toBytes("key");
@@ -445,7 +448,7 @@ class ClientApiTest {
     String owner = findOwner(KEY);
 
     try (Socket socket =
-        new Socket("127.0.0.1", Integer.parseInt(owner.substring(owner.indexOf(':') + 1)))) {
+        new Socket(InetAddress.getLoopbackAddress(), Address.parse(owner).port())) {
       socket.setSoTimeout((int) Waits.LIVENESS_TIMEOUT.toMillis());
       socket.getOutputStream().write(HexFormat.of().parseHex(frame));
       assertThat(isClosedByPeer(socket)).isTrue();

@@ -3,7 +3,8 @@ package io.rowshard.testing.process;
 import static io.rowshard.testing.process.Fixtures.awaitFailure;
 import static io.rowshard.testing.process.Fixtures.findOwner;
 import static io.rowshard.testing.process.Fixtures.toBytes;
-import static io.rowshard.testing.process.TestCluster.CLIENT;
+import static io.rowshard.testing.process.NetworkFaults.selectReplies;
+import static io.rowshard.testing.process.NetworkFaults.selectRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -43,11 +44,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** The outcomes that the public API promises when requests or replies are lost. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // The last write shows the effect of the earlier ones.
 class ClientFailureApiTest {
   private static final byte[] KEY = toBytes("key");
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
-  private static final LinkFilter REQUESTS = (sender, receiver) -> sender.equals(CLIENT);
-  private static final LinkFilter REPLIES = (sender, receiver) -> receiver.equals(CLIENT);
 
   private static TestCluster cluster;
   private static FaultProxy proxy;
@@ -81,13 +82,17 @@ class ClientFailureApiTest {
   @AfterEach
   void closeClient() {
     proxy.heal();
-    catchThrowableOfType(FlushException.class, () -> client.close(Duration.ZERO));
+    try {
+      client.close(Duration.ZERO);
+    } catch (FlushException expected) {
+      // Each test has checked the failures that it caused.
+    }
   }
 
   @Test
   void retryAfterLostReplyReturnsOriginalResult() {
     connect(Waits.LIVENESS_TIMEOUT);
-    proxy.blockLinks(REPLIES);
+    proxy.blockLinks(selectReplies(cluster.getServers()));
     CompletableFuture<WriteResult> increment =
         client.write(new Increment(table, KEY).add("count", 5));
     CompletableFuture<WriteResult> append =
@@ -105,7 +110,9 @@ class ClientFailureApiTest {
   @Test
   void resolveFindsIncrementWhoseReplyWasLost() {
     connect(SHORT_TIMEOUT);
-    WriteException failure = failAsUnknown(REPLIES, new Increment(table, KEY).add("count", 5));
+    WriteException failure =
+        failAsUnknown(
+            selectReplies(cluster.getServers()), new Increment(table, KEY).add("count", 5));
     assertThat(client.resolve(failure))
         .as("while the range is unreachable")
         .isEqualTo(WriteStatus.UNKNOWN);
@@ -120,7 +127,9 @@ class ClientFailureApiTest {
   @Test
   void resolveFindsIncrementWhoseRequestWasLost() {
     connect(SHORT_TIMEOUT);
-    WriteException failure = failAsUnknown(REQUESTS, new Increment(table, KEY).add("count", 5));
+    WriteException failure =
+        failAsUnknown(
+            selectRequests(cluster.getServers()), new Increment(table, KEY).add("count", 5));
     dropHeldBytes();
     saveMutation(new Put(table, KEY).add("later", KEY));
 
@@ -131,7 +140,8 @@ class ClientFailureApiTest {
   @Test
   void resolveReturnsUnknownForDelete() {
     connect(SHORT_TIMEOUT);
-    WriteException failure = failAsUnknown(REPLIES, new Delete(table, KEY));
+    WriteException failure =
+        failAsUnknown(selectReplies(cluster.getServers()), new Delete(table, KEY));
     dropHeldBytes();
 
     assertThat(client.resolve(failure)).isEqualTo(WriteStatus.UNKNOWN);
@@ -140,7 +150,7 @@ class ClientFailureApiTest {
   @Test
   void readsAndAdminCallsThrowAfterDeliveryTimeout() {
     connect(SHORT_TIMEOUT);
-    proxy.blockLinks(REQUESTS);
+    proxy.blockLinks(selectRequests(cluster.getServers()));
 
     assertThatThrownBy(() -> client.get(table, KEY))
         .isInstanceOf(RowshardException.class)
@@ -154,7 +164,7 @@ class ClientFailureApiTest {
   @Test
   void closeWithTimeoutFailsPendingRowsWithTheirStatus() {
     connect(Waits.LIVENESS_TIMEOUT);
-    proxy.blockLinks(REPLIES);
+    proxy.blockLinks(selectReplies(cluster.getServers()));
     CompletableFuture<WriteResult> sent = client.write(new Increment(table, KEY).add("count", 1));
     Waits.waitUntil("a reply is held", () -> proxy.getHeldBytes() > 0);
     CompletableFuture<WriteResult> queued =
@@ -178,8 +188,7 @@ class ClientFailureApiTest {
     client.admin().moveRange(table, KEY, addresses.get(0));
     client.admin().moveRange(table, healthyKey, addresses.get(1));
     assertThat(findOwner(client, table, KEY)).isEqualTo(addresses.get(0));
-    String slowServer = cluster.getServers().get(0).toString();
-    proxy.blockLinks((sender, receiver) -> sender.equals(slowServer) && receiver.equals(CLIENT));
+    proxy.blockLinks(selectReplies(cluster.getServers().subList(0, 1)));
 
     // Four times the buffer: without a bound on the server's share, write would block.
     List<CompletableFuture<WriteResult>> slowWrites =
@@ -255,7 +264,7 @@ class ClientFailureApiTest {
   }
 
   private static void dropHeldBytes() {
-    proxy.resetLinks(REQUESTS);
+    proxy.resetLinks(selectRequests(cluster.getServers()));
     proxy.heal();
   }
 }

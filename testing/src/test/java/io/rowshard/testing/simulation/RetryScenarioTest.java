@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Retries and delayed requests that meet a range whose session state has moved or expired. */
+@SuppressWarnings("FutureReturnValueIgnored") // The tests read the effects of these writes.
 class RetryScenarioTest {
   private static final Duration ROUND_TRIP_TIME = Duration.ofMillis(100);
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** No reply reveals state that is not committed, or that its server may no longer own. */
+@SuppressWarnings("FutureReturnValueIgnored") // These writes only provide uncommitted state.
 class VisibilityScenarioTest {
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
