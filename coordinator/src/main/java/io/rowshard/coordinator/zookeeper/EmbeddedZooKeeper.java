@@ -26,7 +26,6 @@ import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +142,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
   /** Reads the database in {@code directory}, which is created if it is absent. */
   void loadDatabase(Path directory) throws IOException {
-    peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
+    peer.setTxnFactory(new DurableSnapLog(directory));
     ZKDatabase database = new ZKDatabase(peer.getTxnFactory());
     database.commitLogCount = CACHED_TRANSACTION_COUNT;
     peer.setZKDatabase(database);
