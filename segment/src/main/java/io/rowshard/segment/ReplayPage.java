@@ -21,8 +21,8 @@ import java.util.List;
 record ReplayPage(long lastLsn, List<Group> groups) {
   private static final int GROUP_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** A page covers groups until their size before filtering, which is its cost, reaches this. */
-  private static final int MAX_SCANNED_BYTES = 4 << 20;
+  /** A page takes no more groups once it has this size. */
+  private static final int TARGET_BYTES = 1 << 20;
 
   /** Some of a group's records, on the heap. */
   record Group(long lsn, ByteBuf records) {}
@@ -32,31 +32,30 @@ record ReplayPage(long lastLsn, List<Group> groups) {
       SegmentContent content, ReadSegmentRequest request, ByteBufAllocator allocator) {
     Long2ObjectMap<RecordFilter> filters = new Long2ObjectOpenHashMap<>(request.getFiltersCount());
     request.getFiltersList().forEach(filter -> filters.put(filter.getRangeId(), filter));
-    long lastLsn = request.getFirstLsn() - 1;
-    int scannedBytes = 0;
-    while (lastLsn < request.getLastLsn() && scannedBytes < MAX_SCANNED_BYTES) {
-      scannedBytes += content.getGroup(++lastLsn).readableBytes();
-    }
-    ByteBuf page = allocator.ioBuffer(Long.BYTES + scannedBytes / 4).writeLong(lastLsn);
-    for (long lsn = request.getFirstLsn(); lsn <= lastLsn; lsn++) {
+    // The slack holds the group that crosses the target, so a typical page is never reallocated.
+    int capacity = (int) Math.min(TARGET_BYTES + TARGET_BYTES / 4, content.getByteCount());
+    ByteBuf page = allocator.ioBuffer(capacity).writeLong(0);
+    long lsn = request.getFirstLsn() - 1;
+    while (lsn < request.getLastLsn() && page.readableBytes() < TARGET_BYTES) {
+      lsn++;
       encodeGroup(lsn, content.getGroup(lsn), filters, page);
     }
-    return page;
+    return page.setLong(0, lsn);
   }
 
   private static void encodeGroup(
-      long lsn, ByteBuf records, Long2ObjectMap<RecordFilter> filters, ByteBuf page) {
+      long lsn, SegmentContent.Group group, Long2ObjectMap<RecordFilter> filters, ByteBuf page) {
     int groupOffset = page.writerIndex();
     page.writeLong(lsn).writeInt(0);
-    for (int offset = 0; offset < records.writerIndex(); ) {
-      int length = LogRecords.getLength(records, offset);
-      RecordFilter filter = filters.get(LogRecords.getRangeId(records, offset));
-      if (filter != null
-          && filter.getEpoch() == LogRecords.getEpoch(records, offset)
-          && lsn > filter.getFlushedLsn()) {
-        page.writeBytes(records, offset, length);
+    ByteBuf records = group.records();
+    for (int i = 0; i < group.rangeIds().size(); i++) {
+      RecordFilter filter = filters.get(group.rangeIds().getLong(i));
+      if (filter != null && lsn > filter.getFlushedLsn()) {
+        int offset = group.offsets().getInt(i);
+        if (filter.getEpoch() == LogRecords.getEpoch(records, offset)) {
+          page.writeBytes(records, offset, LogRecords.getLength(records, offset));
+        }
       }
-      offset += length;
     }
     int selectedBytes = page.writerIndex() - groupOffset - GROUP_HEADER_BYTES;
     if (selectedBytes == 0) {

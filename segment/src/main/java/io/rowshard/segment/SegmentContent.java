@@ -3,6 +3,10 @@ package io.rowshard.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.Disk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,7 +16,24 @@ import java.util.List;
 final class SegmentContent {
   private static final int READ_BYTES = 1 << 20;
 
-  private final List<ByteBuf> groups = new ArrayList<>();
+  /**
+   * A group's records, with the range and offset of each. Every recovering server selects from all
+   * records, and these arrays spare it a cache miss for each record that it skips.
+   */
+  record Group(ByteBuf records, LongList rangeIds, IntList offsets) {
+    static Group index(ByteBuf records) {
+      Group group = new Group(records, new LongArrayList(), new IntArrayList());
+      for (int offset = 0;
+          offset < records.writerIndex();
+          offset += LogRecords.getLength(records, offset)) {
+        group.rangeIds.add(LogRecords.getRangeId(records, offset));
+        group.offsets.add(offset);
+      }
+      return group;
+    }
+  }
+
+  private final List<Group> groups = new ArrayList<>();
   private long firstLsn;
   private long byteCount;
 
@@ -49,13 +70,13 @@ final class SegmentContent {
     return byteCount;
   }
 
-  /** Returns the records of a group. They are valid until {@link #release}. */
-  ByteBuf getGroup(long lsn) {
+  /** Returns a group, which is valid until {@link #release}. */
+  Group getGroup(long lsn) {
     return groups.get(Math.toIntExact(lsn - firstLsn));
   }
 
   void release() {
-    groups.forEach(ByteBuf::release);
+    groups.forEach(group -> group.records.release());
     groups.clear();
   }
 
@@ -84,7 +105,7 @@ final class SegmentContent {
       if (groups.isEmpty()) {
         firstLsn = header.lsn();
       }
-      groups.add(records);
+      groups.add(Group.index(records));
       byteCount += header.length();
     }
   }

@@ -161,7 +161,7 @@ class FormatTest {
   private static List<String> listBodies(SegmentContent content) {
     List<String> bodies = new ArrayList<>();
     for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
-      ByteBuf record = content.getGroup(lsn).slice();
+      ByteBuf record = content.getGroup(lsn).records().slice();
       bodies.add(record.skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8));
     }
     return bodies;

@@ -39,6 +39,20 @@ class LogRecoveryTest {
   }
 
   @Test
+  void readsASegmentInSeveralPages() {
+    TestCluster large =
+        new TestCluster(1, 3, TestCluster.CONFIG.toBuilder().segmentBytes(4 << 20).build());
+    TestLog largeLog = large.openLog(large.getServer(1));
+    for (int i = 0; i < 35; i++) {
+      largeLog.append(100_000);
+    }
+    largeLog.awaitCommit();
+
+    largeLog.assertRecoverable(large.getServer(2));
+    assertThat(large.sumCounter("recovery.loads")).isEqualTo(1);
+  }
+
+  @Test
   void keepsCommittedGroupsWhenAllMachinesLosePower() {
     for (int i = 0; i < 100; i++) {
       log.append(3000);
