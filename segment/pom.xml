@@ -19,6 +19,10 @@
       <artifactId>rowshard-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.rowshard</groupId>
       <artifactId>rowshard-simulator</artifactId>
       <scope>test</scope>

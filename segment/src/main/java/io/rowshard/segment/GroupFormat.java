@@ -1,16 +1,17 @@
 package io.rowshard.segment;
 
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frame of a group in a log replica: a header, the records, and zeros up to a block boundary,
- * so that no later write touches a synced block.
+ * The frame of a group in a log replica: a header, a {@link GroupPayload}, and zeros up to a block
+ * boundary, so that no later write touches a synced block.
  *
  * <pre>
- * magic:u32 fileId:u64 salt:u64 lsn:u64 length:u32 recordsChecksum:u32 headerChecksum:u32
+ * magic:u32 fileId:u64 salt:u64 lsn:u64 length:u32 payloadChecksum:u32 headerChecksum:u32
  * </pre>
  *
  * <p>A recycled file still holds frames of earlier segments, which have another file ID, and row
@@ -18,51 +19,50 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupFormat {
   static final int HEADER_BYTES = 40;
-  static final int MAX_GROUP_BYTES = 48 << 20;
 
   /** "RSL" and the format version. */
-  private static final int MAGIC = 0x52534C01;
+  private static final int MAGIC = 0x52534C02;
 
   private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
 
-  record Header(long lsn, int length, int recordsChecksum) {}
+  record Header(long lsn, int length, int payloadChecksum) {}
 
   private GroupFormat() {}
 
-  static int getFrameBytes(int recordBytes) {
-    return AlignedBufferPool.alignUp(HEADER_BYTES + recordBytes);
-  }
-
-  static int computeChecksum(ByteBuf records) {
-    CRC32C checksum = new CRC32C();
-    for (ByteBuffer part : records.nioBuffers()) {
-      checksum.update(part);
-    }
-    return (int) checksum.getValue();
+  static int getFrameBytes(int payloadBytes) {
+    return AlignedBufferPool.alignUp(HEADER_BYTES + payloadBytes);
   }
 
   static void writeHeader(ByteBuffer target, ReplicaName name, Header header) {
     int start = target.position();
     target.putInt(MAGIC).putLong(name.fileId()).putLong(name.tag());
-    target.putLong(header.lsn).putInt(header.length).putInt(header.recordsChecksum);
+    target.putLong(header.lsn).putInt(header.length).putInt(header.payloadChecksum);
     target.putInt(computeHeaderChecksum(target, start));
   }
 
-  /** Consumes a header, or returns null if the next bytes are not one of this replica. */
-  static @Nullable Header readHeader(ByteBuffer source, ReplicaName name) {
-    int start = source.position();
-    if (source.remaining() < HEADER_BYTES
-        || source.getInt() != MAGIC
-        || source.getLong() != name.fileId()
-        || source.getLong() != name.tag()) {
+  /**
+   * Consumes a header, or returns null if the next bytes are not one of this replica.
+   *
+   * @throws IOException if it is an intact header of another format version
+   */
+  static @Nullable Header readHeader(ByteBuffer source, ReplicaName name) throws IOException {
+    if (source.remaining() < HEADER_BYTES) {
+      return null;
+    }
+    int checksum = computeHeaderChecksum(source, source.position());
+    int magic = source.getInt();
+    if (source.getLong() != name.fileId() || source.getLong() != name.tag()) {
       return null;
     }
     Header header = new Header(source.getLong(), source.getInt(), source.getInt());
-    boolean valid =
-        source.getInt() == computeHeaderChecksum(source, start)
-            && header.lsn > 0
-            && header.length >= 0
-            && header.length <= MAX_GROUP_BYTES;
+    if (source.getInt() != checksum) {
+      return null;
+    }
+    if (magic != MAGIC) {
+      throw new IOException(
+          "%s has format version %d, expected %d".formatted(name, magic & 0xFF, MAGIC & 0xFF));
+    }
+    boolean valid = header.lsn > 0 && header.length >= 0 && header.length <= GroupPayload.MAX_BYTES;
     return valid ? header : null;
   }
 

@@ -150,15 +150,15 @@ final class LogAppender {
   }
 
   private @Nullable IOException findRefusal(AppendRequest request) {
-    int length = request.records().readableBytes();
+    int length = request.payload().readableBytes();
     boolean consecutive = firstLsn == 0 ? request.lsn() > 0 : request.lsn() == lastAcceptedLsn + 1;
-    if (!consecutive || length > GroupFormat.MAX_GROUP_BYTES) {
+    if (!consecutive || length > GroupPayload.MAX_BYTES) {
       return new RpcException(
           Code.INVALID_ARGUMENT,
           "%s cannot append lsn=%d with length=%d after lsn=%d"
               .formatted(name, request.lsn(), length, lastAcceptedLsn));
     }
-    if (GroupFormat.computeChecksum(request.records()) != request.checksum()) {
+    if (GroupPayload.computeChecksum(request.payload()) != request.checksum()) {
       return new RpcException(
           Code.CORRUPT, name + " received a wrong checksum for lsn=" + request.lsn());
     }
@@ -170,8 +170,8 @@ final class LogAppender {
   }
 
   private void addFrame(Batch batch, AppendRequest request) {
-    ByteBuf records = request.records();
-    int length = records.readableBytes();
+    ByteBuf payload = request.payload();
+    int length = payload.readableBytes();
     int frameBytes = GroupFormat.getFrameBytes(length);
     ByteBuffer buffer = getWritableBuffer(batch, frameBytes);
     GroupFormat.writeHeader(
@@ -179,8 +179,8 @@ final class LogAppender {
     for (int copiedBytes = 0; copiedBytes < length; ) {
       buffer = getWritableBuffer(batch, length - copiedBytes);
       int partBytes = Math.min(buffer.remaining(), length - copiedBytes);
-      records.getBytes(
-          records.readerIndex() + copiedBytes, buffer.limit(buffer.position() + partBytes));
+      payload.getBytes(
+          payload.readerIndex() + copiedBytes, buffer.limit(buffer.position() + partBytes));
       buffer.limit(buffer.capacity());
       copiedBytes += partBytes;
     }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** The log replicas on the local disk, of any server's log, and the files kept for recycling. */
 final class LogReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(LogReplicaStore.class);
-  private static final int MAX_FREE_FILE_COUNT = 32;
+  private static final int MAX_FREE_FILE_COUNT = 48;
   private static final long PREWRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   private static final class Replica {

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop.Pool;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -37,7 +38,8 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   /** Without a spare, a segment may grow to this multiple of its normal size. */
   private static final int OVERFLOW_FACTOR = 4;
 
-  private record Group(ByteBuf records, int checksum) {}
+  /** A larger group is compressed off the event loop, where it would take over 0.5 ms. */
+  private static final int MAX_INLINE_BYTES = 256 << 10;
 
   /** Runs once {@code lsn} is committed and a request from {@code sequence} on is acknowledged. */
   private record Waiter(long lsn, long sequence, long startNanos, Runnable callback) {}
@@ -50,7 +52,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private final LatenessPolicy latenessPolicy;
   private final LatenessTimer latenessTimer;
 
-  private final Long2ObjectMap<Group> uncommittedGroups = new Long2ObjectOpenHashMap<>();
+  /** A group is absent until it is encoded. */
+  private final Long2ObjectMap<GroupPayload> uncommittedGroups = new Long2ObjectOpenHashMap<>();
+
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   /** In the order of their first use, so {@link #current} is the last. */
@@ -92,18 +96,29 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   @Override
   public long append(ByteBuf records, Runnable onCommit) {
     checkArgument(
-        records.readableBytes() <= GroupFormat.MAX_GROUP_BYTES,
+        records.readableBytes() <= GroupPayload.MAX_RECORD_BYTES,
         "a group of %s bytes exceeds the limit of %s",
         records.readableBytes(),
-        GroupFormat.MAX_GROUP_BYTES);
+        GroupPayload.MAX_RECORD_BYTES);
     long lsn = ++lastLsn;
     if (closed) {
       records.release();
       return lsn;
     }
-    uncommittedGroups.put(lsn, new Group(records, GroupFormat.computeChecksum(records)));
+
     waiters.addLast(new Waiter(lsn, 0, context.getNowNanos(), onCommit));
-    sendGroups();
+    boolean compress = records.readableBytes() >= context.config().minCompressedBytes();
+    if (compress && records.readableBytes() > MAX_INLINE_BYTES) {
+      context
+          .loop()
+          .observe(
+              context
+                  .loop()
+                  .submit(Pool.LOG, () -> GroupPayload.encode(records, true, context.allocator())),
+              group -> onEncoded(lsn, group));
+    } else {
+      onEncoded(lsn, GroupPayload.encode(records, compress, context.allocator()));
+    }
     return lsn;
   }
 
@@ -137,7 +152,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   void close() {
     closed = true;
     spares.close();
-    uncommittedGroups.values().forEach(group -> group.records.release());
+    uncommittedGroups.values().forEach(group -> group.bytes().release());
     uncommittedGroups.clear();
     waiters.clear();
     unsealedSegments.clear();
@@ -229,31 +244,37 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     spares.replenish(current == null ? List.of() : current.getReplicas());
   }
 
+  private void onEncoded(long lsn, GroupPayload group) {
+    if (closed) {
+      group.bytes().release();
+    } else {
+      uncommittedGroups.put(lsn, group);
+      sendGroups();
+    }
+  }
+
   private void sendGroups() {
     long segmentBytes = context.config().segmentBytes();
-    while (sentLsn < lastLsn) {
-      Group group = uncommittedGroups.get(sentLsn + 1);
-      int recordBytes = group.records.readableBytes();
-      boolean canOverflow = canAppend(recordBytes, segmentBytes * OVERFLOW_FACTOR);
-      if (!canAppend(recordBytes, segmentBytes)) {
+    GroupPayload group;
+    while ((group = uncommittedGroups.get(sentLsn + 1)) != null) {
+      boolean canOverflow = canAppend(group, segmentBytes * OVERFLOW_FACTOR);
+      if (!canAppend(group, segmentBytes)) {
         // Growing the current file costs less than a stall on a server that is known to be slow.
         if (tryRoll(canOverflow ? getOtherSuspects() : IntList.of())) {
           replenishSpares();
         }
       }
-      if (current == null || !canAppend(recordBytes, segmentBytes * OVERFLOW_FACTOR)) {
+      if (current == null || !canAppend(group, segmentBytes * OVERFLOW_FACTOR)) {
         return;
       }
       sentLsn++;
-      current.sendGroup(++sentSequence, group.records, group.checksum);
+      current.sendGroup(++sentSequence, group);
       latenessTimer.start();
     }
   }
 
-  private boolean canAppend(int recordBytes, long limitBytes) {
-    return current != null
-        && current.getLastLsn() == sentLsn
-        && current.hasRoom(recordBytes, limitBytes);
+  private boolean canAppend(GroupPayload group, long limitBytes) {
+    return current != null && current.getLastLsn() == sentLsn && current.hasRoom(group, limitBytes);
   }
 
   /** Defers the barrier, because a group that is appended in the meantime replaces it. */
@@ -284,7 +305,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       for (OpenSegment segment : unsealedSegments) {
         while (segment.getFirstLsn() <= committedLsn + 1
             && committedLsn < segment.getDurableLsn()) {
-          uncommittedGroups.remove(++committedLsn).records.release();
+          uncommittedGroups.remove(++committedLsn).bytes().release();
           advanced = true;
         }
       }
@@ -324,7 +345,6 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
           lateServerIds,
           NANOSECONDS.toMillis(nowNanos - call.getSentNanos()));
       context.metrics().lateSwitches.increment();
-      latenessPolicy.backOff(call, nowNanos);
     }
     maintainSegments();
   }
@@ -368,7 +388,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private void activate(SegmentInfo spare) {
-    current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, this);
+    current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, latenessPolicy, this);
     unsealedSegments.add(current);
     sealSegments();
     scheduleBarrier();

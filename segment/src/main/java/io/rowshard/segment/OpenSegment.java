@@ -1,6 +1,5 @@
 package io.rowshard.segment;
 
-import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * itself, so those of different segments never add up.
  */
 final class OpenSegment {
+  /** Bounds the memory of a segment that a recovery has decompressed. */
+  private static final int MAX_COMPRESSION_RATIO = 3;
+
   /** The log. */
   interface Listener {
     /** Reports that all replicas have acknowledged the request with this {@code sequence}. */
@@ -30,6 +32,7 @@ final class OpenSegment {
   private final SegmentContext context;
   private final Peers peers;
   private final SegmentInfo info;
+  private final LatenessPolicy latenessPolicy;
   private final Listener listener;
   private final long firstLsn;
   private final ArrayDeque<Append> appends = new ArrayDeque<>();
@@ -41,10 +44,16 @@ final class OpenSegment {
   private boolean abandoned;
 
   OpenSegment(
-      SegmentContext context, Peers peers, SegmentInfo info, long firstLsn, Listener listener) {
+      SegmentContext context,
+      Peers peers,
+      SegmentInfo info,
+      long firstLsn,
+      LatenessPolicy latenessPolicy,
+      Listener listener) {
     this.context = context;
     this.peers = peers;
     this.info = info;
+    this.latenessPolicy = latenessPolicy;
     this.listener = listener;
     this.firstLsn = firstLsn;
     this.lastLsn = firstLsn - 1;
@@ -76,8 +85,8 @@ final class OpenSegment {
   /**
    * Returns whether a group keeps the file within {@code limitBytes}. The first one always does.
    */
-  boolean hasRoom(int recordBytes, long limitBytes) {
-    return byteCount == 0 || byteCount + GroupFormat.getFrameBytes(recordBytes) <= limitBytes;
+  boolean hasRoom(GroupPayload group, long limitBytes) {
+    return byteCount == 0 || byteCount + getChargedBytes(group) <= limitBytes;
   }
 
   boolean hasBarrierInFlight() {
@@ -102,17 +111,17 @@ final class OpenSegment {
     return append.call;
   }
 
-  /** Sends the group that follows {@link #getLastLsn}, and does not release {@code records}. */
-  void sendGroup(long sequence, ByteBuf records, int checksum) {
-    int frameBytes = GroupFormat.getFrameBytes(records.readableBytes());
-    byteCount += frameBytes;
+  /** Sends the group that follows {@link #getLastLsn}, and does not release it. */
+  void sendGroup(long sequence, GroupPayload group) {
+    int frameBytes = GroupFormat.getFrameBytes(group.bytes().readableBytes());
+    byteCount += getChargedBytes(group);
     backlogBytes += frameBytes;
     long lsn = ++lastLsn;
     ReplicatedCall call = new ReplicatedCall(getReplicas(), context.getNowNanos(), backlogBytes);
     appends.addLast(new Append(lsn, frameBytes, call));
     broadcast(
         SegmentMethods.APPEND,
-        new AppendRequest(getFileId(), lsn, checksum, records),
+        new AppendRequest(getFileId(), lsn, group.checksum(), group.bytes()),
         call,
         () -> {
           // A replica acknowledges a group only when all earlier ones are synced.
@@ -137,6 +146,12 @@ final class OpenSegment {
         });
   }
 
+  private static int getChargedBytes(GroupPayload group) {
+    return Math.max(
+        GroupFormat.getFrameBytes(group.bytes().readableBytes()),
+        group.getRecordBytes() / MAX_COMPRESSION_RATIO);
+  }
+
   private <Q> void broadcast(
       Method<Q, Empty> method, Q request, ReplicatedCall call, Runnable onComplete) {
     // The local replica is listed first and has the shortest path, so it is called last.
@@ -149,7 +164,9 @@ final class OpenSegment {
           method,
           request,
           acknowledged -> {
-            call.acknowledge(replicaIndex, context.getNowNanos());
+            long nowNanos = context.getNowNanos();
+            call.acknowledge(replicaIndex, nowNanos);
+            latenessPolicy.recordLatency(serverId, call, nowNanos);
             if (call.isComplete()) {
               onComplete.run();
             }

@@ -203,7 +203,9 @@ final class RunWriter implements RunFiles.Writer {
   }
 
   private void onAcknowledged(ReplicatedCall call, int replicaIndex) {
-    call.acknowledge(replicaIndex, context.getNowNanos());
+    long nowNanos = context.getNowNanos();
+    call.acknowledge(replicaIndex, nowNanos);
+    latenessPolicy.recordLatency(replicas.get(replicaIndex).getServerId(), call, nowNanos);
     while (!calls.isEmpty() && calls.getFirst().isComplete()) {
       calls.removeFirst();
     }
@@ -229,7 +231,7 @@ final class RunWriter implements RunFiles.Writer {
     IntList lateServerIds = call.getPendingServerIds();
     lateServerIds.forEach(writer.placement()::reportLate);
     if (!writer.placement().chooseRunReplicas(rotation, lateServerIds).isEmpty()) {
-      latenessPolicy.backOff(call, context.getNowNanos());
+
       fail(Code.TIMEOUT, "servers " + lateServerIds + " are late");
     }
   }

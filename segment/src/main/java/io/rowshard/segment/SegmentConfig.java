@@ -10,11 +10,13 @@ import io.rowshard.runtime.Disk;
  * The sizes and timeouts of replicated files. Every value is positive.
  *
  * @param segmentBytes the size at which the log continues on a spare; a multiple of 4 KiB
+ * @param minCompressedBytes the smallest group that is compressed. Compression trades the owner's
+ *     CPU for network and disk bytes; see journal/log-compression.md.
  * @param minSpareCount the spares that an idle log keeps; a busy log keeps more
  * @param maxSealedCount the unreleased segments above which the log asks for a flush
  * @param runChunkBytes the unit in which runs are sent, written and scrubbed; a multiple of 4 KiB
- * @param lateLogNanos how far a log replica may lag its peers before the log leaves it
- * @param lateRunNanos how far a run replica may lag its peers before the write fails
+ * @param lateLogNanos the least that a log replica may lag its peers before the log leaves it
+ * @param lateRunNanos the least that a run replica may lag its peers before the write fails
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
  * @param rpcTimeoutNanos the timeout of a call to a replica; bulk transfers get three times as long
  * @param avoidNanos how long a late or failed server is avoided
@@ -30,6 +32,7 @@ import io.rowshard.runtime.Disk;
  */
 public record SegmentConfig(
     int segmentBytes,
+    int minCompressedBytes,
     int minSpareCount,
     int maxSealedCount,
     int runChunkBytes,
@@ -49,6 +52,7 @@ public record SegmentConfig(
   public SegmentConfig {
     checkBlockMultiple("segmentBytes", segmentBytes, 256 << 20);
     checkBlockMultiple("runChunkBytes", runChunkBytes, 4 << 20);
+    checkPositive("minCompressedBytes", minCompressedBytes);
     checkPositive("minSpareCount", minSpareCount);
     checkPositive("maxSealedCount", maxSealedCount);
     checkPositive("lateLogNanos", lateLogNanos);
@@ -77,6 +81,7 @@ public record SegmentConfig(
   public Builder toBuilder() {
     return builder()
         .segmentBytes(segmentBytes)
+        .minCompressedBytes(minCompressedBytes)
         .minSpareCount(minSpareCount)
         .maxSealedCount(maxSealedCount)
         .runChunkBytes(runChunkBytes)
@@ -110,9 +115,10 @@ public record SegmentConfig(
 
   /** Overrides single settings. */
   public static final class Builder {
-    private int segmentBytes = 16 << 20;
+    private int segmentBytes = 8 << 20;
+    private int minCompressedBytes = Disk.BLOCK_BYTES;
     private int minSpareCount = 3;
-    private int maxSealedCount = 40;
+    private int maxSealedCount = 64;
     private int runChunkBytes = 1 << 20;
     private long lateLogNanos = MILLISECONDS.toNanos(30);
     private long lateRunNanos = MILLISECONDS.toNanos(200);
@@ -131,6 +137,11 @@ public record SegmentConfig(
 
     public Builder segmentBytes(int value) {
       segmentBytes = value;
+      return this;
+    }
+
+    public Builder minCompressedBytes(int value) {
+      minCompressedBytes = value;
       return this;
     }
 
@@ -212,6 +223,7 @@ public record SegmentConfig(
     public SegmentConfig build() {
       return new SegmentConfig(
           segmentBytes,
+          minCompressedBytes,
           minSpareCount,
           maxSealedCount,
           runChunkBytes,

@@ -87,26 +87,24 @@ final class SegmentContent {
       if (header == null || (!groups.isEmpty() && header.lsn() != getLastLsn() + 1)) {
         return;
       }
-      ByteBuf records = allocator.ioBuffer(header.length());
-      boolean valid = false;
+      ByteBuf payload = allocator.ioBuffer(header.length());
+      ByteBuf records;
       try {
-        valid =
-            cursor.readRecords(records, header.length())
-                && GroupFormat.computeChecksum(records) == header.recordsChecksum()
-                && GroupFormat.holdsWholeRecords(records);
+        records =
+            cursor.readPayload(payload, header.length())
+                ? new GroupPayload(payload, header.payloadChecksum()).decode(allocator)
+                : null;
       } finally {
-        if (!valid) {
-          records.release();
-        }
+        payload.release();
       }
-      if (!valid) {
+      if (records == null) {
         return;
       }
       if (groups.isEmpty()) {
         firstLsn = header.lsn();
       }
       groups.add(Group.index(records));
-      byteCount += header.length();
+      byteCount += records.readableBytes();
     }
   }
 
@@ -136,7 +134,7 @@ final class SegmentContent {
     /**
      * Copies {@code length} bytes and skips their padding. Returns false if the file ends first.
      */
-    boolean readRecords(ByteBuf target, int length) throws IOException {
+    boolean readPayload(ByteBuf target, int length) throws IOException {
       while (target.writerIndex() < length) {
         if (!fillBuffer()) {
           return false;

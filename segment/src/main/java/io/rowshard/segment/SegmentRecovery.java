@@ -154,7 +154,7 @@ final class SegmentRecovery {
       if (exhausted || (activeReadCount == 0 && idleNanos > context.config().rpcTimeoutNanos())) {
         fail(extent.isEmpty() ? "its length is unknown" : "no replica can be read");
       }
-    } else if (activeReadCount == 0 || idleNanos > 2 * context.config().lateRunNanos()) {
+    } else if (activeReadCount == 0 || idleNanos > 4 * context.config().lateRunNanos()) {
       if (activeReadCount++ > 0) {
         context.metrics().hedgedReads.increment();
       }

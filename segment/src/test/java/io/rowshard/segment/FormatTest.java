@@ -25,11 +25,16 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.ByteRange;
 import net.jqwik.api.constraints.IntRange;
 
-/** The stored fixtures are files of format version 1, which every release must read. */
+/** The stored fixtures were written by an independent encoder. */
 class FormatTest {
   private static final ReplicaName LOG = ReplicaName.parse("0000001000000002-0123456789abcdef.log");
   private static final ReplicaName RUN = ReplicaName.parse("0000001000000003-0000000000000002.run");
-  private static final List<String> BODIES = List.of("first", "x".repeat(5000), "last");
+
+  /** The third group is compressed. */
+  private static final List<Integer> PAYLOAD_BYTES = List.of(25, 5020, 33, 24);
+
+  private static final List<String> BODIES =
+      List.of("first", "x".repeat(5000), "y".repeat(300), "last");
   private static final UnpooledByteBufAllocator ALLOCATOR =
       new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
 
@@ -53,24 +58,50 @@ class FormatTest {
 
   @Property(seed = "1")
   void readsOnlyAnIntactPrefixOfADamagedLog(
-      @ForAll @IntRange(max = 4 * BLOCK_BYTES - 1) int damagedOffset,
+      @ForAll @IntRange(max = 5 * BLOCK_BYTES - 1) int damagedOffset,
       @ForAll @ByteRange(min = 1) byte mask,
-      @ForAll @IntRange(max = 4 * BLOCK_BYTES) int length)
+      @ForAll @IntRange(max = 5 * BLOCK_BYTES) int length)
       throws IOException {
     byte[] file = loadFixture(LOG);
     file[damagedOffset] ^= mask;
     int intactCount = 0;
     for (int start = 0; intactCount < BODIES.size(); intactCount++) {
-      int recordBytes = LogRecords.HEADER_BYTES + BODIES.get(intactCount).length();
-      int end = start + GroupFormat.HEADER_BYTES + recordBytes;
+      int payloadBytes = PAYLOAD_BYTES.get(intactCount);
+      int end = start + GroupFormat.HEADER_BYTES + payloadBytes;
       if (length < end || (damagedOffset >= start && damagedOffset < end)) {
         break;
       }
-      start += GroupFormat.getFrameBytes(recordBytes);
+      start += GroupFormat.getFrameBytes(payloadBytes);
     }
 
     assertThat(listBodies(parseLog(Arrays.copyOf(file, length), LOG)))
         .isEqualTo(BODIES.subList(0, intactCount));
+  }
+
+  @Example
+  void refusesALogOfAnotherVersion() {
+    ReplicaName oldLog = ReplicaName.parse("0000001000000001-0123456789abcdef.log");
+
+    assertThat(catchThrowable(() -> parseLog(loadFixture(oldLog), oldLog)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("has format version 1, expected 2");
+  }
+
+  @Property(seed = "1")
+  void decodesAMalformedPayloadToWholeRecordsOrRejectsIt(
+      @ForAll @IntRange(max = 33) int offset,
+      @ForAll byte mask,
+      @ForAll @IntRange(max = 33) int length)
+      throws IOException {
+    byte[] file = loadFixture(LOG);
+    int start = 3 * BLOCK_BYTES + GroupFormat.HEADER_BYTES;
+    file[start + offset] ^= mask;
+    ByteBuf bytes = Unpooled.wrappedBuffer(file, start, length);
+
+    ByteBuf records =
+        new GroupPayload(bytes, GroupPayload.computeChecksum(bytes)).decode(ALLOCATOR);
+
+    assertThat(records == null || GroupFormat.holdsWholeRecords(records)).isTrue();
   }
 
   @Example
@@ -115,8 +146,8 @@ class FormatTest {
     ReadSegmentRequest request =
         ReadSegmentRequest.newBuilder()
             .setFirstLsn(5)
-            .setLastLsn(7)
-            .addFilters(RecordFilter.newBuilder().setRangeId(7).setEpoch(3).setFlushedLsn(6))
+            .setLastLsn(8)
+            .addFilters(RecordFilter.newBuilder().setRangeId(7).setEpoch(3).setFlushedLsn(7))
             .build();
     byte[] page =
         ByteBufUtil.getBytes(
@@ -128,13 +159,13 @@ class FormatTest {
         catchThrowable(
             () ->
                 groups.addAll(
-                    ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 7).groups()));
+                    ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 8).groups()));
 
     if (failure != null) {
       assertThat(failure).isInstanceOf(IOException.class);
     }
     assertThat(groups)
-        .allMatch(group -> group.lsn() >= 5 && group.lsn() <= 7)
+        .allMatch(group -> group.lsn() >= 5 && group.lsn() <= 8)
         .allMatch(
             group -> LogRecords.getLength(group.records(), 0) == group.records().readableBytes());
   }

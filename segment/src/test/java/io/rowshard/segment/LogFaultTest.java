@@ -96,7 +96,9 @@ class LogFaultTest {
           switch (random.nextInt(10)) {
             case 0 -> log.log.confirmOwnership(() -> {});
             case 1 -> log.log.release(log.committedLsn / 2);
-            default -> log.append(random.nextInt(20) == 0 ? 100_000 : random.nextInt(9000));
+            default ->
+                log.append(
+                    random.nextInt(20) == 0 ? random.nextInt(400_000) : random.nextInt(9000));
           }
         }
         if (random.nextInt(12) == 0) {

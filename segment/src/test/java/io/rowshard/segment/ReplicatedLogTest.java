@@ -55,6 +55,45 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void compressesGroupsAndKeepsTheirOrder() {
+    long startBytes = cluster.sumCounter("log.bytes");
+
+    log.append(1_000_000); // Compressed in the background, so the later groups are ready first.
+    log.append(10);
+    log.append(100_000);
+    log.awaitCommit();
+
+    assertThat(cluster.sumCounter("log.bytes") - startBytes).isBetween(1_650_000L, 1_700_000L);
+    log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void toleratesStallsThatEveryServerHas() {
+    for (int round = 0; round < 60; round++) {
+      Server server = cluster.servers.get(1 + round % 5);
+      server.process.pause();
+      cluster.simulation.schedule(ofMillis(60), server.process::resume);
+      log.commitGroups(1);
+      cluster.simulation.runFor(ofMillis(500));
+    }
+
+    assertThat(log.owner.getCounter("log.switches.late")).isBetween(1L, 2L);
+  }
+
+  @Test
+  void leavesTheOnlySlowServerEachTime() {
+    holders.get(1).getDisk().setExtraLatency(ofMillis(70));
+
+    for (int round = 0; round < 6; round++) {
+      log.commitGroups(100);
+      cluster.simulation.runFor(ofSeconds(11));
+    }
+
+    assertThat(log.owner.getCounter("log.switches.late")).isGreaterThan(3);
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(50));
+  }
+
+  @Test
   void waitsForAThirdMachine() {
     TestCluster small = new TestCluster(3);
     small.getServer(3).publish(info -> info.setMachine("server2"));

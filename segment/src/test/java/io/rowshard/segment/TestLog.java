@@ -1,6 +1,7 @@
 package io.rowshard.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -15,6 +16,7 @@ import io.rowshard.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -121,7 +123,8 @@ final class TestLog implements ReplicatedLog.Listener {
       Server holder = getHolders(segment).get(0);
       String name = holder.getFileName(segment.getFileId());
       ByteBuffer file = ByteBuffer.wrap(holder.getDisk().readFile(name));
-      GroupFormat.Header header = GroupFormat.readHeader(file, ReplicaName.parse(name));
+      GroupFormat.Header header =
+          assertDoesNotThrow(() -> GroupFormat.readHeader(file, ReplicaName.parse(name)));
       if (header != null && header.lsn() == 1) {
         return segment;
       }
@@ -199,9 +202,15 @@ final class TestLog implements ReplicatedLog.Listener {
     return lsn;
   }
 
+  /**
+   * Returns random bytes. For an even {@code seed}, half of them are zeros, so that they compress.
+   */
   static byte[] createBody(long seed, int byteCount) {
     byte[] body = new byte[byteCount];
     new SplittableRandom(seed).nextBytes(body);
+    if (seed % 2 == 0) {
+      Arrays.fill(body, byteCount / 2, byteCount, (byte) 0);
+    }
     return body;
   }
 }
