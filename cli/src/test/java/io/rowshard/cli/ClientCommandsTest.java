@@ -134,6 +134,12 @@ final class ClientCommandsTest {
         "two columns named 'a'");
     assertFailure(run("import", table, writeFile("array.json", "[{\"key\":1}]")), 1, "JSON array");
     assertFailure(run("import", "absent", writeFile("in.csv", CLEAN_CSV)), 1, "does not exist");
+    assertFailure(
+        run("import", table, writeFile("case.csv", "key,N\na,1\n"), "--counter", "n"),
+        2,
+        "not in the header");
+    assertFailure(
+        run("import", table, writeFile("sum.csv", "key,n\na,1\nTotal,1\n")), 0, "summary");
     runSuccessfully("import", table, latin, "--charset", "windows-1252");
     assertThat(runSuccessfully("get", table, "t1")).contains("Zürich");
   }

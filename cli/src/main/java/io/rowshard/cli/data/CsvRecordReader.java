@@ -73,6 +73,11 @@ final class CsvRecordReader implements RecordReader {
   }
 
   @Override
+  public boolean allowsField(String name) {
+    return header.contains(name);
+  }
+
+  @Override
   public String formatRejectionHeader() {
     return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, header);
   }

@@ -10,13 +10,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +31,7 @@ import picocli.CommandLine.Option;
     description =
         "Puts the records of a CSV or JSON Lines file. Exits with 4 if some are rejected.")
 public final class ImportCommand extends FileCommand {
+  private static final Pattern SUMMARY_KEY = Pattern.compile("(?i)(grand )?(totals?|sum):?");
 
   @Option(
       names = "--charset",
@@ -39,6 +44,9 @@ public final class ImportCommand extends FileCommand {
       paramLabel = "FILE",
       description = "Receives rejected records with their causes. Default: FILE.rejected.FORMAT.")
   private @Nullable Path rejectsFile;
+
+  private final Set<String> unseenCounters = new LinkedHashSet<>();
+  private String lastKey = "";
 
   @Override
   public Integer call() throws IOException {
@@ -68,12 +76,20 @@ public final class ImportCommand extends FileCommand {
   }
 
   private int importRecords(RecordReader reader, Path rejects) throws IOException {
+    for (String counter : cells.counters) {
+      checkArgument(
+          reader.allowsField(counter),
+          "--counter=%s is not in the header; column names are case-sensitive",
+          counter);
+    }
+    unseenCounters.addAll(cells.counters);
     RowshardClient client =
         RowshardClient.connect(
             clientOptions.configure(DEFAULT_TIMEOUT).bufferBytes(Importer.BUFFER_BYTES).build());
     try (Importer importer =
         new Importer(client, reader, this::createPut, rejects, output.getErrorWriter())) {
       importer.importRecords();
+      printWarnings();
       long rejectedCount = importer.getRejectedCount();
       output.printResult(
           "imported "
@@ -99,6 +115,19 @@ public final class ImportCommand extends FileCommand {
     }
   }
 
+  private void printWarnings() {
+    PrintWriter warnings = output.getErrorWriter();
+    unseenCounters.forEach(
+        counter ->
+            warnings.println("warning: no record has the --counter column '" + counter + "'"));
+    if (SUMMARY_KEY.matcher(lastKey).matches()) {
+      warnings.println(
+          "warning: the last record has the key '"
+              + lastKey
+              + "'; delete that row if it is a spreadsheet's summary");
+    }
+  }
+
   private Path getRejectsFile(FileOptions.Format format) throws IOException {
     if (rejectsFile == null) {
       String base = options.isStandardStream() ? "stdin" : options.file.toString();
@@ -119,6 +148,8 @@ public final class ImportCommand extends FileCommand {
       throw new IllegalArgumentException(
           "the key field '" + options.keyColumn + "' is missing or empty");
     }
+    lastKey = key;
+    unseenCounters.removeIf(fields::containsKey);
     Put put = new Put(table, keys.getEncoding().parse("key", key));
     fields.forEach(
         (column, text) -> {

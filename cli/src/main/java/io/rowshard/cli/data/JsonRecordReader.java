@@ -47,6 +47,11 @@ final class JsonRecordReader implements RecordReader {
   }
 
   @Override
+  public boolean allowsField(String name) {
+    return true;
+  }
+
+  @Override
   public String formatRejectionHeader() {
     return "";
   }

@@ -27,6 +27,9 @@ interface RecordReader {
   /** Returns the next record that is not blank, or null at the end. */
   @Nullable InputRecord readRecord() throws IOException;
 
+  /** Returns whether a record can have a field with this name. */
+  boolean allowsField(String name);
+
   /** Returns what a file of rejected rows starts with. */
   String formatRejectionHeader();
 }

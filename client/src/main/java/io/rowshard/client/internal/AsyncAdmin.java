@@ -1,8 +1,6 @@
 package io.rowshard.client.internal;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.client.Admin;
@@ -20,25 +18,17 @@ import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.Empty;
-import io.rowshard.protocol.proto.FlushRangesRequest;
-import io.rowshard.protocol.proto.GetMetricsRequest;
-import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
-import io.rowshard.protocol.rpc.Method;
-import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -56,21 +46,18 @@ import org.jspecify.annotations.Nullable;
  * command is idempotent, and goes through a random server to the active coordinator.
  */
 public final class AsyncAdmin {
-  /** The coordinator holds a command for up to about 5 s while it takes effect. */
-  private static final long COMMAND_WAIT_NANOS = SECONDS.toNanos(6);
-
-  private static final int FLUSH_WAIT_MILLIS = 2_000;
-
   private final ClientContext context;
   private final Cluster cluster;
   private final LocationCache cache;
   private final Operations operations;
+  private final ServerCalls serverCalls;
 
   AsyncAdmin(ClientContext context, Cluster cluster, Operations operations) {
     this.context = context;
     this.cluster = cluster;
     this.cache = cluster.cache();
     this.operations = operations;
+    this.serverCalls = new ServerCalls(cluster);
   }
 
   public CompletableFuture<Void> createTable(String table, List<byte[]> splitKeys) {
@@ -172,7 +159,7 @@ public final class AsyncAdmin {
     return runOnFreshMap(
         "flushTable of table=" + table,
         table,
-        operation -> flushRanges(operation, getRoutes(table), flushedRangeIds));
+        operation -> serverCalls.flushRanges(operation, getRoutes(table), flushedRangeIds));
   }
 
   public CompletableFuture<Void> splitRange(String table, byte[] splitKey) {
@@ -234,12 +221,13 @@ public final class AsyncAdmin {
         "getClusterStatus",
         operation ->
             operation.await(
-                callAnyServer(Methods.ADMIN, request, operation.getRequestTimeoutNanos()),
+                serverCalls.callAnyServer(
+                    Methods.ADMIN, request, operation.getRequestTimeoutNanos()),
                 response -> operation.complete(response.getStatus())));
   }
 
   public CompletableFuture<List<NodeMetrics>> getNodeMetrics() {
-    return runOnFreshMap("getNodeMetrics", null, this::collectMetrics);
+    return runOnFreshMap("getNodeMetrics", null, serverCalls::collectMetrics);
   }
 
   private <T> CompletableFuture<T> run(String description, Consumer<Operation<T>> attempt) {
@@ -338,111 +326,14 @@ public final class AsyncAdmin {
 
   private CompletableFuture<AdminResponse> callCoordinator(
       Operation<?> operation, AdminRequest.Builder request) {
-    long timeoutNanos = COMMAND_WAIT_NANOS + operation.getRequestTimeoutNanos();
-    return callAnyServer(Methods.ADMIN, request.build(), timeoutNanos)
+    long timeoutNanos = ServerCalls.COMMAND_WAIT_NANOS + operation.getRequestTimeoutNanos();
+    return serverCalls
+        .callAnyServer(Methods.ADMIN, request.build(), timeoutNanos)
         .thenApply(
             response -> {
               cluster.locator().requireVersion(response.getMapVersion());
               return response;
             });
-  }
-
-  private <Q, R> CompletableFuture<R> callAnyServer(
-      Method<Q, R> method, Q request, long timeoutNanos) {
-    RpcChannel channel = cluster.channels().chooseChannel(null);
-    return channel
-        .call(method, request, timeoutNanos)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null && !channel.isOpen()) {
-                cluster.channels().avoid(channel.getAddress());
-              }
-            });
-  }
-
-  private void flushRanges(Operation<Void> operation, TableRoutes routes, LongSet flushedRangeIds) {
-    long[] rangeIds =
-        IntStream.range(0, routes.getRangeCount()).mapToLong(routes::getRangeId).toArray();
-    Map<Address, FlushRangesRequest.Builder> requests = new LinkedHashMap<>();
-    for (int index = 0; index < rangeIds.length; index++) {
-      Address owner = cache.getAddress(routes.getServerId(index));
-      if (owner != null && !flushedRangeIds.contains(rangeIds[index])) {
-        requests
-            .computeIfAbsent(
-                owner, key -> FlushRangesRequest.newBuilder().setWaitMillis(FLUSH_WAIT_MILLIS))
-            .addRangeIds(rangeIds[index]);
-      }
-    }
-    long timeoutNanos =
-        MILLISECONDS.toNanos(FLUSH_WAIT_MILLIS) + operation.getRequestTimeoutNanos();
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    requests.forEach(
-        (owner, request) ->
-            calls.add(
-                cluster
-                    .channels()
-                    .getChannel(owner)
-                    .call(Methods.FLUSH_RANGES, request.build(), timeoutNanos)
-                    .thenAccept(
-                        response -> flushedRangeIds.addAll(response.getFlushedRangeIdsList()))));
-    operation.await(
-        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
-        unused -> {
-          long remainingCount =
-              Arrays.stream(rangeIds).filter(id -> !flushedRangeIds.contains(id)).count();
-          if (remainingCount == 0) {
-            operation.complete(null);
-          } else {
-            operation.handleFailure(
-                new RpcException(Code.UNAVAILABLE, remainingCount + " ranges have not finished"));
-          }
-        });
-  }
-
-  /** Asks every live server for its own metrics, and one that answered for the coordinators'. */
-  private void collectMetrics(Operation<List<NodeMetrics>> operation) {
-    long timeoutNanos = operation.getRequestTimeoutNanos();
-    SortedMap<String, NodeMetrics> nodes = new TreeMap<>();
-    Consumer<GetMetricsResponse> addNodes =
-        response ->
-            response
-                .getNodesList()
-                .forEach(
-                    node ->
-                        nodes.putIfAbsent(
-                            node.getRole() + " " + node.getAddress(),
-                            new NodeMetrics(
-                                node.getRole(),
-                                node.getAddress(),
-                                node.getIncarnation(),
-                                new TreeMap<>(node.getValuesMap()))));
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (Address address : cache.getLiveServers()) {
-      calls.add(
-          cluster
-              .channels()
-              .getChannel(address)
-              .call(Methods.GET_METRICS, GetMetricsRequest.getDefaultInstance(), timeoutNanos)
-              .whenComplete(
-                  (response, failure) -> {
-                    if (failure == null) {
-                      addNodes.accept(response);
-                    } else {
-                      cluster.channels().avoid(address);
-                    }
-                  })
-              .exceptionally(failure -> GetMetricsResponse.getDefaultInstance()));
-    }
-    GetMetricsRequest request = GetMetricsRequest.newBuilder().setIncludeCoordinators(true).build();
-    operation.await(
-        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
-        unused ->
-            operation.await(
-                callAnyServer(Methods.GET_METRICS, request, COMMAND_WAIT_NANOS + timeoutNanos),
-                response -> {
-                  addNodes.accept(response);
-                  operation.complete(List.copyOf(nodes.values()));
-                }));
   }
 
   private TableRoutes getRoutes(String table) {

@@ -26,9 +26,25 @@ record ClientContext(
     return (int) Math.min(WriteRequest.MAX_DELAY_MICROS, lingerNanos / 1000 / 6);
   }
 
-  /** Returns the rest of the linger, which a row spends in the buffer. */
-  long getBufferDelayNanos() {
-    return lingerNanos - 1000L * getServerDelayMicros();
+  /**
+   * Returns when a row has spent the rest of the linger in the buffer. The time is rounded down by
+   * up to 1% of the linger, so that the timers of all clients on a loop share a few wake-ups.
+   */
+  long getSendNanos(long enqueueNanos) {
+    return roundDown(
+        enqueueNanos + lingerNanos - 1000L * getServerDelayMicros(), lingerNanos / 100);
+  }
+
+  /**
+   * Rounds up a time at which to look for late replies, so that these timers share wake-ups too.
+   */
+  long alignTimeout(long nanos) {
+    long stepNanos = Math.min(tuning.lateNanos(), deliveryTimeoutNanos) / 16;
+    return roundDown(nanos + stepNanos, stepNanos);
+  }
+
+  private static long roundDown(long nanos, long stepNanos) {
+    return stepNanos == 0 ? nanos : nanos - nanos % stepNanos;
   }
 
   /** Returns the ready bytes that end a server's linger early. */

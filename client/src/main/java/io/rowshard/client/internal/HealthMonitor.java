@@ -159,7 +159,9 @@ final class HealthMonitor {
   long getNextCheckNanos() {
     return Math.min(
         suspects.isEmpty() ? Long.MAX_VALUE : nextSuspectCheckNanos,
-        recentCalls.isEmpty() ? Long.MAX_VALUE : recentCalls.element().sendNanos + lateNanos);
+        recentCalls.isEmpty()
+            ? Long.MAX_VALUE
+            : context.alignTimeout(recentCalls.element().sendNanos + lateNanos));
   }
 
   private void assessServer(ServerQueue server, long nowNanos) {

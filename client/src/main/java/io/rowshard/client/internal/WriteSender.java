@@ -155,7 +155,7 @@ final class WriteSender {
   }
 
   private boolean isDue(ServerQueue server, long nowNanos) {
-    return isAwaited(server) || nowNanos - server.oldestReadyNanos >= context.getBufferDelayNanos();
+    return isAwaited(server) || nowNanos >= context.getSendNanos(server.oldestReadyNanos);
   }
 
   /** Returns whether the client's progress depends on how soon this server replies. */
@@ -166,7 +166,7 @@ final class WriteSender {
   }
 
   private void setLingerTimer(ServerQueue server, boolean isLingering, long nowNanos) {
-    long endNanos = isLingering ? server.oldestReadyNanos + context.getBufferDelayNanos() : 0;
+    long endNanos = isLingering ? context.getSendNanos(server.oldestReadyNanos) : 0;
     if (server.lingerTimer != null) {
       if (server.lingerEndNanos == endNanos) {
         return;
@@ -213,7 +213,8 @@ final class WriteSender {
             context.getRequestTimeoutNanos(server.timeoutCount),
             Math.min(LATENCY_FACTOR * server.lastLatencyNanos, context.deliveryTimeoutNanos()));
     loop.observe(
-        channel.call(WriteCall.METHOD, call, timeoutNanos),
+        channel.call(
+            WriteCall.METHOD, call, context.alignTimeout(nowNanos + timeoutNanos) - nowNanos),
         body -> handleResponse(call, channel, body),
         failure -> handleFailure(call, failure));
   }
