@@ -96,7 +96,7 @@ final class Importer implements Closeable {
           CompletableFuture.failedFuture(e),
           record.formatRejection("").length() + RECORD_OVERHEAD_BYTES);
     }
-    long sizeBytes = put.getRowKey().length + RECORD_OVERHEAD_BYTES;
+    long sizeBytes = (long) put.getRowKey().length + RECORD_OVERHEAD_BYTES;
     for (int i = 0; i < put.getColumnCount(); i++) {
       sizeBytes += put.getColumn(i).length + put.getValue(i).length;
     }
