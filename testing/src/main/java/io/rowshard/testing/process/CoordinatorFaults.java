@@ -1,12 +1,16 @@
 package io.rowshard.testing.process;
 
 import io.rowshard.cli.LocalNode;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.testing.history.WorkloadConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Scenarios in which coordinators crash, pause or lose their disks. */
 final class CoordinatorFaults {
@@ -59,6 +63,26 @@ final class CoordinatorFaults {
     LocalNode coordinator = run.getCluster().waitForActiveCoordinator();
     Path copy = run.getCluster().copyDisk(coordinator);
     loseCommittedMetadata(run, coordinator, node -> run.getCluster().restoreDisk(node, copy));
+  }
+
+  /**
+   * A failover and a restart then handle far more metadata than one ZooKeeper transaction holds.
+   */
+  static void restartWithManyRanges(FaultRun run) {
+    List<byte[]> splitKeys =
+        WorkloadConfig.createSplitKeys(10_000).stream()
+            .map(key -> Arrays.copyOf(key, 256))
+            .toList();
+    List<String> tables = IntStream.range(0, 6).mapToObj(index -> "large-" + index).toList();
+    tables.forEach(table -> run.getAdmin().createTable(table, splitKeys));
+    ServerFaults.killServer(run);
+    ServerFaults.killCluster(run);
+    Waits.waitUntil(
+        "all ranges are open",
+        () -> {
+          ClusterStatus status = run.getAdmin().getClusterStatus();
+          return status.getRangeCount() > 60_000 && status.getUnavailableRangeCount() == 0;
+        });
   }
 
   /** The simulation replaces ZooKeeper, so only this scenario mixes faults of the real ensemble. */

@@ -21,6 +21,7 @@ enum FaultScenario {
   OLD_SERVER_DISK(DIRECT, ServerFaults::restartWithOldDisk),
   LOSE_EVERY_DISK_IN_TURN(DIRECT, ServerFaults::loseEveryDiskInTurn),
   KILL_CLUSTER(DIRECT, ServerFaults::killCluster),
+  KILL_CLUSTER_WITH_FULL_LOGS(DIRECT, ServerFaults::killClusterWithFullLogs),
 
   SLOW_LINKS(PROXIED, NetworkFaults::delayServer),
   DROP_REPLIES(PROXIED, NetworkFaults::dropReplies),
@@ -35,6 +36,7 @@ enum FaultScenario {
   EMPTY_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithEmptyDisk),
   OLD_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithOldDisk),
   RANDOM_COORDINATOR_FAULTS(DIRECT, CoordinatorFaults::injectRandomFaults),
+  RESTART_WITH_60000_RANGES(DIRECT, CoordinatorFaults::restartWithManyRanges),
 
   ROLLING_RESTART(DIRECT, Maintenance::restartEveryNode),
   GROW_AND_DECOMMISSION(DIRECT, Maintenance::growAndDecommission),

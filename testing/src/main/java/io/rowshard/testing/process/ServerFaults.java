@@ -1,9 +1,13 @@
 package io.rowshard.testing.process;
 
 import io.rowshard.cli.LocalNode;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.process.FaultRun.TableRange;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Scenarios in which servers crash, pause or lose their disks. */
 final class ServerFaults {
@@ -105,6 +109,26 @@ final class ServerFaults {
     }
     // Caches could hide a lost file.
     killCluster(run);
+  }
+
+  /**
+   * Overwrites of a few rows fill the logs but not the memtables, so each server has the longest
+   * possible log to recover, all at once and within its memory.
+   */
+  static void killClusterWithFullLogs(FaultRun run) {
+    List<byte[]> keys = WorkloadConfig.createSplitKeys(200);
+    run.getAdmin().createTable("overwritten", keys);
+    try (RowshardClient client = RowshardClient.connect(run.getCluster().getBootstrapServers())) {
+      for (int i = 0; i < 8_000_000; i++) {
+        CompletableFuture<?> unused =
+            client.write(
+                new Put("overwritten", keys.get(i % keys.size())).add("value", new byte[64]));
+      }
+    }
+    killCluster(run);
+    Waits.waitUntil(
+        "all ranges are open",
+        () -> run.getAdmin().getClusterStatus().getUnavailableRangeCount() == 0);
   }
 
   static void killCluster(FaultRun run) {

@@ -31,6 +31,7 @@ import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +101,12 @@ final class Scenario {
     return new Append(TABLE, KEY).add("list", toBytes(suffix));
   }
 
-  ClientCore createClient(SimulatedProcess process) {
+  /** Returns the method of a request's frame, or the error code of a response's. */
+  static int getMethodId(ByteBuffer frame) {
+    return frame.get(frame.position() + 1);
+  }
+
+  private ClientCore createClient(SimulatedProcess process) {
     ClientConfig.Builder config =
         ClientConfig.builder().linger(Duration.ZERO).deliveryTimeout(DELIVERY_TIMEOUT);
     return SimulatedCluster.createClient(
@@ -201,8 +207,7 @@ final class Scenario {
     List<byte[]> bodies = new ArrayList<>();
     network.setFrameFilter(
         (source, target, content) -> {
-          if (source != clientMachine
-              || content.get(content.position() + 1) != Methods.WRITE.id()) {
+          if (source != clientMachine || getMethodId(content) != Methods.WRITE.id()) {
             return Verdict.DELIVER;
           }
           byte[] body = new byte[content.remaining() - FRAME_HEADER_BYTES];
