@@ -1,0 +1,50 @@
+# The history checker and the real-process suite
+
+## Problem
+
+One checker had to serve the simulation, which checks a history of about 1,000 operations for each of 100,000 seeds, and
+real clusters, which produce millions. During a failover, every request to a hot row is concurrent with every other, and
+each `UNKNOWN` write stays concurrent forever.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Search for a linearization (Wing and Gong, as in Porcupine) | Not built. Its cost is exponential in the concurrent operations on a row, which are most numerous during a fault. |
+| Counters with random deltas | Not built. Explaining a value by a subset of the `UNKNOWN` increments is the subset sum problem. |
+| Compare final totals | Not built. It misses stale reads, reordering, and a lost increment that a doubled one cancels. |
+| Values that name their writes | Chosen. |
+
+An increment adds `1 << index` to one column and 1 to another. Any value, read or returned, is then the exact set of
+applied increments, and a doubled one carries and leaves fewer set bits than the count. Puts and appends carry their
+index too. The observed sets of a row must form a chain, the chain ranks every operation, and one sweep finds an
+operation that ended before one of lower rank began.
+
+The price is 62 writes per row. Hot rows are replaced quickly, so one row never accumulates a long history, but cold rows
+outlive flushes, compactions and moves. Deletes cannot be made unique, so their check is sound but not complete.
+
+Measured on a shared machine, one thread, wall time, against an in-memory store:
+
+| Operations | Generate, run and record | Check | Heap, including the store |
+|---|---|---|---|
+| 1,000 (mean of 500, warm) | 2.0 ms | 1.3 ms | |
+| 3,000,000 | 19.4 s | 13.9 s | 629 MB |
+
+## Partitions without privileges
+
+Network namespaces and packet filters need root, so the suite uses a TCP proxy: servers advertise 127.0.0.2 and listen on
+127.0.0.1. A partition needs the caller of each connection, which the proxy finds in `/proc`.
+
+- **Failed:** looking the caller up on the proxy's event loop. With 33,000 other sockets on the machine, reading the socket
+  table took 160 ms, which stalled all links. Servers timed out and reconnected, each new connection caused another
+  lookup, and the cluster never recovered while the fault lasted.
+- Lookups now run in batches on their own thread, and client ports need none.
+- Clients resolved all their `UNKNOWN` writes at once, tens of thousands on a starved machine. They now resolve 200 at a
+  time. This and the previous change were made together; the slow-link scenario then passed in 20 to 23 s, on a
+  machine that was also less loaded.
+
+## Wrong guesses
+
+- A test expected a resumed former owner to learn of its fence from its followers. The followers had probably deleted
+  the segments by then, and a missing replica reports no fence. The owner confirms no read either way, but only the
+  coordinator can tell it to drop its ranges. Both cases now have a test.
