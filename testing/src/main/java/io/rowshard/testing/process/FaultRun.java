@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,6 +40,9 @@ final class FaultRun implements AutoCloseable {
   /** With these settings, flushes, compactions and splits overlap the faults. */
   private static final Map<String, String> SMALL_SIZES =
       Map.of("server.max-log-size", "1MiB", "server.split-size", "256KiB");
+
+  /** {@code settings} are keys and values of the nodes' configuration file. */
+  record Options(int basePort, long seed, int requestsPerSecond, Map<String, String> settings) {}
 
   private final TestCluster cluster;
   private final Random random;
@@ -71,16 +75,13 @@ final class FaultRun implements AutoCloseable {
    * @return the report of a valid history
    * @throws AssertionError if a promise was broken, a process failed or the cluster did not recover
    */
-  static CheckReport runScenario(
-      FaultScenario scenario, Path directory, int basePort, long seed, int requestsPerSecond) {
+  static CheckReport runScenario(FaultScenario scenario, Path directory, Options options) {
+    Map<String, String> settings = new HashMap<>(options.seed() % 2 == 0 ? SMALL_SIZES : Map.of());
+    settings.putAll(options.settings());
     try (TestCluster cluster =
             TestCluster.start(
-                directory,
-                basePort,
-                SERVER_COUNT,
-                scenario.getRouting(),
-                seed % 2 == 0 ? SMALL_SIZES : Map.of());
-        FaultRun run = new FaultRun(cluster, seed, requestsPerSecond)) {
+                directory, options.basePort(), SERVER_COUNT, scenario.getRouting(), settings);
+        FaultRun run = new FaultRun(cluster, options.seed(), options.requestsPerSecond())) {
       return run.execute(scenario);
     }
   }

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -43,6 +45,13 @@ final class FaultsCommand implements Callable<Integer> {
       description = "The parent of the clusters' directories. Those of failed scenarios are kept.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of all nodes, such as memory=1GiB.",
+      showDefaultValue = Visibility.NEVER)
+  private Map<String, String> settings = new HashMap<>();
+
   @Option(names = "--keep", description = "Keeps the directories of passed scenarios too.")
   private boolean keepsDirectories;
 
@@ -65,7 +74,10 @@ final class FaultsCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try {
       CheckReport report =
-          FaultRun.runScenario(scenario, clusterDirectory, basePort, seed, requestsPerSecond);
+          FaultRun.runScenario(
+              scenario,
+              clusterDirectory,
+              new FaultRun.Options(basePort, seed, requestsPerSecond, settings));
       long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
       System.out.printf("PASS %s in %d s: %s%n", scenario, seconds, report.statistics());
     } catch (AssertionError | RuntimeException failure) {

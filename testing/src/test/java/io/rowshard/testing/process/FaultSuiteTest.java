@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.testing.history.CheckReport;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -14,16 +15,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A short set of the fault scenarios. {@code bin/rowshard-check faults} runs all of them. */
 @EnabledOnOs(OS.LINUX)
 class FaultSuiteTest {
-  private static final long SEED = 1;
-  private static final int REQUESTS_PER_SECOND = 500;
+  private static final FaultRun.Options OPTIONS =
+      new FaultRun.Options(
+          TestPorts.BASE_PORT, /* seed= */ 1, /* requestsPerSecond= */ 500, Map.of());
 
   @ParameterizedTest
   @EnumSource(
       names = {"PAUSE_SERVER", "DROP_REPLIES_THEN_KILL", "KILL_ACTIVE_COORDINATOR", "KILL_CLUSTER"})
   void keepsPromises(
       FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    CheckReport report =
-        FaultRun.runScenario(scenario, directory, TestPorts.BASE_PORT, SEED, REQUESTS_PER_SECOND);
+    CheckReport report = FaultRun.runScenario(scenario, directory, OPTIONS);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.statistics().savedWriteCount()).isGreaterThan(1_000);
