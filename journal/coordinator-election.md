@@ -1,0 +1,47 @@
+# Electing a coordinator that has all the metadata
+
+## Problem
+
+ZooKeeper assumes that a member's disk holds what the member acknowledged. If a transaction commits on A and B, B comes
+back with an empty or old disk and A is down, then B and C elect a leader that lacks it. That leader would hand out stale
+manifests and declare live files garbage.
+
+## Options
+
+| Option | Empty disk | Old disk | Other cost |
+|---|---|---|---|
+| `zookeeper.db.autocreate=false` and an `initialize` marker | Safe | Votes normally | Needs a first-start flag, which is unsafe if left in a unit file |
+| Compare the disk with the servers' versions before starting, and copy a peer's database if it is behind | Safe | Safe | A second snapshot transfer protocol; still needs the flag |
+| Do not count a restarted member's own vote without evidence (chosen) | Safe | Safe | Overrides protected methods of ZooKeeper's election |
+
+Only the last was built. Reading `FastLeaderElection` showed that every decision passes through `getVoteTracker`, and that
+a candidate cannot lead until a follower has reached the same decision. So a restarted member only has to withhold its own
+agreement. It agrees if the other two do, or if the candidate's zxid is at least the highest one that servers report. The
+member itself need not be current: ZooKeeper's normal synchronization then brings it up to date. An empty disk is just the
+oldest disk, and three empty members agree unanimously, so there is no first-start flag.
+
+Two details were needed. A vote's zxid is from the time of the election, so the comparison with the servers is skipped when
+joining an established leader. And a member that has synchronized in a new epoch may still show a zxid of the previous one,
+so the comparison uses the larger of the zxid and the start of the epoch.
+
+`UntrustedDiskTest` runs the scenario on real members, with an empty disk and with an old one.
+
+## What it does not cover
+
+After 3 s a majority of the servers is enough evidence, or one dead server would block the election. The loss then goes
+unnoticed if, all at once, one coordinator is down, another has an old disk, the third lagged, and every server that saw the
+newest version is unreachable.
+
+## One election, not two
+
+The usual recipe elects the active process with an ephemeral node, so a crash costs a session timeout. Here the ZooKeeper
+leader is in the same process, so it is the active coordinator, and a version check on one node guards each transaction.
+Curator is not used: its retries would hide the unknown results on which the coordinator must step down. Measured from the
+signal to the successor being active, in single runs on a busy machine: 0.6 s after SIGKILL with 5 servers and no table, and
+3.2 s after SIGSTOP with 12 servers and 2,400 ranges.
+
+## Found while testing TLS
+
+ZooKeeper handles each handshake of the election port on the accepting thread. With one idle connection open, the next two
+connections got no handshake within their timeout. The connection manager has an asynchronous mode, meant for SASL, which is now
+always on.
