@@ -163,6 +163,9 @@ public final class NodeConfig {
         options.add("-XX:+UseTransparentHugePages");
       }
     } else {
+      // In a small cluster the optimizing compiler costs more CPU than it saves. Above about 500
+      // servers, set -XX:TieredStopAtLevel=4. See journal/coordinator-scale.md.
+      options.add("-XX:TieredStopAtLevel=1");
       options.add("-Xms64m");
       options.add("-Xmx" + memoryMebibytes * 3 / 4 + "m");
     }
