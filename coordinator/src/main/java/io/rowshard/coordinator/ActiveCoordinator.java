@@ -56,7 +56,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     metadata = new Metadata(activation.entries(), processLoop.getRandom());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
-    assigner = new Assigner(loop, metadata, metrics);
+    assigner = new Assigner(loop, config, metadata, metrics);
     evictionPolicy = new EvictionPolicy(loop, config, metadata, committer, assigner, metrics);
     failureDetector =
         new FailureDetector(

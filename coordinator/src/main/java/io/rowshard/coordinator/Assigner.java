@@ -35,12 +35,15 @@ final class Assigner {
       Comparator.comparingInt(Server::getPlannedRangeCount).thenComparingInt(server -> server.id);
 
   private final EventLoop loop;
+  private final CoordinatorConfig config;
   private final Metadata metadata;
   private final CoordinatorMetrics metrics;
   private final Set<Range> movingRanges = new LinkedHashSet<>();
 
-  Assigner(EventLoop loop, Metadata metadata, CoordinatorMetrics metrics) {
+  Assigner(
+      EventLoop loop, CoordinatorConfig config, Metadata metadata, CoordinatorMetrics metrics) {
     this.loop = loop;
+    this.config = config;
     this.metadata = metadata;
     this.metrics = metrics;
   }
@@ -56,6 +59,7 @@ final class Assigner {
         server ->
             canOwnRanges(server)
                 && !server.health.isStalled()
+                && !server.health.isSlow(config)
                 && !server.health.isQuarantined(nowNanos)
                 && !server.info.getDiskFull());
   }

@@ -6,7 +6,7 @@ import java.util.PriorityQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves every range off servers that are leaving or slow, and completes decommissions. */
+/** Moves ranges off servers that are leaving or slow, and completes decommissions. */
 final class Drainer {
   private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
 
@@ -28,11 +28,15 @@ final class Drainer {
   }
 
   private void requestMoves(Server server) {
-    // A leaving server moves a group at a time, so that few flushes delay each move and clients
-    // see few map changes. A slow one delays its ranges more by keeping them.
-    boolean slow = server.health.isShedding();
-    if (server.getRanges().size() == server.outgoingMoveCount
-        || (!slow && server.outgoingMoveCount > 0)) {
+    int moveCount = server.getRanges().size() - server.outgoingMoveCount;
+    if (!server.isLeaving()) {
+      moveCount -= server.health.retainedRangeCount;
+    } else if (!server.health.isShedding()) {
+      // One group at a time, so that few flushes delay each move and clients see few map changes.
+      moveCount =
+          server.outgoingMoveCount > 0 ? 0 : Math.min(moveCount, Balancer.MAX_OUTGOING_MOVE_COUNT);
+    }
+    if (moveCount <= 0) {
       return;
     }
     PriorityQueue<Server> targets = new PriorityQueue<>(Assigner.BY_RANGE_COUNT);
@@ -45,7 +49,7 @@ final class Drainer {
     List<Range> ranges =
         server.getRanges().stream()
             .filter(range -> !(range.request instanceof Range.Move))
-            .limit(slow ? Long.MAX_VALUE : Balancer.MAX_OUTGOING_MOVE_COUNT)
+            .limit(moveCount)
             .toList();
     for (Range range : ranges) {
       Server target = targets.remove();

@@ -23,6 +23,7 @@ final class EvictionPolicy {
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   private static final int MAX_STALL_BACKOFF_DOUBLINGS = 5;
+  private static final int SERVERS_PER_STALL_EVICTION = 50;
 
   private final EventLoop loop;
   private final CoordinatorConfig config;
@@ -165,9 +166,10 @@ final class EvictionPolicy {
             .filter(
                 server ->
                     MILLISECONDS.toNanos(server.health.heartbeat.getLogStallMillis())
-                        >= timeoutNanos)
+                        >= server.health.getTimeoutNanos(config))
             .filter(server -> nowNanos - server.health.stalledSinceNanos >= timeoutNanos / 2)
             .filter(server -> !server.getRanges().isEmpty())
+            .limit(Math.max(2, healthyServers.size() / SERVERS_PER_STALL_EVICTION))
             .toList();
     if (!expiredServers.isEmpty()) {
       lastStallEvictionNanos = nowNanos;

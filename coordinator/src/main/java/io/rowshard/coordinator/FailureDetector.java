@@ -61,6 +61,7 @@ final class FailureDetector {
     health.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
     if (MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) < config.silenceTimeoutNanos() / 3) {
       health.stalledSinceNanos = 0;
+      health.overloaded = health.isSlow(config);
     } else if (!health.isStalled()) {
       health.stalledSinceNanos = health.lastContactNanos;
     }
@@ -87,7 +88,7 @@ final class FailureDetector {
       long silenceNanos = nowNanos - health.lastContactNanos;
       if (server.log == null
           || health.liveness.isAtLeast(Liveness.FAILED)
-          || silenceNanos < config.silenceTimeoutNanos() - probeTimeoutNanos) {
+          || silenceNanos < health.getTimeoutNanos(config) - probeTimeoutNanos) {
         continue;
       }
       if (silenceNanos > ISOLATION_TIMEOUT_COUNT * config.silenceTimeoutNanos()) {

@@ -6,7 +6,10 @@ import io.rowshard.protocol.proto.HeartbeatRequest;
 final class ServerHealth {
   private static final int MAX_QUARANTINE_DOUBLINGS = 4;
 
-  /** Incidents this many initial quarantine periods apart are unrelated. */
+  /** An overloaded server misses deadlines that a healthy one meets, so it has longer ones. */
+  private static final int OVERLOAD_TIMEOUT_FACTOR = 4;
+
+  /** An incident this many initial periods after the last quarantine is unrelated to it. */
   private static final int INCIDENT_MEMORY_PERIODS = 30;
 
   /** The stages of suspicion. A heartbeat returns a server to the first. */
@@ -52,21 +55,40 @@ final class ServerHealth {
   /** Rises while the server is slow and falls while it is not. */
   long slowNanos;
 
-  /** When the server's ranges began to move away because it is slow, or 0. */
-  long sheddingSinceNanos;
+  /** Whether the server was already slow when it last sent a heartbeat without a stall. */
+  boolean overloaded;
+
+  /** How many ranges the server may keep while it is shedding. */
+  int retainedRangeCount = Integer.MAX_VALUE;
+
+  // The state of the SheddingPolicy.
+  int stepRangeCount;
+  long nextStepNanos;
+  int lastRangeCount;
+  long lastProgressNanos;
 
   long evictionNanos;
   private long quarantineEndNanos;
   private long quarantineDurationNanos;
-  private long lastIncidentNanos;
+
   private int incidentCount;
+
+  /** Returns how long this server may be silent, or its log stalled, before it is evicted. */
+  long getTimeoutNanos(CoordinatorConfig config) {
+    return config.silenceTimeoutNanos() * (overloaded ? OVERLOAD_TIMEOUT_FACTOR : 1);
+  }
+
+  /** Returns whether the server has been slow for a noticeable part of the slow timeout. */
+  boolean isSlow(CoordinatorConfig config) {
+    return isShedding() || slowNanos >= config.slowTimeoutNanos() / 4;
+  }
 
   boolean isStalled() {
     return stalledSinceNanos != 0;
   }
 
   boolean isShedding() {
-    return sheddingSinceNanos != 0;
+    return retainedRangeCount != Integer.MAX_VALUE;
   }
 
   /** Returns whether the server has lost its ranges too recently to receive others. */
@@ -79,7 +101,7 @@ final class ServerHealth {
    * exempt, because a restart has usually removed its cause.
    */
   void recordIncident(long nowNanos, long initialDurationNanos) {
-    if (nowNanos - lastIncidentNanos > INCIDENT_MEMORY_PERIODS * initialDurationNanos) {
+    if (nowNanos - quarantineEndNanos > INCIDENT_MEMORY_PERIODS * initialDurationNanos) {
       incidentCount = 0;
     }
     int doublingCount = liveness == Liveness.DEAD ? incidentCount - 1 : incidentCount;
@@ -88,16 +110,17 @@ final class ServerHealth {
             ? 0
             : initialDurationNanos << Math.min(doublingCount, MAX_QUARANTINE_DOUBLINGS);
     quarantineEndNanos = nowNanos + quarantineDurationNanos;
-    lastIncidentNanos = nowNanos;
+
     incidentCount++;
     slowNanos = 0;
-    sheddingSinceNanos = 0;
+    retainedRangeCount = Integer.MAX_VALUE;
   }
 
   /** Forgets the previous log's symptoms. An evicted server's quarantine counts from its return. */
   void resetForNewLog(long nowNanos, boolean evicted) {
     heartbeat = HeartbeatRequest.getDefaultInstance();
     stalledSinceNanos = 0;
+    overloaded = false;
     if (evicted) {
       quarantineEndNanos = nowNanos + quarantineDurationNanos;
     }

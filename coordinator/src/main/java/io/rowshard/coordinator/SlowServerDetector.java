@@ -4,20 +4,13 @@ import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Finds servers whose latency stays far above their peers'. Such a server sheds its ranges through
- * graceful moves, and is evicted if those take another slow timeout.
- */
+/** Scores each server by how long its latency stays far above its peers'. */
 final class SlowServerDetector {
-  private static final Logger LOG = LoggerFactory.getLogger(SlowServerDetector.class);
   private static final int MIN_SLOW_LATENCY_MILLIS = 250;
   private static final int SLOW_TO_MEDIAN_RATIO = 5;
   private static final int SAMPLES_PER_TIMEOUT = 10;
   private static final int MIN_LATE_REPORT_COUNT = 2;
-  private static final int SERVERS_PER_SHEDDING_SERVER = 20;
 
   /** A server this far above the mean load is busy, and its ranges would slow any other too. */
   private static final double OVERLOAD_TO_MEAN_RATIO = 2;
@@ -27,15 +20,15 @@ final class SlowServerDetector {
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final Metadata metadata;
-  private final EvictionPolicy policy;
+  private final SheddingPolicy policy;
   private long nextSampleNanos;
 
   SlowServerDetector(
-      EventLoop loop, CoordinatorConfig config, Metadata metadata, EvictionPolicy policy) {
+      EventLoop loop, CoordinatorConfig config, Metadata metadata, EvictionPolicy evictionPolicy) {
     this.loop = loop;
     this.config = config;
     this.metadata = metadata;
-    this.policy = policy;
+    this.policy = new SheddingPolicy(config, evictionPolicy);
   }
 
   static void recordLatency(ServerHealth health, HeartbeatRequest heartbeat) {
@@ -49,9 +42,7 @@ final class SlowServerDetector {
    * because every writer, the server included, already avoids them.
    */
   static boolean isSlow(ServerHealth health, CoordinatorConfig config) {
-    return health.isShedding()
-        || health.lateReportCount >= MIN_LATE_REPORT_COUNT
-        || health.slowNanos >= config.slowTimeoutNanos() / 4;
+    return health.isSlow(config) || health.lateReportCount >= MIN_LATE_REPORT_COUNT;
   }
 
   void sampleLatencies() {
@@ -75,10 +66,8 @@ final class SlowServerDetector {
     for (Server server : servers) {
       ServerHealth health = server.health;
       boolean slow =
-          (health.maxLatencyMillis > thresholdMillis
-                  || health.liveness == ServerHealth.Liveness.SILENT)
+          (health.maxLatencyMillis > thresholdMillis || isBetweenLateHeartbeats(health, nowNanos))
               && health.heartbeat.getRowsPerSecond() < overloadRowsPerSecond;
-      health.maxLatencyMillis = 0;
       // The score falls at half the rate, so a server that is slow half the time is found too.
       health.slowNanos =
           Math.max(
@@ -88,8 +77,15 @@ final class SlowServerDetector {
                   health.slowNanos + (slow ? periodNanos : -periodNanos / 2)));
     }
     if (config.evictionEnabled()) {
-      servers.forEach(server -> updateShedding(server, servers, nowNanos));
+      policy.updateServers(servers, nowNanos);
     }
+    servers.forEach(server -> server.health.maxLatencyMillis = 0);
+  }
+
+  /** A server that is too slow to send a heartbeat reports no latency. */
+  private boolean isBetweenLateHeartbeats(ServerHealth health, long nowNanos) {
+    return health.overloaded
+        && nowNanos - health.lastContactNanos > config.silenceTimeoutNanos() / 2;
   }
 
   private void countLateReports(List<Server> reporters) {
@@ -122,34 +118,5 @@ final class SlowServerDetector {
         Math.min(
             Integer.MAX_VALUE,
             Math.max(MIN_SLOW_LATENCY_MILLIS, SLOW_TO_MEDIAN_RATIO * medianMillis));
-  }
-
-  private void updateShedding(Server server, List<Server> servers, long nowNanos) {
-    ServerHealth health = server.health;
-    if (!health.isShedding()) {
-      if (health.slowNanos >= config.slowTimeoutNanos()
-          && server.isResponsive()
-          && !server.getRanges().isEmpty()
-          && hasSheddingCapacity(servers, nowNanos)) {
-        LOG.warn(
-            "Moving the {} ranges of server {}, which is slow", server.getRanges().size(), server);
-        health.sheddingSinceNanos = nowNanos;
-      }
-    } else if (server.getRanges().isEmpty()) {
-      health.recordIncident(nowNanos, config.quarantineNanos());
-    } else if (health.slowNanos <= config.slowTimeoutNanos() / 4 && server.outgoingMoveCount == 0) {
-      health.sheddingSinceNanos = 0;
-    } else if (nowNanos - health.sheddingSinceNanos >= config.slowTimeoutNanos()
-        && health.slowNanos > config.slowTimeoutNanos() / 2) {
-      policy.evictSlowServer(server);
-    }
-  }
-
-  /** Limits the servers out of service, since shedding may itself overload the others. */
-  private static boolean hasSheddingCapacity(List<Server> servers, long nowNanos) {
-    long quarantinedCount =
-        servers.stream().filter(server -> server.health.isQuarantined(nowNanos)).count();
-    return quarantinedCount
-        < Math.max(Math.min(2, servers.size() / 3), servers.size() / SERVERS_PER_SHEDDING_SERVER);
   }
 }

@@ -211,9 +211,44 @@ class FailureDetectionTest {
     cluster.servers.get(0).releasesRanges = releasesRanges;
     cluster.runForSeconds(5);
     assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
-    cluster.runForSeconds(releasesRanges ? 8 : 18);
+    cluster.runForSeconds(18);
     assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
     assertThat(cluster.getCount("evictions")).isEqualTo(releasesRanges ? 0 : 1);
+  }
+
+  @Test
+  void overloadedServerShedsOnlyWhatItMust() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    ModelServer server = cluster.servers.get(0);
+    for (int second = 0; second < 40; second++) {
+      server.health.setMaxWriteLatencyMillis(server.getRanges().size() > 16 ? 800 : 10);
+      cluster.runForSeconds(1);
+    }
+    assertThat(cluster.countOpenRanges()).containsExactly(15, 21, 21, 21, 21, 21);
+    assertThat(cluster.getCount("moves")).isEqualTo(5);
+  }
+
+  @Test
+  void manyOverloadedServersDisplaceFewRangesAndMaskNoFailure() {
+    ControlPlane cluster = new ControlPlane(200, 4000);
+    cluster.servers.subList(0, 20).forEach(server -> server.health.setMaxWriteLatencyMillis(2000));
+    cluster.runForSeconds(5);
+    for (int round = 0; round < 20; round++) {
+      cluster.getServerProcess(round).pause();
+      cluster.servers.get(19 - round).health.setLogStallMillis(2500);
+      cluster.runForSeconds(2.5);
+      cluster.getServerProcess(round).resume();
+      cluster.servers.get(19 - round).health.setLogStallMillis(0);
+      cluster.runForSeconds(5);
+      int retainedCount =
+          cluster.countOpenRanges().subList(0, 20).stream().mapToInt(count -> count).sum();
+      assertThat(400 - retainedCount).as("displaced ranges").isBetween(100, 180);
+    }
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    cluster.serverMachines.get(50).cutPower();
+    cluster.runForSeconds(1.8);
+    assertThat(cluster.getCount("evictions")).isOne();
   }
 
   @Test
