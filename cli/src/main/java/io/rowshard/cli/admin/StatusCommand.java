@@ -66,8 +66,10 @@ public final class StatusCommand implements Callable<Integer> {
                         server.rangeCount(),
                         server.rowsPerSecond(),
                         server.maxWriteLatencyMillis() + " ms",
-                        String.format(
-                            Locale.ROOT, "%.1f GiB", server.diskFreeBytes() / BYTES_PER_GIB),
+                        server.diskTotalBytes() == 0
+                            ? "-"
+                            : String.format(
+                                Locale.ROOT, "%.1f GiB", server.diskFreeBytes() / BYTES_PER_GIB),
                         server.repairBacklogRunCount()))
             .toList());
   }

@@ -84,6 +84,7 @@ public record StatusReport(
         servers.stream().mapToLong(Server::rowsPerSecond).sum(),
         servers,
         status.getBusiestRangesList().stream()
+            .filter(range -> Math.round(range.getRowsPerSecond()) > 0)
             .map(
                 range ->
                     new Range(

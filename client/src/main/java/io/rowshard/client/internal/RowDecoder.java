@@ -4,10 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.client.Row;
-import io.rowshard.client.RowPage;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.ScanPage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,21 +30,6 @@ final class RowDecoder {
       values.add(ByteBufUtil.getBytes(source, cells.getValueOffset(), cells.getValueLength()));
     }
     return new Row(key, columns.toArray(byte[][]::new), values.toArray(byte[][]::new));
-  }
-
-  /** Decodes a {@link ScanPage}. The next start key is null if the page has no resume key. */
-  RowPage readPage(ByteBuf source) {
-    List<Row> rows = new ArrayList<>();
-    for (int keyLength; (keyLength = source.readUnsignedShort()) != 0; ) {
-      int cellsLength = source.readInt();
-      if (cellsLength < 0) {
-        throw new IndexOutOfBoundsException("row has cellsLength " + cellsLength);
-      }
-      byte[] key = new byte[keyLength];
-      source.readBytes(key);
-      rows.add(readRow(key, source, cellsLength));
-    }
-    return new RowPage(rows, source.isReadable() ? ByteBufUtil.getBytes(source) : null);
   }
 
   /** Returns the column names of an encoded mutation. */

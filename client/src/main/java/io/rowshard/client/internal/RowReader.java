@@ -97,7 +97,7 @@ final class RowReader {
   }
 
   private static RowPage decodePage(ByteBuf body, byte[] rangeEndKey, byte[] scanEndKey) {
-    RowPage page = new RowDecoder().readPage(body);
+    RowPage page = ScannedRows.readPage(body);
     byte[] nextKey = page.nextStartKey() == null ? rangeEndKey : page.nextStartKey();
     boolean hasMore = nextKey.length > 0 && Keys.isInRange(nextKey, nextKey, scanEndKey);
     return new RowPage(page.rows(), hasMore ? nextKey : null);

@@ -1,0 +1,57 @@
+# Client: threads, wake-ups and CPU per row
+
+## Problem
+
+At the fleet shape a request carries 1.3 rows, so the client's cost is per request: one send, and the thread wake-ups around
+it. Callbacks must not run on the I/O thread, may block, and may call `flush` or `close`.
+
+All figures are from a shared 32-core machine with a load average of 20 to 70. Only differences within one comparison mean much.
+
+## Callbacks
+
+| Option | Outcome |
+|---|---|
+| Complete on the I/O thread if the future has no dependent | Not built: a callback can be added between the check and the completion. |
+| One serial executor | Not built: a callback that waits for another write deadlocks. |
+| Add a worker whenever fewer than 16 callbacks finish in 10 ms | First version (commit 0b85ee0). To keep futures done in order, each worker waited for its predecessor. Without spare CPU that makes delivery slower, which adds more workers, up to 256. |
+| One owner of the queue; a new worker replaces an owner that made no progress, and the old one retires | Chosen. A worker waits for its predecessor once, when it takes over. |
+
+The third design came under suspicion when cold clients on 3 cores completed nothing for 15 s at a time. The flaw was found by
+reading the code, and there is no clean comparison. After the change, 1,000 cold clients at 10,000 rows/s on one contended core
+had no error, but still completed rows in bursts up to 3 s apart. In a cold run, 42% of CPU went to the JIT compiler. Ramp a cold process up.
+
+A stalled process also fired request timeouts before it had read the waiting replies, and closed healthy connections. A timer
+that is over 100 ms late now waits for another poll of the sockets.
+
+## CPU per row
+
+1,000 clients, 6 servers, 10,000 rows/s, one I/O thread, 25 s of warm-up, alternating runs, load generator included:
+
+| Version | µs per row |
+|---|---|
+| A timer at each row's exact linger end | 76.7, 81.7, 81.2 |
+| Linger ends rounded down to 1% of the linger, and timeouts up to 25 ms | 77.6, 73.4, 77.8 |
+| The same, with `-XX:+UseParallelGC` | 71.3, 67.7, 60.9 |
+
+Rounding gains about 5%, less than I expected and near the noise. Before it, the profile showed the send at 18%, the generator's thread at 17%, G1's card
+refinement at 10%, `epoll_wait` at 6%, the callback thread at 5% and the JIT at 5%. Much of the rest is spread over first touches of one
+client's state among a thousand. Refinement is high because long-lived queues point at short-lived rows.
+
+A `write` does not wake the loop while a linger timer is pending, since that timer drains the buffer in time. This was in the
+first version and has no separate measurement.
+
+In bulk, a 1 KB row costs 4.7 µs with the generator, at 316,000 rows/s. One thread increments one counter 412,000 to 580,000
+times a second at 1.8 to 4.8 µs each, with about 90,000 increments in a request.
+
+## Scans
+
+Pages of one range cannot be requested in parallel, because each names the next one's start. One range of 400,000 rows of 1 KB
+in 4 columns, three alternating processes with three warm scans each:
+
+| Decoding | MB/s, median (range) |
+|---|---|
+| On the I/O thread, before the next request | 300 (230 to 443) |
+| On the reader's thread, during the next request | 323 (244 to 441) |
+
+The gain is within the noise. The second stays because it moves each row's allocation off a shared I/O thread. At a higher machine load,
+the first design scanned another table at 149 to 208 MB/s.
