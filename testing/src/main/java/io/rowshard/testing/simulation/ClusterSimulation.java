@@ -1,6 +1,6 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,6 @@ public final class ClusterSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
   private static final int MIN_SAVED_WRITE_COUNT = 1_000;
   private static final int PROBE_REQUEST_COUNT = 25;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Covers two forward clock jumps, for whose length a range may refuse writes. */
@@ -45,6 +43,7 @@ public final class ClusterSimulation {
   private final Choices choices;
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
+  private final OverflowWorkload overflowWorkload;
   private final List<SimulatedClient> clients = new ArrayList<>();
 
   private ClusterSimulation(long seed) {
@@ -52,6 +51,7 @@ public final class ClusterSimulation {
     choices = new Choices(simulation.getRandom());
     cluster = new SimulatedCluster(simulation, RandomSettings.chooseClusterSettings(choices));
     recorder = new HistoryRecorder(simulation::getNowNanos);
+    overflowWorkload = new OverflowWorkload(choices, cluster.getCounts());
   }
 
   /**
@@ -72,15 +72,16 @@ public final class ClusterSimulation {
     if (choices.isChosen(0.3)) {
       restartAfterPowerLoss();
     }
-    repeatUntilSuccessful(
-        "resolve", clients, client -> client.getWorkloadClient().resolveUnknownWrites());
+    resolveUnknownWrites();
     if (choices.isChosen(0.3)) {
       cluster.getCounts().increment("check.file_maintenance");
-      waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
-      waitUntilAbsent(this::findLeak, RECOVERY_TIMEOUT);
+      cluster.waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
+      cluster.waitUntilAbsent(this::findLeak, RECOVERY_TIMEOUT);
     }
     repeatUntilSuccessful(
         "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
+    repeatUntilSuccessful(
+        "a get", clients.subList(0, 1), client -> overflowWorkload.verifyRow(client.getCore()));
     verifyHistory();
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
@@ -99,7 +100,7 @@ public final class ClusterSimulation {
       Node server = cluster.addServer(rackCount == 0 ? "" : "rack-" + index % rackCount);
       server.getMachine().jumpWallClock(Duration.ofMillis(choices.chooseCount(-200, 200)));
     }
-    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
+    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
 
     List<String> tables =
         IntStream.range(0, choices.chooseCount(1, 2)).mapToObj(index -> "table" + index).toList();
@@ -107,15 +108,22 @@ public final class ClusterSimulation {
     for (String table : tables) {
       simulation.await(administrator.createTable(table, choices.chooseInt(1, 10)));
     }
+    simulation.await(administrator.createTable(OverflowWorkload.TABLE, 1));
     WorkloadConfig config =
         new WorkloadConfig(tables, choices.chooseInt(8, 200), choices.chooseInt(16, 1_000));
     Workload workload = new Workload(config, choices.random().nextLong());
     for (int index = choices.chooseCount(3, 5); index > 0; index--) {
       clients.add(
           new SimulatedClient(
-              cluster, "client-" + clients.size(), Role.WRITER, workload, recorder));
+              cluster,
+              "client-" + clients.size(),
+              Role.WRITER,
+              workload,
+              overflowWorkload,
+              recorder));
     }
-    clients.add(new SimulatedClient(cluster, "reader", Role.READER, workload, recorder));
+    clients.add(
+        new SimulatedClient(cluster, "reader", Role.READER, workload, overflowWorkload, recorder));
     return administrator;
   }
 
@@ -138,8 +146,8 @@ public final class ClusterSimulation {
   private void verifyLiveness() {
     // Delayed frames and crashes that were already scheduled take effect within this second.
     simulation.runFor(Duration.ofSeconds(1));
-    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
-    waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
+    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+    cluster.waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
     do {
       repeatUntilSuccessful(
           "a burst of requests", clients, client -> client.issueRequests(PROBE_REQUEST_COUNT));
@@ -151,15 +159,29 @@ public final class ClusterSimulation {
     cluster.getCounts().increment("check.final_power_loss");
     cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     cluster.getNodes().forEach(Node::start);
-    simulation.runFor(POLL_INTERVAL);
-    waitUntilAbsent(this::findUnavailability, RECOVERY_TIMEOUT);
+    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+  }
+
+  /** Prompt resolves must settle every write. Those near the end of retention need only be true. */
+  private void resolveUnknownWrites() {
+    Function<SimulatedClient, CompletableFuture<Boolean>> resolve =
+        client -> client.getWorkloadClient().resolveUnknownWrites();
+    if (choices.isChosen(0.02)) {
+      cluster.getCounts().increment("check.late_resolve");
+      simulation.runFor(
+          Duration.ofMillis(Limits.OUTCOME_RETENTION_MILLIS)
+              .plusSeconds(choices.chooseCount(-30, 60)));
+      clients.stream().map(resolve).toList().forEach(simulation::await);
+    } else {
+      repeatUntilSuccessful("resolve", clients, resolve);
+    }
   }
 
   private void verifyHistory() {
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
     if (!report.isValid() || statistics.unverifiedWriteCount() > 0) {
-      fail("the history violates a promise: " + report);
+      throw new AssertionError("the history violates a promise: " + report);
     }
     Counts counts = cluster.getCounts();
     counts.add("history.writes.saved", statistics.savedWriteCount());
@@ -170,22 +192,6 @@ public final class ClusterSimulation {
     counts.add("history.gets", statistics.getCount());
     counts.add("history.scans", statistics.scanCount());
     counts.add("history.reads.failed", statistics.failedReadCount());
-  }
-
-  private @Nullable String findUnavailability() {
-    for (Node server : cluster.getServers()) {
-      if (!cluster.isReady(server)) {
-        return server + " has not joined the cluster";
-      }
-    }
-    CommittedMetadata metadata = cluster.getMetadata();
-    for (RangeRecord range : metadata.getRanges()) {
-      Node owner = cluster.findNode(metadata.findOwnerHost(range));
-      if (!metadata.isOpen(range) || owner == null || owner.isRetired()) {
-        return "a range is not open: range=%d owner=%s".formatted(range.getRangeId(), owner);
-      }
-    }
-    return null;
   }
 
   private @Nullable String findPendingCalls() {
@@ -236,23 +242,13 @@ public final class ClusterSimulation {
     return null;
   }
 
-  private void waitUntilAbsent(Supplier<@Nullable String> problemFinder, Duration timeout) {
-    long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
-    for (String problem = problemFinder.get(); problem != null; problem = problemFinder.get()) {
-      if (simulation.getNowNanos() > deadlineNanos) {
-        fail("no liveness within timeout=" + timeout + ": " + problem);
-      }
-      simulation.runFor(POLL_INTERVAL);
-    }
-  }
-
   /** Runs {@code attempt} on all {@code targets} at once, until it has succeeded on each. */
   private void repeatUntilSuccessful(
       String description,
       List<SimulatedClient> targets,
       Function<SimulatedClient, CompletableFuture<Boolean>> attempt) {
     List<SimulatedClient> remaining = new ArrayList<>(targets);
-    waitUntilAbsent(
+    cluster.waitUntilAbsent(
         () -> {
           List<CompletableFuture<Boolean>> results = remaining.stream().map(attempt).toList();
           for (int index = results.size() - 1; index >= 0; index--) {
@@ -265,10 +261,5 @@ public final class ClusterSimulation {
               : description + " keeps failing on " + remaining.get(0).getMachine();
         },
         CLIENT_TIMEOUT);
-  }
-
-  private void fail(String message) {
-    simulation.fail(message, null);
-    simulation.runFor(Duration.ZERO);
   }
 }

@@ -16,6 +16,7 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableRecord;
 import io.rowshard.runtime.Address;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +43,7 @@ final class CommittedMetadata {
   }
 
   private final Map<Long, String> hostsByServerId = new HashMap<>();
+  private final Map<Long, String> tableNames = new HashMap<>();
   private final Map<Long, LogRecord> logs = new HashMap<>();
   private final Map<Long, RangeRecord> ranges = new TreeMap<>();
   private final Multiset<Long> dataLogIds = HashMultiset.create();
@@ -67,6 +69,10 @@ final class CommittedMetadata {
     return log == null || log.getClosed() ? null : getHost(log.getServerId());
   }
 
+  String getTableName(RangeRecord range) {
+    return requireNonNull(tableNames.get((long) range.getTableId()));
+  }
+
   boolean isOpen(RangeRecord range) {
     return range.getDataEpoch() == range.getEpoch() && findOwnerHost(range) != null;
   }
@@ -78,6 +84,11 @@ final class CommittedMetadata {
 
   void applyCommit(List<Write> writes) {
     forEachRecord(writes, MetadataKeys.SERVER, ServerInfo.parser(), this::applyServer);
+    forEachRecord(
+        writes,
+        MetadataKeys.TABLE,
+        TableRecord.parser(),
+        (id, table) -> tableNames.put(id, requireNonNull(table).getTable().getName()));
     List<RangeRecord> transitions = new ArrayList<>();
     List<RangeRecord> changedRanges = new ArrayList<>();
     forEachRecord(

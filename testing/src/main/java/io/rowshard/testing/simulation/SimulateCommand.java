@@ -22,10 +22,11 @@ import picocli.CommandLine.Option;
 
 /** Runs a range of seeds on a pool of threads. Exits with 1 if any seed fails. */
 @Command(
-    name = "simulate",
+    name = "rowshard-simulate",
     description = "Runs the cluster simulation for a range of seeds.",
     showDefaultValues = true,
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = FleetCommand.class)
 public final class SimulateCommand implements Callable<Integer> {
   private static final int SEED_TIMEOUT_MINUTES = 5;
   private static final int QUEUED_SEEDS_PER_THREAD = 64;
@@ -63,6 +64,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
       description = "Prints this help.")
   @SuppressWarnings("UnusedVariable") // Read by picocli.
   private boolean isHelpRequested;

@@ -26,6 +26,7 @@ final class SimulatedClient {
   private static final Duration OUTCOME_SLACK = Duration.ofMillis(100);
 
   private static final double RESOLVE_PROBABILITY = 0.05;
+  private static final double OVERFLOW_PROBABILITY = 0.2;
 
   /** What a client issues. */
   enum Role {
@@ -35,12 +36,13 @@ final class SimulatedClient {
     READER
   }
 
-  private record Session(SimulatedProcess process, WorkloadClient client) {}
+  private record Session(SimulatedProcess process, ClientCore core, WorkloadClient client) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final Role role;
   private final Workload workload;
+  private final OverflowWorkload overflowWorkload;
   private final HistoryRecorder recorder;
   private final Choices choices;
   private Session session;
@@ -51,11 +53,13 @@ final class SimulatedClient {
       String host,
       Role role,
       Workload workload,
+      OverflowWorkload overflowWorkload,
       HistoryRecorder recorder) {
     this.cluster = cluster;
     this.machine = cluster.getSimulation().addMachine(host);
     this.role = role;
     this.workload = workload;
+    this.overflowWorkload = overflowWorkload;
     this.recorder = recorder;
     this.choices = new Choices(cluster.getSimulation().getRandom());
     this.session = startSession();
@@ -67,6 +71,10 @@ final class SimulatedClient {
 
   WorkloadClient getWorkloadClient() {
     return session.client;
+  }
+
+  ClientCore getCore() {
+    return session.core;
   }
 
   void startLoad(double requestsPerSecond) {
@@ -117,6 +125,7 @@ final class SimulatedClient {
             process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
     return new Session(
         process,
+        core,
         new WorkloadClient(
             new CoreStore(core), workload, recorder, deliveryTimeout.plus(OUTCOME_SLACK)));
   }
@@ -132,6 +141,9 @@ final class SimulatedClient {
         () -> {
           if (meanIntervalNanos != 0) {
             issueRequests(burstSize);
+            if (role == Role.WRITER && choices.isChosen(OVERFLOW_PROBABILITY)) {
+              overflowWorkload.issueIncrement(current.core);
+            }
             if (choices.isChosen(RESOLVE_PROBABILITY)) {
               current.client.resolveUnknownWrites();
             }

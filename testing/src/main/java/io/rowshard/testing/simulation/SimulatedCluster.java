@@ -12,6 +12,7 @@ import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.StorageServer;
@@ -19,6 +20,7 @@ import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Three coordinators and any number of servers, each on its own simulated machine. */
 final class SimulatedCluster {
   private static final int COORDINATOR_COUNT = 3;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int CLIENT_PORT = 7400;
   private static final int PEER_PORT = 7401;
   private static final int COORDINATOR_PORT = 7500;
@@ -40,6 +44,8 @@ final class SimulatedCluster {
   /** Overrides of the production defaults. */
   record Settings(
       Consumer<CoordinatorConfig.Builder> coordinator, Consumer<ServerConfig.Builder> server) {}
+
+  private record StartedServer(SimulatedProcess process, StorageServer server) {}
 
   private final Simulation simulation;
   private final Settings settings;
@@ -50,7 +56,7 @@ final class SimulatedCluster {
   private final List<Node> coordinators = new ArrayList<>();
   private final List<Node> servers = new ArrayList<>();
   private final Map<String, Node> nodesByHost = new HashMap<>();
-  private final Map<String, StorageServer> storageServersByHost = new HashMap<>();
+  private final Map<String, StartedServer> startedServersByHost = new HashMap<>();
   private final List<Counter> invalidCommitCounters = new ArrayList<>();
   private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
 
@@ -84,10 +90,12 @@ final class SimulatedCluster {
         servers,
         machine,
         (process, registry) ->
-            storageServersByHost.put(
+            startedServersByHost.put(
                 machine.getHost(),
-                StorageServer.start(
-                    config, process, process.getNetwork(), process.getDisk(), registry)));
+                new StartedServer(
+                    process,
+                    StorageServer.start(
+                        config, process, process.getNetwork(), process.getDisk(), registry))));
   }
 
   /** Creates a client whose bootstrap list is {@code bootstrapServers}. */
@@ -151,8 +159,35 @@ final class SimulatedCluster {
   }
 
   boolean isReady(Node server) {
-    StorageServer storageServer = storageServersByHost.get(server.getMachine().getHost());
-    return server.isRunning() && storageServer != null && storageServer.isReady();
+    StartedServer started = startedServersByHost.get(server.getMachine().getHost());
+    return started != null && started.process.isAlive() && started.server.isReady();
+  }
+
+  /** Returns what keeps a server or a range from serving, or null. */
+  @Nullable String findUnavailability() {
+    for (Node server : getServers()) {
+      if (!isReady(server)) {
+        return server + " has not joined the cluster";
+      }
+    }
+    for (RangeRecord range : metadata.getRanges()) {
+      Node owner = findNode(metadata.findOwnerHost(range));
+      if (!metadata.isOpen(range) || owner == null || owner.isRetired()) {
+        return "a range is not open: range=%d owner=%s".formatted(range.getRangeId(), owner);
+      }
+    }
+    return null;
+  }
+
+  /** Runs until {@code problemFinder} returns null, and otherwise fails with its problem. */
+  void waitUntilAbsent(Supplier<@Nullable String> problemFinder, Duration timeout) {
+    long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
+    for (String problem = problemFinder.get(); problem != null; problem = problemFinder.get()) {
+      if (simulation.getNowNanos() > deadlineNanos) {
+        simulation.fail("no liveness within timeout=" + timeout + ": " + problem, null);
+      }
+      simulation.runFor(POLL_INTERVAL);
+    }
   }
 
   /** Sets a listener that runs before each disk operation of a server. */

@@ -1,0 +1,104 @@
+package io.rowshard.testing.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Row;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.ClientCore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves one counter up and down at the edge of overflow. Whether an increment is rejected thus
+ * depends on when it is evaluated, and a retry must repeat the first answer. Each increment also
+ * counts its own applications in a column of its own.
+ */
+final class OverflowWorkload {
+  static final String TABLE = "overflow";
+
+  private static final byte[] ROW_KEY = {1};
+  private static final String COUNTER = "counter";
+
+  private static final class Write {
+    final long delta;
+    WriteStatus status = WriteStatus.UNKNOWN;
+
+    Write(long delta) {
+      this.delta = delta;
+    }
+  }
+
+  private final Choices choices;
+  private final Counts counts;
+  private final List<Write> writes = new ArrayList<>();
+
+  OverflowWorkload(Choices choices, Counts counts) {
+    this.choices = choices;
+    this.counts = counts;
+  }
+
+  /** The counter overflows at 2 and at -3 times the step. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A write that has no outcome stays UNKNOWN.
+  void issueIncrement(ClientCore client) {
+    Write write = new Write((choices.isChosen(0.6) ? 1L : -1L) << 62);
+    Increment increment =
+        new Increment(TABLE, ROW_KEY).add(COUNTER, write.delta).add(getColumn(writes.size()), 1);
+    writes.add(write);
+    client
+        .tryWrite(increment)
+        .thenApply(saved -> WriteStatus.SAVED)
+        .exceptionallyCompose(
+            wrapper -> {
+              WriteException failure = (WriteException) wrapper.getCause();
+              if (failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
+                counts.increment("history.writes.overflowed");
+              }
+              return client.resolve(failure);
+            })
+        .thenAccept(status -> write.status = status);
+  }
+
+  /** Reads the row and verifies it. The future holds false if the read failed. */
+  CompletableFuture<Boolean> verifyRow(ClientCore client) {
+    return client
+        .get(TABLE, ROW_KEY)
+        .handle(
+            (row, failure) -> {
+              if (failure == null) {
+                verifyCells(row.orElseGet(() -> new Row(ROW_KEY, new byte[0][], new byte[0][])));
+              }
+              return failure == null;
+            });
+  }
+
+  private void verifyCells(Row row) {
+    long expectedValue = 0;
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      long appliedCount = getLong(row, getColumn(index));
+      verify(
+          (appliedCount == 0 && write.status != WriteStatus.SAVED)
+              || (appliedCount == 1 && write.status != WriteStatus.NOT_APPLIED),
+          "increment %s of table %s is %s, but was applied %s times",
+          index,
+          TABLE,
+          write.status,
+          appliedCount);
+      expectedValue += appliedCount * write.delta;
+    }
+    long value = getLong(row, COUNTER);
+    verify(value == expectedValue, "table %s has %s, expected %s", TABLE, value, expectedValue);
+  }
+
+  private static long getLong(Row row, String column) {
+    return row.getValue(column) == null ? 0 : row.getLong(column);
+  }
+
+  private static String getColumn(int writeIndex) {
+    return "write" + writeIndex;
+  }
+}
