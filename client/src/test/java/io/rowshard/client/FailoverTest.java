@@ -110,6 +110,24 @@ class FailoverTest {
   }
 
   @Test
+  void longPollLeavesAServerThatFailedTogetherWithTheOwner() {
+    ClientSimulation test = new ClientSimulation(3);
+    List<ClientCore> clients =
+        IntStream.range(0, 20).mapToObj(i -> test.warmUp(test.connect())).toList();
+    test.getProcess(0).pause();
+    test.getProcess(1).pause();
+    var writes =
+        clients.stream()
+            .map(client -> client.write(createIncrement("a")))
+            .toArray(CompletableFuture<?>[]::new);
+    test.simulation.runFor(ofMillis(1_500));
+
+    test.cluster.moveRange("t", "a", 3);
+
+    assertThat(test.measureWait(CompletableFuture.allOf(writes))).isLessThan(ofMillis(1_500));
+  }
+
+  @Test
   void unassignedRangeWaitsForItsOwner() {
     ClientSimulation test = new ClientSimulation(2);
     test.cluster.moveRange("t", "a", 0);

@@ -66,6 +66,8 @@ final class Locator {
   private int answerCount;
   private int retryCount;
   private int timeoutCount;
+  private int overdueCount;
+  private boolean wasLastPollEmpty;
   private boolean isWatchRequested;
   private boolean isClosed;
 
@@ -110,6 +112,11 @@ final class Locator {
 
   /** Waits once for a map change, with a long poll. Callers repeat this while they are stalled. */
   void watch() {
+    if (fetch != null && isOverdue(fetch)) {
+      channels.avoid(fetch.channel().getAddress());
+      overdueCount++;
+      fetch = null;
+    }
     if (fetch == null) {
       isWatchRequested = true;
       scheduleFetch(context.loop().getRandom().nextLong(WATCH_JITTER_NANOS));
@@ -141,6 +148,15 @@ final class Locator {
     }
   }
 
+  /** Returns whether a long poll's server may have failed too, as when a whole rack does. */
+  private boolean isOverdue(Fetch current) {
+    long waitNanos =
+        current.channel().isOpen() ? MILLISECONDS.toNanos(current.request().getWaitMillis()) : 0;
+    long allowanceNanos = context.tuning().lateNanos() << Math.min(overdueCount, 4);
+    return current.isLongPoll()
+        && context.getNowNanos() - current.startNanos() > waitNanos + allowanceNanos;
+  }
+
   private boolean isClockKnown() {
     return clock.isConfirmed() || answerCount >= MAX_CLOCK_ANSWERS;
   }
@@ -165,7 +181,9 @@ final class Locator {
       request.addAllTableNames(missingTables);
     }
     if (waiters.isEmpty()) {
-      request.setWaitMillis((int) NANOSECONDS.toMillis(context.tuning().longPollNanos()));
+      // A silent server is noticed only when the poll is overdue, so a stall's first one is short.
+      long waitNanos = context.tuning().longPollNanos() / (wasLastPollEmpty ? 1 : 2);
+      request.setWaitMillis((int) NANOSECONDS.toMillis(waitNanos));
     }
     RpcChannel channel = channels.chooseChannel(lastSource);
     lastSource = channel.getAddress();
@@ -220,11 +238,13 @@ final class Locator {
     }
     fetch = null;
     timeoutCount = 0;
+    overdueCount = 0;
     answerCount++;
     // A server that has just started, or lost the coordinators, may be behind this client.
     boolean isCurrent = page.getVersion() > 0 && page.getVersion() >= cache.getVersion();
     boolean isChanged =
         isCurrent && cache.apply(current.request().getTableNamesList(), current.pages().build());
+    wasLastPollEmpty = current.isLongPoll() && !isChanged;
     sampleClock(current, response.getWallClockMillis());
     if (isChanged) {
       changeListener.run();
