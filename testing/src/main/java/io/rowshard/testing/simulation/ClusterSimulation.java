@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,11 @@ public final class ClusterSimulation {
    * @throws AssertionError if a check fails or a node aborts
    */
   public static Result runSeed(long seed, List<FaultType> faultTypes) {
-    return new ClusterSimulation(seed).run(faultTypes);
+    try {
+      return new ClusterSimulation(seed).run(faultTypes);
+    } catch (CompletionException e) {
+      throw new AssertionError("seed=" + seed + ": " + e.getCause(), e);
+    }
   }
 
   private Result run(List<FaultType> faultTypes) {
@@ -181,7 +186,8 @@ public final class ClusterSimulation {
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
     if (!report.isValid() || statistics.unverifiedWriteCount() > 0) {
-      throw new AssertionError("the history violates a promise: " + report);
+      throw new AssertionError(
+          "seed=" + simulation.getSeed() + ": the history violates a promise: " + report);
     }
     Counts counts = cluster.getCounts();
     counts.add("history.writes.saved", statistics.savedWriteCount());

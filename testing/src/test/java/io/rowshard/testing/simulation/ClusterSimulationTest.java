@@ -1,0 +1,78 @@
+package io.rowshard.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClusterSimulationTest {
+  private static final List<FaultType> ALL_FAULTS = List.of(FaultType.values());
+  private static final int SEED_COUNT = 60;
+  private static final int MAX_SEEDS_PER_FAULT = 20;
+
+  private static final List<String> RECOVERY_PATHS =
+      List.of(
+          "history.writes.not_applied",
+          "history.writes.overflowed",
+          "history.writes.resolved",
+          "metadata.unknown_results.applied",
+          "rowshard.coordinator.evictions",
+          "rowshard.coordinator.moves",
+          "rowshard.coordinator.splits",
+          "rowshard.segment.log.recycled",
+          "rowshard.segment.log.switches.failed",
+          "rowshard.segment.log.switches.late",
+          "rowshard.segment.reads.hedged",
+          "rowshard.segment.recovery.authoritative",
+          "rowshard.segment.recovery.quorum",
+          "rowshard.server.file.deletions",
+          "rowshard.server.log.closures",
+          "rowshard.server.range.replayed.records",
+          "rowshard.server.session.expirations",
+          "rowshard.server.write.duplicates",
+          "rowshard.server.write.parks",
+          "rowshard.storage.compaction.runs",
+          "rowshard.storage.flush.failures",
+          "rowshard.storage.repair.runs");
+
+  @Test
+  void fixedSeedsPassAndReachEveryRecoveryPath() {
+    Counts totals = new Counts();
+    LongStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> ClusterSimulation.runSeed(seed, ALL_FAULTS))
+        .toList()
+        .forEach(result -> result.counts().forEach(totals::add));
+
+    assertThat(RECOVERY_PATHS)
+        .allSatisfy(name -> assertThat(totals.get(name)).as(name).isPositive());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void clusterSurvivesRepeatedFaultsOfOneType(FaultType type) {
+    String counter = "fault." + type.name().toLowerCase(Locale.ROOT);
+    long firstSeed = 1_000L * (ALL_FAULTS.indexOf(type) + 1);
+
+    assertThat(
+            LongStream.range(firstSeed, firstSeed + MAX_SEEDS_PER_FAULT)
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, List.of(type)))
+                .anyMatch(result -> result.counts().containsKey(counter)))
+        .as("some seed injects the fault")
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {101, 102, 103, 104, 105})
+  void seedReplaysExactly(long seed) {
+    SeedRunner.Result first = ClusterSimulation.runSeed(seed, ALL_FAULTS);
+
+    assertThat(ClusterSimulation.runSeed(seed, ALL_FAULTS)).isEqualTo(first);
+    assertThat(first.traceHash()).isNotZero();
+  }
+}

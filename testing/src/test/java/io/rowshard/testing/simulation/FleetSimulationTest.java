@@ -1,0 +1,41 @@
+package io.rowshard.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.testing.simulation.FleetSimulation.Shape;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** All durations are virtual. */
+final class FleetSimulationTest {
+  @Test
+  void costPerNodeDoesNotGrowWithTheFleet() {
+    Map<String, FleetPhase> small = runFleet(new Shape(20, 200, 1, 100));
+    Map<String, FleetPhase> large = runFleet(new Shape(60, 600, 1, 300));
+
+    for (String name :
+        new String[] {"Steady load", "One server is killed", "One server loses power"}) {
+      FleetPhase phase = large.get(name);
+      assertThat(phase.client().meanFrameCount())
+          .as(name)
+          .isLessThan(1.1 * small.get(name).client().meanFrameCount());
+      assertThat(phase.client().meanBytes())
+          .as(name)
+          .isLessThan(1.1 * small.get(name).client().meanBytes());
+      assertThat(phase.server().meanFrameCount())
+          .as(name)
+          .isLessThan(1.1 * small.get(name).server().meanFrameCount());
+      assertThat(phase.maxLocationRequestCount()).as(name).isLessThanOrEqualTo(2);
+      assertThat(phase.maxAffectedLatency()).as(name).isLessThan(Duration.ofSeconds(3));
+      assertThat(phase.maxOtherLatency()).as(name).isLessThan(Duration.ofMillis(700));
+    }
+  }
+
+  private static Map<String, FleetPhase> runFleet(Shape shape) {
+    Map<String, FleetPhase> phases = new HashMap<>();
+    new FleetSimulation(shape, 1, phase -> phases.put(phase.name(), phase)).run();
+    return phases;
+  }
+}

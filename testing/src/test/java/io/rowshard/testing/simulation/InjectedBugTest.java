@@ -1,0 +1,72 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
+import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
+import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
+import static io.rowshard.testing.simulation.FaultType.DISK_ERRORS;
+import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
+import static io.rowshard.testing.simulation.FaultType.FRAME_LOSS;
+import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES;
+import static io.rowshard.testing.simulation.FaultType.OLD_DISK;
+import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
+import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
+import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
+import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The simulation can fail: it catches each deliberate bug, on a seed that passes without it. */
+final class InjectedBugTest {
+  private static final int MAX_SEED_COUNT = 300;
+
+  @ParameterizedTest
+  @EnumSource
+  void simulationCatchesBug(InjectedBug bug) {
+    SeedRunner runner = BugClassLoader.createRunner(bug);
+    List<FaultType> faults = getExposingFaults(bug);
+
+    for (long seed = 1; seed <= MAX_SEED_COUNT; seed++) {
+      try {
+        runner.runSeed(seed, faults);
+      } catch (AssertionError caught) {
+        // A rewrite that does not link would fail any seed, and prove nothing.
+        assertThat(Throwables.getCausalChain(caught)).noneMatch(LinkageError.class::isInstance);
+        ClusterSimulation.runSeed(seed, faults);
+        return;
+      }
+    }
+    throw new AssertionError("none of " + MAX_SEED_COUNT + " seeds fails with bug=" + bug);
+  }
+
+  /** Seeds with all faults find each bug too, but these need fewer. */
+  private static List<FaultType> getExposingFaults(InjectedBug bug) {
+    return switch (bug) {
+      case NO_LOG_SYNC, NO_RUN_SYNC, NO_DIRECTORY_SYNC, REPLY_BEFORE_COMMIT ->
+          List.of(CLUSTER_POWER_LOSS);
+      case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
+      case NO_FENCE -> List.of(FALSE_SUSPICION);
+      case RESTARTED_REPLICA_TRUSTED -> List.of(OLD_DISK);
+      case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
+      case FLUSH_REPORTED_EARLY -> List.of(SLOW_DISK, SERVER_KILL, DISK_ERRORS);
+      case READ_OF_OPEN_GROUP,
+          SESSIONS_NOT_REPLAYED,
+          FLUSHED_RECORDS_REPLAYED,
+          LOG_RELEASED_EARLY ->
+          List.of(SERVER_KILL);
+      case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
+      case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
+      case NO_PREFIX_RULE,
+          NEW_NONCE_ON_RETRY,
+          UNKNOWN_REPORTED_AS_NOT_APPLIED,
+          RELEASE_WITHOUT_FLUSH ->
+          List.of(FRAME_LOSS);
+      case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);
+      case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
+          List.of(SLOW_METADATA, COORDINATOR_CRASH);
+    };
+  }
+}
