@@ -152,7 +152,7 @@ final class Locator {
   private boolean isOverdue(Fetch current) {
     long waitNanos =
         current.channel().isOpen() ? MILLISECONDS.toNanos(current.request().getWaitMillis()) : 0;
-    long allowanceNanos = context.tuning().lateNanos() << Math.min(overdueCount, 4);
+    long allowanceNanos = context.tuning().lateNanos() << Math.min(overdueCount / 2, 4);
     return current.isLongPoll()
         && context.getNowNanos() - current.startNanos() > waitNanos + allowanceNanos;
   }
@@ -181,14 +181,24 @@ final class Locator {
       request.addAllTableNames(missingTables);
     }
     if (waiters.isEmpty()) {
-      // A silent server is noticed only when the poll is overdue, so a stall's first one is short.
-      long waitNanos = context.tuning().longPollNanos() / (wasLastPollEmpty ? 1 : 2);
-      request.setWaitMillis((int) NANOSECONDS.toMillis(waitNanos));
+      request.setWaitMillis(chooseWaitMillis());
     }
     RpcChannel channel = channels.chooseChannel(lastSource);
     lastSource = channel.getAddress();
     fetch = new Fetch(channel, request.build(), context.getNowNanos(), MapUpdate.newBuilder());
     requestPage(fetch, fetch.request());
+  }
+
+  /**
+   * A silent server is noticed only when its poll is overdue, so a stall's first poll is short.
+   * After an overdue one the map has probably changed already.
+   */
+  private int chooseWaitMillis() {
+    int longPollMillis = (int) NANOSECONDS.toMillis(context.tuning().longPollNanos());
+    if (overdueCount > 0) {
+      return 1;
+    }
+    return wasLastPollEmpty ? longPollMillis : longPollMillis / 2;
   }
 
   /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
