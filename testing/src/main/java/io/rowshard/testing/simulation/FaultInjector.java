@@ -8,6 +8,7 @@ import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.simulation.DataLossBudget.Loss;
+import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
   private static final long UNLIMITED_DISK_BYTES = 1L << 40;
+  private static final int READ_BURST_SIZE = 30;
 
   private record FrameFault(Verdict verdict, double probability) {}
 
@@ -40,6 +42,7 @@ final class FaultInjector {
   private final List<SimulatedMachine> heldFrameSources = new ArrayList<>();
   private int transitionCrashCount;
   private int faultCount;
+  private boolean isCrashAfterReadDue;
   private boolean isHealed;
 
   FaultInjector(SimulatedCluster cluster, List<SimulatedClient> clients) {
@@ -48,7 +51,7 @@ final class FaultInjector {
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
-    network.setFrameFilter((source, target, content) -> judgeFrame(source));
+    network.setFrameFilter((source, target, content) -> judgeFrame(source, target));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
   }
@@ -85,6 +88,7 @@ final class FaultInjector {
     isHealed = true;
     diskOperationsUntilCrash.clear();
     transitionCrashCount = 0;
+    isCrashAfterReadDue = false;
     List.copyOf(pendingRepairs).forEach(this::runRepair);
   }
 
@@ -113,7 +117,8 @@ final class FaultInjector {
       return;
     }
     switch (type) {
-      case CRASH_IN_DISK_TASK, CRASH_IN_RANGE_TRANSITION -> {} // Recorded when they trigger.
+      // These are recorded when they trigger.
+      case CRASH_IN_DISK_TASK, CRASH_IN_RANGE_TRANSITION, CRASH_AFTER_READ -> {}
       default -> recordFault(type, "server=" + server + " duration=" + duration);
     }
     switch (type) {
@@ -124,6 +129,7 @@ final class FaultInjector {
       case SERVER_POWER_LOSS -> cutPower(List.of(server));
       case CRASH_IN_DISK_TASK -> diskOperationsUntilCrash.put(machine, choices.chooseInt(1, 40));
       case CRASH_IN_RANGE_TRANSITION -> transitionCrashCount++;
+      case CRASH_AFTER_READ -> isCrashAfterReadDue = true;
       case TWO_SERVER_POWER_LOSS ->
           cutPower(List.of(server, choices.chooseElement(runningServers)));
       case CLUSTER_POWER_LOSS -> cutPower(cluster.getNodes());
@@ -337,7 +343,28 @@ final class FaultInjector {
     scheduleRepair(duration, () -> frameFaults.remove(source));
   }
 
-  private Verdict judgeFrame(SimulatedMachine source) {
+  private void readAndCrash(Node server) {
+    recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
+    listClients(Role.READER).forEach(reader -> reader.issueRequests(READ_BURST_SIZE));
+    simulation.schedule(
+        choices.chooseDuration(2, 10),
+        () -> {
+          crash(server);
+          listClients(Role.WRITER).forEach(SimulatedClient::restart);
+        });
+  }
+
+  private List<SimulatedClient> listClients(Role role) {
+    return clients.stream().filter(client -> client.getRole() == role).toList();
+  }
+
+  private Verdict judgeFrame(SimulatedMachine source, SimulatedMachine target) {
+    Node server = isCrashAfterReadDue ? cluster.findNode(target.getHost()) : null;
+    if (server != null
+        && listClients(Role.WRITER).stream().anyMatch(writer -> writer.getMachine() == source)) {
+      isCrashAfterReadDue = false;
+      simulation.schedule(Duration.ZERO, () -> readAndCrash(server));
+    }
     FrameFault fault = frameFaults.get(source);
     return fault != null && choices.isChosen(fault.probability) ? fault.verdict : Verdict.DELIVER;
   }

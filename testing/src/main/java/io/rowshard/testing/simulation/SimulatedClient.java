@@ -73,6 +73,10 @@ final class SimulatedClient {
     return session.client;
   }
 
+  Role getRole() {
+    return role;
+  }
+
   ClientCore getCore() {
     return session.core;
   }

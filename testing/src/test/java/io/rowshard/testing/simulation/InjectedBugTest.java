@@ -3,13 +3,14 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
 import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
-import static io.rowshard.testing.simulation.FaultType.DISK_ERRORS;
+import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
 import static io.rowshard.testing.simulation.FaultType.FRAME_LOSS;
 import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES;
 import static io.rowshard.testing.simulation.FaultType.OLD_DISK;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
+import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,11 +52,9 @@ final class InjectedBugTest {
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(OLD_DISK);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
-      case FLUSH_REPORTED_EARLY -> List.of(SLOW_DISK, SERVER_KILL, DISK_ERRORS);
-      case READ_OF_OPEN_GROUP,
-          SESSIONS_NOT_REPLAYED,
-          FLUSHED_RECORDS_REPLAYED,
-          LOG_RELEASED_EARLY ->
+      case FLUSH_REPORTED_EARLY -> List.of(SERVER_POWER_LOSS);
+      case READ_OF_OPEN_GROUP -> List.of(CRASH_AFTER_READ);
+      case SESSIONS_NOT_REPLAYED, FLUSHED_RECORDS_REPLAYED, LOG_RELEASED_EARLY ->
           List.of(SERVER_KILL);
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
