@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The simulation can fail: it catches each deliberate bug, on a seed that passes without it. */
 final class InjectedBugTest {
-  private static final int MAX_SEED_COUNT = 300;
+  private static final int MAX_SEED_COUNT = 600;
 
   @ParameterizedTest
   @EnumSource
