@@ -45,3 +45,19 @@ signal to the successor being active, in single runs on a busy machine: 0.6 s af
 ZooKeeper handles each handshake of the election port on the accepting thread. With one idle connection open, the next two
 connections got no handshake within their timeout. The connection manager has an asynchronous mode, meant for SASL, which is now
 always on.
+
+## Power loss
+
+Cutting the power of every machine left all three coordinators unable to start: ZooKeeper does not sync its first snapshot.
+Reading its persistence code for other such gaps found these:
+
+| Gap | Fix |
+|---|---|
+| A torn record or header in the newest log stops the start | Cut the log after its last valid record. |
+| Epoch files are renamed, and logs created, with no sync of the directory | Sync it. |
+| A new log can reach the disk before the end of the previous one | Sync before rolling. |
+| Truncating a discarded proposal is not synced | Sync it. |
+| A crash during synchronization leaves the epoch file behind the data, which stops the start | Derive the epoch from the data at each start. |
+
+Cutting a log is safe even if the damage is not a torn write, because the result is an old disk. `PowerLossTest` covers the
+torn files and the epoch; the added syncs have no test of their own.

@@ -28,6 +28,7 @@ import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,12 +144,22 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   /** Reads the database in {@code directory}, which is created if it is absent. */
   void loadDatabase(Path directory) throws IOException {
     peer.setTxnFactory(new DurableSnapLog(directory));
-    ZKDatabase database = new ZKDatabase(peer.getTxnFactory());
+    ZKDatabase database =
+        new ZKDatabase(peer.getTxnFactory()) {
+          /** Starting the peer calls this again, and must not replay the log a second time. */
+          @Override
+          public long loadDataBase() throws IOException {
+            return isInitialized() ? getDataTreeLastProcessedZxid() : super.loadDataBase();
+          }
+        };
     database.commitLogCount = CACHED_TRANSACTION_COUNT;
     peer.setZKDatabase(database);
     peer.initConfigInZKDatabase();
     try {
       database.loadDataBase();
+      // The stored epoch is behind the data after an interrupted synchronization, and ZooKeeper
+      // would refuse to start. After a repair of the log it may be ahead, and would win elections.
+      peer.setCurrentEpoch(ZxidUtils.getEpochFromZxid(database.getDataTreeLastProcessedZxid()));
     } catch (IOException e) {
       throw new IOException(
           "cannot read the metadata in %s (%s); if the other coordinators are intact, empty this directory and start again"

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.security.sasl.SaslException;
@@ -52,6 +53,20 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   ZKDatabase getDatabase() {
     return getZkDb();
+  }
+
+  // ZooKeeper renames the epoch files into place, and does not sync the rename.
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
   }
 
   @Override

@@ -1,0 +1,67 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.MetadataStore;
+import io.rowshard.coordinator.MetadataStore.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every member restarts with another kind of damage that an interrupted write can leave. */
+class PowerLossTest {
+  private static final ByteString SAVED = ByteString.copyFromUtf8("saved");
+  private static final ByteString TORN = ByteString.copyFromUtf8("torn-".repeat(100));
+
+  @TempDir Path directory;
+
+  @Test
+  void membersStartWithTornLogsAndLostEpochs() throws Exception {
+    try (Ensemble ensemble = new Ensemble(directory)) {
+      ensemble.start(0, 1, 2);
+      ensemble.waitUntilJoined(0, 1, 2);
+      MetadataStore.Activation activation = ensemble.acquireTerm();
+      ensemble.commit(activation, List.of(new Write("key", SAVED)));
+      ensemble.commit(activation, List.of(new Write("key", TORN)));
+      for (int index = 0; index < 3; index++) {
+        Path log = getFile(ensemble, index, "log.100000001");
+        Ensemble.waitUntil(() -> findTornValue(log) >= 0);
+      }
+      ensemble.stop(0, 1, 2);
+
+      for (int index = 0; index < 3; index++) {
+        Path log = getFile(ensemble, index, "log.100000001");
+        byte[] content = Files.readAllBytes(log);
+        int offset = findTornValue(log);
+        Arrays.fill(content, offset, offset + 100, (byte) 0);
+        Files.write(log, index == 0 ? Arrays.copyOf(content, offset) : content);
+      }
+      Files.write(getFile(ensemble, 1, "log.100000099"), new byte[4096]);
+      Files.writeString(getFile(ensemble, 2, "currentEpoch"), "0");
+
+      ensemble.start(0, 1, 2);
+      ensemble.waitUntilJoined(0, 1, 2);
+      assertThat(ensemble.acquireTerm().entries()).isEqualTo(Map.of("key", SAVED));
+    }
+  }
+
+  private static Path getFile(Ensemble ensemble, int index, String name) {
+    return ensemble.getDirectory(index).resolve("version-2").resolve(name);
+  }
+
+  private static int findTornValue(Path log) {
+    try {
+      return Files.exists(log) ? Bytes.indexOf(Files.readAllBytes(log), TORN.toByteArray()) : -1;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
