@@ -30,6 +30,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final TermLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
+  private final ReferenceClock clock;
   private final Assigner assigner;
   private final EvictionPolicy evictionPolicy;
   private final FailureDetector failureDetector;
@@ -57,6 +58,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
     assigner = new Assigner(loop, config, metadata, metrics);
+    clock = new ReferenceClock(loop, metadata);
     evictionPolicy = new EvictionPolicy(loop, config, metadata, committer, assigner, metrics);
     failureDetector =
         new FailureDetector(
@@ -70,8 +72,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     balancer = new Balancer(loop, config, assigner);
     membership = new MembershipService(metadata, committer, assigner, failureDetector);
     commits = new CommitService(metadata, committer, assigner, metrics);
-    watches = new WatchService(loop, metadata, committer);
-    admin = new AdminService(loop, config, metadata, committer, assigner);
+    watches = new WatchService(loop, clock, metadata, committer);
+    admin = new AdminService(loop, clock, config, metadata, committer, assigner);
   }
 
   void start(MetadataStore.Term term) {
@@ -81,6 +83,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void runTick() {
     failureDetector.checkSilence();
+    clock.update();
     evictionPolicy.evaluateServers();
     slowServerDetector.sampleLatencies();
     assigner.cancelStaleMoves();

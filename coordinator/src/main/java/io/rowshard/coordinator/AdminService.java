@@ -40,6 +40,7 @@ final class AdminService {
 
   AdminService(
       EventLoop loop,
+      ReferenceClock clock,
       CoordinatorConfig config,
       Metadata metadata,
       GroupCommitter committer,
@@ -49,7 +50,7 @@ final class AdminService {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
-    this.tables = new TableCommands(loop, metadata, assigner);
+    this.tables = new TableCommands(clock, metadata, assigner);
   }
 
   void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {

@@ -9,7 +9,6 @@ import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.runtime.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,12 +24,12 @@ final class TableCommands {
   private static final int MAX_OPTIONS_BYTES = 64 << 10;
   private static final long DEFAULT_KEY_RETENTION_MILLIS = HOURS.toMillis(24);
 
-  private final EventLoop loop;
+  private final ReferenceClock clock;
   private final Metadata metadata;
   private final Assigner assigner;
 
-  TableCommands(EventLoop loop, Metadata metadata, Assigner assigner) {
-    this.loop = loop;
+  TableCommands(ReferenceClock clock, Metadata metadata, Assigner assigner) {
+    this.clock = clock;
     this.metadata = metadata;
     this.assigner = assigner;
   }
@@ -92,7 +91,7 @@ final class TableCommands {
     TableOptions.Builder options = info.getOptions().toBuilder();
     if (command.hasTimeToLiveMillis()) {
       if (options.getTimeToLiveMillis() > 0) {
-        long cutoffMillis = loop.getWallClockMillis() - options.getTimeToLiveMillis();
+        long cutoffMillis = clock.readMillis() - options.getTimeToLiveMillis();
         info.setExpiredBeforeMillis(Math.max(info.getExpiredBeforeMillis(), cutoffMillis));
       }
       options.setTimeToLiveMillis(command.getTimeToLiveMillis());

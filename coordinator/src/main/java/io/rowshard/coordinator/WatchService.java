@@ -31,6 +31,7 @@ final class WatchService {
   private record Transfer(int sizeBytes, long deadlineNanos) {}
 
   private final EventLoop loop;
+  private final ReferenceClock clock;
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final MapPages pages;
@@ -46,8 +47,9 @@ final class WatchService {
 
   private long notifiedMapVersion;
 
-  WatchService(EventLoop loop, Metadata metadata, GroupCommitter committer) {
+  WatchService(EventLoop loop, ReferenceClock clock, Metadata metadata, GroupCommitter committer) {
     this.loop = loop;
+    this.clock = clock;
     this.metadata = metadata;
     this.committer = committer;
     this.pages = new MapPages(metadata.getMap());
@@ -158,6 +160,7 @@ final class WatchService {
   }
 
   private void respond(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
+    response.setReferenceClockMillis(clock.readMillis());
     // An unknown field is written verbatim, so the page is copied and not encoded again.
     response.setUnknownFields(
         UnknownFieldSet.newBuilder()

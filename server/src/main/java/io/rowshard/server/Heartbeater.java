@@ -48,6 +48,7 @@ final class Heartbeater {
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
+            .setWallClockMillis(context.loop().getWallClockMillis())
             .setLogStallMillis(toMillis(log.getStallNanos()))
             .setMaxWriteLatencyMillis(toMillis(context.metrics().takeMaxWriteLatencyNanos()))
             .addAllLateServerIds(context.segments().getLateServerIds())

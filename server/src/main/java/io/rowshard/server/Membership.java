@@ -118,6 +118,9 @@ final class Membership {
       if (!isCurrent()) {
         return;
       }
+      if (response.getReferenceClockMillis() != 0) {
+        context.engine().setReferenceClock(response.getReferenceClockMillis());
+      }
       mapPages.mergeFrom(response.getMap());
       if (mapPages.getComplete()) {
         applyMap(mapPages.build());

@@ -3,10 +3,12 @@ package io.rowshard.storage;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.runtime.EventLoop;
+import java.util.OptionalLong;
 
 /**
- * The wall clock, except that it follows a jump forward at no more than twice real time. Expiry
- * cannot be undone, so a clock that is briefly wrong must not delete cells or idempotency keys.
+ * The wall clock, except that it stays behind the cluster's reference clock, and follows a jump
+ * forward at no more than twice real time. Expiry cannot be undone, so a wrong clock must not
+ * delete cells or idempotency keys.
  */
 final class ExpiryClock {
   private static final long MAX_STEP_MILLIS = 1_000;
@@ -19,13 +21,36 @@ final class ExpiryClock {
 
   private long acceptedNanos;
 
+  /** The reference clock minus the monotonic clock, once it is known. */
+  private OptionalLong referenceOffsetMillis = OptionalLong.empty();
+
   ExpiryClock(EventLoop loop) {
     this.loop = loop;
     acceptedMillis = loop.getWallClockMillis();
     acceptedNanos = loop.getMonotonicNanos();
   }
 
+  void setReference(long referenceMillis) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (referenceOffsetMillis.isEmpty() && referenceMillis > acceptedMillis) {
+      // A process that started with its clock far behind would otherwise never catch up.
+      acceptedMillis = referenceMillis;
+      acceptedNanos = nowNanos;
+    }
+    referenceOffsetMillis = OptionalLong.of(referenceMillis - NANOSECONDS.toMillis(nowNanos));
+  }
+
   long readMillis() {
+    long localMillis = readLocalMillis();
+    if (referenceOffsetMillis.isEmpty()) {
+      return localMillis;
+    }
+    long referenceMillis =
+        referenceOffsetMillis.getAsLong() + NANOSECONDS.toMillis(loop.getMonotonicNanos());
+    return Math.min(localMillis, referenceMillis + MAX_STEP_MILLIS);
+  }
+
+  private long readLocalMillis() {
     long wallMillis = loop.getWallClockMillis();
     long nowNanos = loop.getMonotonicNanos();
     long limitMillis =

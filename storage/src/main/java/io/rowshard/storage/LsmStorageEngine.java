@@ -71,6 +71,11 @@ final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
+  public void setReferenceClock(long referenceMillis) {
+    context.expiryClock().setReference(referenceMillis);
+  }
+
+  @Override
   public long getMemtableBytes() {
     return context.chunks().getUsedBytes();
   }
