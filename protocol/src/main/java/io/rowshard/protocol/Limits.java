@@ -10,6 +10,12 @@ public final class Limits {
   /** The limit on a mutation's encoding. */
   public static final int MAX_MUTATION_BYTES = 16 << 20;
 
+  /** The limit on the columns of an increment, append or delete, which each take an object. */
+  public static final int MAX_EVALUATED_COLUMN_COUNT = 1 << 16;
+
+  /** The limit on a request's mutations, which bounds the size of its response. */
+  public static final int MAX_REQUEST_MUTATION_COUNT = 1 << 16;
+
   /** The limit on a client's request. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 

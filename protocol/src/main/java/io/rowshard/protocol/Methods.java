@@ -30,6 +30,12 @@ import io.rowshard.runtime.PeerIdentity.Role;
 
 /** The calls between clients, servers and coordinators. IDs from 64 belong to the segment store. */
 public final class Methods {
+  /** Room for two row keys. */
+  private static final int MAX_READ_REQUEST_BYTES = 4 * Limits.MAX_ROW_KEY_BYTES;
+
+  /** Room for the names of thousands of tables. */
+  private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
+
   // Served on a server's client port.
 
   /** See {@link WriteRequest} and {@link WriteOutcome}. Any failure is indeterminate. */
@@ -38,11 +44,18 @@ public final class Methods {
 
   /** The response is the row's cell block, which is empty if the row does not exist. */
   public static final Method<GetRequest, ByteBuf> GET =
-      new Method<>(2, "Get", Role.CLIENT, Codec.of(GetRequest.parser()), Codec.RAW);
+      new Method<>(
+          2, "Get", Role.CLIENT, Codec.of(GetRequest.parser()), Codec.RAW, MAX_READ_REQUEST_BYTES);
 
   /** The response is a {@link ScanPage}. */
   public static final Method<ScanRequest, ByteBuf> SCAN =
-      new Method<>(3, "Scan", Role.CLIENT, Codec.of(ScanRequest.parser()), Codec.RAW);
+      new Method<>(
+          3,
+          "Scan",
+          Role.CLIENT,
+          Codec.of(ScanRequest.parser()),
+          Codec.RAW,
+          MAX_READ_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
       new Method<>(
@@ -50,7 +63,8 @@ public final class Methods {
           "GetMap",
           Role.CLIENT,
           Codec.of(GetMapRequest.parser()),
-          Codec.of(GetMapResponse.parser()));
+          Codec.of(GetMapResponse.parser()),
+          MAX_MAP_REQUEST_BYTES);
 
   public static final Method<FlushRangesRequest, FlushRangesResponse> FLUSH_RANGES =
       new Method<>(

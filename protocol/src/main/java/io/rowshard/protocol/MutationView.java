@@ -108,7 +108,11 @@ public final class MutationView {
   private @Nullable String findCellViolation() {
     int previousOffset = -1;
     int previousLength = 0;
+    int columnCount = 0;
     for (openCells(); cells.next(); ) {
+      if (++columnCount > Limits.MAX_EVALUATED_COLUMN_COUNT && type != MutationType.PUT) {
+        return type + " exceeds the limit of " + Limits.MAX_EVALUATED_COLUMN_COUNT + " columns";
+      }
       int nameOffset = cells.getNameOffset();
       int nameLength = cells.getNameLength();
       int valueLength = cells.getValueLength();

@@ -59,6 +59,7 @@ public final class WriteRequest {
   private static void checkFraming(ByteBuf body) throws IOException {
     int endOffset = body.writerIndex();
     int offset = body.readerIndex() + HEADER_BYTES;
+    long totalCount = 0;
     while (offset <= endOffset - BATCH_HEADER_BYTES) {
       int unknownCount = body.getInt(offset + 12);
       int mutationCount = body.getInt(offset + 16);
@@ -66,6 +67,11 @@ public final class WriteRequest {
       if (unknownCount < 0 || unknownCount > (endOffset - offset) / 8 || mutationCount < 1) {
         throw new IOException(
             "batch has unknownCount " + unknownCount + " and mutationCount " + mutationCount);
+      }
+      totalCount += mutationCount;
+      if (totalCount > Limits.MAX_REQUEST_MUTATION_COUNT) {
+        throw new IOException(
+            totalCount + " mutations exceed the limit of " + Limits.MAX_REQUEST_MUTATION_COUNT);
       }
       offset += unknownCount * Long.BYTES;
       long previousSequence = 0;

@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.segment.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flusher {
   private static final int MAX_CONCURRENT_FLUSHES = 8;
+
+  /**
+   * Flushing or reading a row takes several times its size in heap. A memtable is therefore flushed
+   * when one row reaches this size, and a recovery never replays much more than twice this of one
+   * row.
+   */
+  private static final int ROW_FLUSH_BYTES = Limits.MAX_MUTATION_BYTES;
 
   private final ServerContext context;
   private final GroupCommitter groups;
@@ -51,7 +59,8 @@ final class Flusher {
       dirtyRanges.add(range);
     }
     position.addRecord(groups.getOpenLsn(), groups.getLogBytes(), length, rowMask);
-    if (getActiveBytes(range) >= context.config().getRangeFlushBytes()) {
+    if (getActiveBytes(range) >= context.config().getRangeFlushBytes()
+        || range.getStore().getActiveMaxRowBytes() >= ROW_FLUSH_BYTES) {
       requests.putIfAbsent(range, new ArrayList<>());
     }
   }
@@ -74,6 +83,8 @@ final class Flusher {
   boolean isBehind(Range range) {
     ServerConfig config = context.config();
     return getActiveBytes(range) >= 2 * config.getRangeFlushBytes()
+        || range.getStore().getActiveMaxRowBytes() + range.getLogPosition().getFrozenRowBytes()
+            >= 2 * ROW_FLUSH_BYTES
         || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
         || getUnflushedLogBytes() >= 2 * config.maxLogBytes();
   }
@@ -149,7 +160,7 @@ final class Flusher {
     List<Runnable> waiters = Objects.requireNonNullElseGet(requests.remove(range), ArrayList::new);
     dirtyRanges.remove(range);
     runningFlushes.put(range, waiters);
-    position.onFreeze();
+    position.onFreeze(range.getStore().getActiveMaxRowBytes());
     context
         .loop()
         .observe(

@@ -1,6 +1,7 @@
 package io.rowshard.server;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
@@ -10,6 +11,10 @@ final class RangeLogPosition {
   /** The first LSN of each memtable, oldest first, that no committed manifest covers. */
   private final LongArrayFIFOQueue uncoveredLsns = new LongArrayFIFOQueue(3);
 
+  /** The size of the largest row of each frozen one of those memtables, and their sum. */
+  private final IntArrayFIFOQueue maxRowBytes = new IntArrayFIFOQueue(3);
+
+  private long frozenRowBytes;
   private long lastLsn;
 
   /** One bit for the hash of each row written in the group {@link #lastLsn}. */
@@ -63,8 +68,15 @@ final class RangeLogPosition {
     return uncoveredLsns.lastLong();
   }
 
-  void onFreeze() {
+  void onFreeze(int memtableMaxRowBytes) {
     memtableLogBytes = 0;
+    maxRowBytes.enqueue(memtableMaxRowBytes);
+    frozenRowBytes += memtableMaxRowBytes;
+  }
+
+  /** Returns an upper bound on what a recovery would replay of one row from frozen memtables. */
+  long getFrozenRowBytes() {
+    return frozenRowBytes;
   }
 
   /** Returns the LSN up to which the store's runs hold every record. */
@@ -79,6 +91,7 @@ final class RangeLogPosition {
   void onManifestCommit(long manifestFlushedLsn) {
     while (!uncoveredLsns.isEmpty() && uncoveredLsns.firstLong() <= manifestFlushedLsn) {
       uncoveredLsns.dequeueLong();
+      frozenRowBytes -= maxRowBytes.dequeueInt();
     }
   }
 

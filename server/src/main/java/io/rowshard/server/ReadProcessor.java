@@ -9,6 +9,7 @@ import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class ReadProcessor {
   private static final int GET_COST_BYTES = 16 << 10;
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long ALL_ROWS = -1L;
+  private static final String OVERLOAD_MESSAGE = "the server is overloaded: reads are behind";
 
   private final ServerContext context;
   private final RangeTable ranges;
@@ -80,8 +82,9 @@ final class ReadProcessor {
       responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
     } else if (!range.isReadable()) {
       responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
-    } else if (reservedBytes > context.config().getMaxQueueBytes()) {
-      responder.fail(Code.UNAVAILABLE, "the server is overloaded: reads are behind");
+    } else if (reservedBytes + context.engine().getReadBytes() > context.config().getMaxQueueBytes()
+        || responder.isBacklogged()) {
+      responder.fail(Code.UNAVAILABLE, OVERLOAD_MESSAGE);
     } else {
       return range;
     }
@@ -91,17 +94,29 @@ final class ReadProcessor {
   /** One read, whose evaluation and barrier run concurrently. */
   private final class Read implements GroupCommitter.Waiter {
     private final Responder<ByteBuf> responder;
-    private final int costBytes;
     private final CompletableFuture<ByteBuf> result;
+    private int costBytes;
 
     Read(Responder<ByteBuf> responder, int costBytes, CompletableFuture<ByteBuf> result) {
-      this.result = result;
       this.responder = responder;
       this.costBytes = costBytes;
+      reservedBytes += costBytes;
+      this.result = result.thenCompose(this::reserveBody);
+    }
+
+    /** Replaces the estimate with the real size, or drops a body for which there is no memory. */
+    private CompletableFuture<ByteBuf> reserveBody(ByteBuf body) {
+      int excessBytes = Math.max(0, body.capacity() - costBytes);
+      if (excessBytes > 0 && reservedBytes - costBytes > 2 * context.config().getMaxQueueBytes()) {
+        body.release();
+        return CompletableFuture.failedFuture(new IOException(OVERLOAD_MESSAGE));
+      }
+      costBytes += excessBytes;
+      reservedBytes += excessBytes;
+      return CompletableFuture.completedFuture(body);
     }
 
     void hold(Range range, long rowMask) {
-      reservedBytes += costBytes;
       if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
         groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
       } else {
@@ -124,8 +139,8 @@ final class ReadProcessor {
         responder.fail(
             Code.INVALID_ARGUMENT,
             MutationView.describeExcess("row", body.readableBytes(), Limits.MAX_ROW_BYTES));
-      } else {
-        responder.respond(body);
+      } else if (!context.responses().trySend(responder, body, body.readableBytes())) {
+        responder.fail(Code.UNAVAILABLE, OVERLOAD_MESSAGE);
       }
     }
 

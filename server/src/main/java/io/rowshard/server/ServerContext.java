@@ -16,4 +16,5 @@ record ServerContext(
     StorageEngine engine,
     CoordinatorClient coordinator,
     IdentityFile identity,
+    ResponseBacklog responses,
     ServerMetrics metrics) {}

@@ -52,6 +52,7 @@ public final class StorageServer {
             StorageEngines.create(config.storage(), loop, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             new IdentityFile(loop, disk),
+            new ResponseBacklog(loop, 2 * config.getMaxQueueBytes()),
             new ServerMetrics(registry));
     MapService mapService = new MapService(context);
     AdminService admin = new AdminService(context, network, registry, incarnation);

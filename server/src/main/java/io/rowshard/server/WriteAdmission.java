@@ -52,12 +52,9 @@ final class WriteAdmission {
     if (clusterFull) {
       return CLUSTER_FULL;
     }
-    ServerConfig config = context.config();
-    if (groups.getUncommittedBytes() > config.getMaxQueueBytes()) {
-      return LOG_BEHIND;
-    }
-    if (flusher.isBehind(range)) {
-      return FLUSH_BEHIND;
+    Refusal backlog = findBacklog(range);
+    if (backlog != null) {
+      return backlog;
     }
     // Refusing a growing fraction of batches slows ingest smoothly, and never stops it.
     if (compactionPressure > 0
@@ -65,10 +62,23 @@ final class WriteAdmission {
       return COMPACTION_BEHIND;
     }
     // A known session is admitted, because its requests acknowledge outcomes and so free memory.
-    if (sessionBytes > config.getMaxSessionBytes()
+    if (sessionBytes > context.config().getMaxSessionBytes()
         && range.getSessions().getHighestSequence(sessionId) == 0) {
       return SESSIONS_FULL;
     }
     return null;
+  }
+
+  /** Returns why the log or the memtables can take no more of {@code range}'s data, or null. */
+  @Nullable Refusal findBacklog(Range range) {
+    if (groups.getUncommittedBytes() > context.config().getMaxQueueBytes()) {
+      return LOG_BEHIND;
+    }
+    return flusher.isBehind(range) ? FLUSH_BEHIND : null;
+  }
+
+  /** Returns why no further outcome can be retained, even for a known session, or null. */
+  @Nullable Refusal findOutcomeRefusal() {
+    return sessionBytes > 2 * context.config().getMaxSessionBytes() ? SESSIONS_FULL : null;
   }
 }

@@ -28,6 +28,9 @@ final class WriteProcessor {
   /** How long a run read may hold back the outcomes of other ranges in the same request. */
   private static final long PARK_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Each load takes heap, so a batch reads ahead for only this much of its encoding. */
+  private static final int MAX_PREFETCHED_BYTES = 256 << 10;
+
   private static final int LOAD_RETRY_MILLIS = 20;
   private static final long MAX_DEADLINE_LEAD_MILLIS = 2 * Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
 
@@ -96,7 +99,7 @@ final class WriteProcessor {
           mutation,
           Refusal.retryAfter(LOAD_RETRY_MILLIS, "the server is overloaded: run reads are behind"));
     } else {
-      new ParkedBatch(call, range, batch, acknowledgedBelow).load();
+      new ParkedBatch(call, range, batch, acknowledgedBelow).start();
     }
   }
 
@@ -118,8 +121,8 @@ final class WriteProcessor {
       }
       boolean duplicate = sequence <= highestSequence;
       Refusal refusal = findRefusal(range, now);
-      if (refusal == null && duplicate) {
-        refusal = answerDuplicate(call, sessions);
+      if (refusal == null) {
+        refusal = duplicate ? answerDuplicate(call, sessions) : findMemoryRefusal(range);
       }
       if (refusal != null) {
         call.refuseRemainder(batch, mutation, refusal);
@@ -152,6 +155,16 @@ final class WriteProcessor {
       return Refusal.failMutation("the row key is outside " + range);
     }
     return null;
+  }
+
+  /** An increment or append retains an outcome, and an append of one byte may log a whole cell. */
+  private @Nullable Refusal findMemoryRefusal(Range range) {
+    if (!mutation.getType().isReadModifyWrite()) {
+      return null;
+    }
+    Refusal backlog =
+        mutation.getType() == MutationType.APPEND ? admission.findBacklog(range) : null;
+    return backlog != null ? backlog : admission.findOutcomeRefusal();
   }
 
   /** Repeats the outcome of the current mutation, or returns a refusal if that is not known. */
@@ -262,13 +275,21 @@ final class WriteProcessor {
       parkedBytes += sizeBytes;
       context.metrics().parkedBatches.increment();
       timeout = context.loop().schedule(PARK_TIMEOUT_NANOS, () -> refuse("a run read is slow"));
+    }
+
+    void start() {
+      load();
       prefetch();
     }
 
     /** Starts the reads of the later mutations, so that a batch waits for about one read. */
     private void prefetch() {
+      if (finished) {
+        return;
+      }
       WriteBatch later = new WriteBatch(batch);
-      for (later.advance(); later.getRemainingBytes() > 0; later.advance()) {
+      int endRemainingBytes = Math.max(0, later.getRemainingBytes() - MAX_PREFETCHED_BYTES);
+      for (later.advance(); later.getRemainingBytes() > endRemainingBytes; later.advance()) {
         if (later.peek(mutation).getType().isReadModifyWrite()
             && mutation.findViolation() == null) {
           // A failure is met again, and reported, when that mutation's turn comes.
@@ -277,7 +298,7 @@ final class WriteProcessor {
       }
     }
 
-    void load() {
+    private void load() {
       CompletableFuture<Void> load = range.getStore().load(batch.peek(mutation));
       Runnable resume = load.isDone() ? () -> context.loop().execute(this::resume) : this::resume;
       context

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
@@ -96,6 +97,39 @@ final class ColumnLookup {
   /** As {@link #offerActive}, for a version from elsewhere. An empty array is no version. */
   boolean offerStored(byte[] version) {
     return version.length > 0 && offer(view.wrap(version, 0, version.length), false);
+  }
+
+  /** Returns a value that is equal for lookups of the same columns, and is never empty. */
+  ByteString encodeColumnNames() {
+    ByteBuilder names = new ByteBuilder().appendInt(columnCount);
+    for (int index = 0; index < columnCount; index++) {
+      Slice name = columns.get(index).name;
+      names.appendShort(name.getLength()).append(name);
+    }
+    return ByteString.copyFrom(names.getArray(), 0, names.getLength());
+  }
+
+  /** Returns a copy of a stored version without the cells that cannot affect this lookup. */
+  byte[] selectUnresolvedCells(byte[] version) {
+    if (version.length == 0) {
+      return version;
+    }
+    ByteBuilder selected = new ByteBuilder().append(version, 0, Version.HEADER_BYTES);
+    int cellOffset = Version.HEADER_BYTES;
+    int index = 0;
+    for (VersionCursor cursor = new VersionCursor().wrap(Slice.of(version)); cursor.next(); ) {
+      while (index < columnCount && columns.get(index).name.compare(cursor.getName()) < 0) {
+        index++;
+      }
+      int endOffset = cursor.getValue().getEndOffset();
+      if (index < columnCount
+          && !columns.get(index).isResolved
+          && columns.get(index).name.compare(cursor.getName()) == 0) {
+        selected.append(version, cellOffset, endOffset - cellOffset);
+      }
+      cellOffset = endOffset;
+    }
+    return selected.toByteArray();
   }
 
   private boolean offer(Slice version, boolean isActive) {

@@ -9,7 +9,6 @@ import io.rowshard.storage.memtable.Memtable;
  * What all stores of an engine share.
  *
  * @param workspace only for use on the event loop
- * @param largeReads runs the gets of large rows, which each take several times the row in heap
  */
 record EngineContext(
     StorageConfig config,
@@ -19,4 +18,4 @@ record EngineContext(
     StorageMetrics metrics,
     ChunkPool chunks,
     Memtable.Workspace workspace,
-    SerialQueue largeReads) {}
+    ReadLimiter reads) {}

@@ -163,6 +163,11 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
+  public int getActiveMaxRowBytes() {
+    return state.active.getMaxRowBytes();
+  }
+
+  @Override
   public long getStoredBytes() {
     return state.getStoredBytes(state.getRuns());
   }

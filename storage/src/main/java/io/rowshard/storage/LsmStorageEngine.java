@@ -39,7 +39,7 @@ final class LsmStorageEngine implements StorageEngine {
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
             new Memtable.Workspace(),
-            new SerialQueue(loop));
+            new ReadLimiter(loop));
     cache = new RunCache(config.cacheBytes());
     evaluator = new MutationEvaluator(context.workspace());
     scheduler = new CompactionScheduler(config, loop);
@@ -78,6 +78,11 @@ final class LsmStorageEngine implements StorageEngine {
   @Override
   public long getMemtableBytes() {
     return context.chunks().getUsedBytes();
+  }
+
+  @Override
+  public long getReadBytes() {
+    return context.reads().getUsedBytes();
   }
 
   @Override

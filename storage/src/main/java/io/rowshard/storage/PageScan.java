@@ -23,6 +23,7 @@ import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,6 +43,7 @@ final class PageScan {
   private static final int ASSUMED_ROW_BYTES = 1 << 10;
 
   private final EventLoop loop;
+  private final ReadLimiter limiter;
   private final int rowLimit;
   private final int byteLimit;
   private final long cutoffMillis;
@@ -61,6 +63,8 @@ final class PageScan {
 
   private int rowCount;
   private long examinedBytes;
+  private long copiedBytes;
+  private boolean isLargeRead;
 
   static CompletableFuture<ByteBuf> start(
       RangeState state, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
@@ -75,8 +79,9 @@ final class PageScan {
             isLess(end, rangeEnd) ? end : rangeEnd,
             Math.max(1, rowLimit),
             Ints.constrainToRange(byteLimit, 1, MAX_PAGE_BYTES));
+    long heldBytes = scan.copiedBytes + scan.page.capacity();
     scan.fetch();
-    return scan.result;
+    return scan.limiter.trackMemory(heldBytes, scan.result);
   }
 
   private static boolean isLess(byte[] left, byte[] right) {
@@ -87,6 +92,7 @@ final class PageScan {
     this.rowLimit = rowLimit;
     this.byteLimit = byteLimit;
     loop = state.engine.loop();
+    limiter = state.engine.reads();
     requestEnd = end;
     Cutoffs cutoffs = state.clock.readCutoffs();
     cutoffMillis = cutoffs.rowMillis();
@@ -102,6 +108,7 @@ final class PageScan {
       MemtableSource source = new MemtableSource(memtable, start, end, state.engine.workspace());
       long shareBytes = (long) (2 * fraction * memtable.getMemoryBytes()) + config.blockBytes();
       end = source.snapshot(rowLimit, (int) Math.min(byteLimit, shareBytes), end);
+      copiedBytes += source.getCopiedBytes();
       sources.add(source);
     }
     snapshotEnd = end;
@@ -137,7 +144,19 @@ final class PageScan {
   }
 
   private void fetch() {
-    loop.observe(cursor.fetch(), unused -> merge(), this::fail);
+    if (isLargeRead || !cursor.isReadingLargeRow()) {
+      loop.observe(cursor.fetch(), unused -> merge(), this::fail);
+      return;
+    }
+    isLargeRead = true;
+    loop.observe(
+        limiter.submitLargeRead(
+            () -> {
+              fetch();
+              return result;
+            }),
+        unused -> {},
+        this::fail);
   }
 
   private void merge() {
@@ -157,8 +176,10 @@ final class PageScan {
   }
 
   private void fail(IOException failure) {
-    page.release();
-    result.completeExceptionally(failure);
+    if (!result.isDone()) {
+      page.release();
+      result.completeExceptionally(failure);
+    }
   }
 
   /** Adds rows until a source needs a fetch. Returns whether the page is complete. */
@@ -167,11 +188,18 @@ final class PageScan {
       return addRows();
     } catch (RpcException oversizedRow) {
       if (rowCount == 0) {
-        throw oversizedRow;
+        throw describeOversizedRow(oversizedRow);
       }
       endPageAfterLastRow(); // The rows before it stay readable.
       return true;
     }
+  }
+
+  /** Names the cursor's row, so that the user can delete it or resume the scan after it. */
+  private RpcException describeOversizedRow(RpcException cause) {
+    String rowKey =
+        HexFormat.of().formatHex(EntryKey.sliceRowKey(cursor.getKey(), rowKeyView).toByteArray());
+    return new RpcException(cause.getCode(), cause.getMessage() + "; its key in hex is " + rowKey);
   }
 
   private boolean addRows() throws IOException {

@@ -82,6 +82,9 @@ public interface RangeStore {
   /** Returns the memory of the memtable that takes writes. */
   long getActiveMemtableBytes();
 
+  /** Returns an upper bound on the size of any one row in the memtable that takes writes. */
+  int getActiveMaxRowBytes();
+
   /** Returns an estimate of the bytes of runs that lie within the range's bounds. */
   long getStoredBytes();
 

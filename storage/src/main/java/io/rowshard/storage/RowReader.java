@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
@@ -30,7 +31,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads single rows of one range, for gets and for increments and appends. */
 final class RowReader {
-  private record RunEntry(Run run, EntryKey key) {}
+  /**
+   * A run's version of a key.
+   *
+   * @param columns empty for the whole version, or else the only columns that were kept
+   */
+  private record RunEntry(Run run, EntryKey key, ByteString columns) {
+    RunEntry(Run run, EntryKey key) {
+      this(run, key, ByteString.EMPTY);
+    }
+  }
+
+  private record LargeLoad(EntryKey key, ByteString columns) {}
 
   /** The runs that may have an entry for one key, newest first. */
   private static final class Candidates {
@@ -58,6 +70,10 @@ final class RowReader {
    */
   private final Map<RunEntry, byte[]> pinned = new HashMap<>();
 
+  /** The loads of large rows in progress, which retries and other clients join. Not iterated. */
+  private final Map<LargeLoad, CompletableFuture<Map<RunEntry, byte[]>>> largeLoads =
+      new HashMap<>();
+
   RowReader(RangeState state) {
     this.state = state;
   }
@@ -76,6 +92,9 @@ final class RowReader {
       byte[] version = pinned.isEmpty() ? null : pinned.get(new RunEntry(run, key));
       if (version == null) {
         version = run.peek(key);
+      }
+      if (version == null && !pinned.isEmpty()) {
+        version = pinned.get(new RunEntry(run, key, lookup.encodeColumnNames()));
       }
       if (version == null) {
         return false;
@@ -128,6 +147,9 @@ final class RowReader {
                   found.put(new RunEntry(run, key), Bytes.EMPTY);
                 }
               }
+              if (candidates.hasLargeEntry) {
+                return joinLargeLoad(candidates.runs, key, lookup).thenAccept(found::putAll);
+              }
               return lookUpInOrder(
                   candidates.runs.iterator(),
                   key,
@@ -136,6 +158,46 @@ final class RowReader {
                     return lookup.offerStored(version);
                   });
             });
+  }
+
+  private CompletableFuture<Map<RunEntry, byte[]>> joinLargeLoad(
+      List<Run> runs, EntryKey key, ColumnLookup lookup) {
+    LargeLoad id = new LargeLoad(key, lookup.encodeColumnNames());
+    CompletableFuture<Map<RunEntry, byte[]>> running = largeLoads.get(id);
+    if (running != null) {
+      return running;
+    }
+    CompletableFuture<Map<RunEntry, byte[]>> load =
+        state
+            .engine
+            .reads()
+            .startLargeLoad(() -> loadColumns(runs, id, lookup))
+            .whenComplete((versions, failure) -> largeLoads.remove(id));
+    if (!load.isDone()) {
+      largeLoads.put(id, load);
+    }
+    return load;
+  }
+
+  /**
+   * Keeps only the cells that {@code lookup} needs, because the whole row may not fit in memory.
+   */
+  private static CompletableFuture<Map<RunEntry, byte[]>> loadColumns(
+      List<Run> runs, LargeLoad id, ColumnLookup lookup) {
+    Map<RunEntry, byte[]> found = new HashMap<>();
+    return lookUpInOrder(
+            runs.iterator(),
+            id.key,
+            (run, version) -> {
+              byte[] selected = lookup.selectUnresolvedCells(version);
+              found.put(new RunEntry(run, id.key, id.columns), selected);
+              long keptBytes = found.values().stream().mapToLong(bytes -> bytes.length).sum();
+              if (keptBytes > Limits.MAX_ROW_BYTES) {
+                throw VersionFold.describeOversizedRow();
+              }
+              return lookup.offerStored(selected);
+            })
+        .thenApply(unused -> found);
   }
 
   private static CompletableFuture<Candidates> findCandidates(List<Run> runs, EntryKey key) {
@@ -178,25 +240,28 @@ final class RowReader {
     Cutoffs cutoffs = state.clock.readCutoffs();
     long cutoffMillis = cutoffs.rowMillis();
     List<Slice> versions = new ArrayList<>();
+    long copiedBytes = 0;
     for (Memtable memtable : state.getMemtables()) {
       byte[] bytes = memtable.read(key, state.engine.workspace());
       if (bytes != null) {
         Slice version = Slice.of(bytes);
         versions.add(version);
+        copiedBytes += bytes.length;
         if (Version.hasFlag(version, Version.HIDES_OLDER)) {
           return encodeRow(versions, cutoffMillis);
         }
       }
     }
-    return findCandidates(RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs), key)
-        .thenCompose(
-            candidates ->
-                candidates.hasLargeEntry
-                    ? state
-                        .engine
-                        .largeReads()
-                        .submit(() -> readLargeRow(versions, candidates.runs, key, cutoffMillis))
-                    : readSmallRow(versions, candidates.runs, key, cutoffMillis));
+    ReadLimiter limiter = state.engine.reads();
+    CompletableFuture<ByteBuf> row =
+        findCandidates(RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs), key)
+            .thenCompose(
+                candidates ->
+                    candidates.hasLargeEntry
+                        ? limiter.submitLargeRead(
+                            () -> readLargeRow(versions, candidates.runs, key, cutoffMillis))
+                        : readSmallRow(versions, candidates.runs, key, cutoffMillis));
+    return limiter.trackMemory(copiedBytes, row);
   }
 
   /** Adds the versions of {@code runs} to {@code versions}, reading them in parallel. */
@@ -265,7 +330,7 @@ final class RowReader {
     }
     int cellsLength = row.getLength() - Version.HEADER_BYTES;
     if (cellsLength > Limits.MAX_ROW_BYTES) {
-      throw VersionFold.describeOversizedRow(cellsLength);
+      throw VersionFold.describeOversizedRow();
     }
     return view.wrap(row.getArray(), row.getOffset() + Version.HEADER_BYTES, cellsLength);
   }

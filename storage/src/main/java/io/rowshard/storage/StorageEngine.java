@@ -27,6 +27,9 @@ public interface StorageEngine {
   /** Returns the memory of all memtables, including those being flushed. */
   long getMemtableBytes();
 
+  /** Returns the memory that gets and scans hold while they wait for runs. */
+  long getReadBytes();
+
   /** Returns 0 while compaction keeps up, rising smoothly to 1, at which writes should stop. */
   double getCompactionPressure();
 

@@ -12,10 +12,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rowshard.protocol.Limits;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -221,5 +223,56 @@ class RangeStoreTest {
     fixture.simulation.await(flush);
     assertThat(fixture.engine.getMemtableBytes()).isZero();
     assertThat(fixture.get("row")).isEqualTo(Map.of("c", "value"));
+  }
+
+  @Test
+  void incrementsRowThatIsTooLargeToRead() {
+    fixture.apply(increment("wide", "n", 5));
+    for (int index = 0; index < 6; index++) {
+      fixture.apply(put("wide", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
+      fixture.flush();
+    }
+    fixture.reopen(1, "", "");
+    List<CompletableFuture<Result>> results =
+        Stream.of("n", "n", "m")
+            .map(column -> fixture.applyAsync(increment("wide", column, 1).encode()))
+            .toList();
+    assertThat(results.stream().map(fixture.simulation::await).map(RangeStoreTest::getValue))
+        .containsExactlyInAnyOrder(6L, 7L, 1L);
+    assertThatThrownBy(fixture::scanAll).hasMessageContaining("its key in hex is 77696465");
+  }
+
+  @Test
+  void limitsConcurrentReadsOfLargeRows() {
+    for (int index = 0; index < 40; index++) {
+      fixture.apply(put("row" + index, "c", "x".repeat(300_000)));
+    }
+    fixture.flush();
+    List<CompletableFuture<?>> scans = new ArrayList<>();
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      scans.add(fixture.scanAsync("row" + index, "", 1, 1 << 20));
+      loads.add(fixture.store.load(append("row" + index, "c", "y").encode()));
+    }
+    assertThat(fixture.engine.getReadBytes()).isPositive();
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scans)
+        .allMatch(CompletableFuture::isDone)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeBetween(1, 8);
+    assertThat(loads).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(38);
+    assertThat(fixture.engine.getReadBytes()).isZero();
+  }
+
+  @Test
+  void boundsRowSizeByItsLiveCells() {
+    for (int index = 0; index < 1_000; index++) {
+      fixture.apply(put("hot", "c", "x".repeat(1_000)));
+    }
+    assertThat(fixture.store.getActiveMaxRowBytes()).isLessThan(10_000);
+    for (int index = 0; index < 1_000; index++) {
+      fixture.apply(put("wide", "c" + index, "x".repeat(1_000)));
+    }
+    assertThat(fixture.store.getActiveMaxRowBytes()).isBetween(1_000_000, 1_100_000);
   }
 }

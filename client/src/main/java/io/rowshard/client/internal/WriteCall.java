@@ -1,6 +1,7 @@
 package io.rowshard.client.internal;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.WriteRequest;
@@ -43,6 +44,10 @@ final class WriteCall {
     this.session = session;
     this.server = server;
     this.sendNanos = sendNanos;
+  }
+
+  boolean hasRoom(long limitBytes) {
+    return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
   }
 
   void addRange(RangeQueue queue) {

@@ -224,8 +224,7 @@ final class WriteSender {
     call.maxDelayMicros = isAwaited(server) ? 0 : context.getServerDelayMicros();
     long limitBytes =
         Math.min(context.tuning().maxRequestBytes(), maxInFlightBytes - server.inFlightBytes);
-    while (!server.readyRanges.isEmpty()
-        && (call.writes.isEmpty() || call.sizeBytes < limitBytes)) {
+    while (!server.readyRanges.isEmpty() && (call.writes.isEmpty() || call.hasRoom(limitBytes))) {
       RangeQueue queue = server.readyRanges.remove();
       if (queue.getHead() == null) {
         resumeRange(queue);
@@ -246,7 +245,7 @@ final class WriteSender {
     long queueTimeNanos = 0;
     int retriedCount = 0;
     PendingWrite write = queue.getHead();
-    while (write != null && (queue.sentCount == 0 || call.sizeBytes < limitBytes)) {
+    while (write != null && (queue.sentCount == 0 || call.hasRoom(limitBytes))) {
       if (write.attemptCount == 0) {
         long ageNanos = call.sendNanos - write.enqueueNanos;
         queueTimeNanos += ageNanos;

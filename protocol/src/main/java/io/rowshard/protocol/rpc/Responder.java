@@ -13,6 +13,9 @@ public final class Responder<R> {
   private final Codec<R> codec;
   private final int callId;
 
+  /** The offset in the connection's stream at which the response ends. */
+  private long endOffset;
+
   Responder(RpcServer.Peer peer, Codec<R> codec, int callId) {
     this.peer = peer;
     this.codec = codec;
@@ -30,6 +33,17 @@ public final class Responder<R> {
   /** Sends {@code response}, which is encoded before this returns. */
   public void respond(R response) {
     peer.send(Frames.OK, callId, codec, response);
+    endOffset = peer.getSentBytes();
+  }
+
+  /** Returns whether a part of the response still waits in this process for the peer to read. */
+  public boolean isResponsePending() {
+    return peer.getSentBytes() - peer.getPendingBytes() < endOffset;
+  }
+
+  /** Returns whether the connection's unread responses take over half of the port's limit. */
+  public boolean isBacklogged() {
+    return peer.isBacklogged();
   }
 
   public void fail(Code code, String message) {

@@ -36,7 +36,10 @@ public final class RpcServer {
   private final long maxPendingBytes;
   private final @Nullable Binding<?, ?>[] bindings = new Binding<?, ?>[256];
 
-  /** A connection is closed when a response would queue behind {@code maxPendingBytes}. */
+  /**
+   * A connection is closed when a response would queue behind {@code maxPendingBytes}, not counting
+   * the one response that crossed that limit.
+   */
   public RpcServer(Network network, long maxPendingBytes) {
     this.network = network;
     this.maxPendingBytes = maxPendingBytes;
@@ -65,6 +68,10 @@ public final class RpcServer {
     private final Connection connection;
     private boolean connected = true;
     private @Nullable Runnable disconnectListener;
+    private long sentBytes;
+
+    /** The size of the last response that was sent within the limit. */
+    private int exemptBytes;
 
     private Peer(Connection connection) {
       this.connection = connection;
@@ -100,6 +107,13 @@ public final class RpcServer {
                 .formatted(method.name(), method.requiredRole(), caller.name(), caller.role()));
         return;
       }
+      if (body.readableBytes() > method.maxRequestBytes()) {
+        responder.fail(
+            Code.INVALID_ARGUMENT,
+            "%s request of %d bytes exceeds the limit of %d bytes"
+                .formatted(method.name(), body.readableBytes(), method.maxRequestBytes()));
+        return;
+      }
       Q request;
       try {
         request = method.requestCodec().decode(body);
@@ -114,11 +128,29 @@ public final class RpcServer {
       if (!connected) {
         return;
       }
-      if (connection.getPendingBytes() > maxPendingBytes) {
-        reject("the peer has not read " + connection.getPendingBytes() + " bytes of responses");
-      } else {
-        connection.send(Frames.encode(network.getAllocator(), tag, callId, codec, body));
+      long pendingBytes = connection.getPendingBytes();
+      if (pendingBytes - exemptBytes > maxPendingBytes) {
+        reject("the peer has not read " + pendingBytes + " bytes of responses");
+        return;
       }
+      ByteBuf frame = Frames.encode(network.getAllocator(), tag, callId, codec, body);
+      if (pendingBytes <= maxPendingBytes) {
+        exemptBytes = frame.readableBytes();
+      }
+      sentBytes += frame.readableBytes();
+      connection.send(frame);
+    }
+
+    boolean isBacklogged() {
+      return getPendingBytes() > maxPendingBytes / 2;
+    }
+
+    long getSentBytes() {
+      return sentBytes;
+    }
+
+    long getPendingBytes() {
+      return connected ? connection.getPendingBytes() : 0;
     }
 
     private void reject(String reason) {

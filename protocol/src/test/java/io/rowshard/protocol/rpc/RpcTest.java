@@ -12,7 +12,9 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,5 +85,27 @@ final class RpcTest {
     simulation.getNetwork().isolate(serverMachine);
     assertThat(awaitFailure(channel.call(ECHO, MESSAGE, TIMEOUT_NANOS)))
         .isEqualTo(Code.UNREACHABLE);
+  }
+
+  @Test
+  void oneResponseAboveThePendingLimitKeepsItsConnection() throws IOException {
+    Method<ByteBuf, ByteBuf> fill =
+        new Method<>(2, "Fill", PeerIdentity.Role.CLIENT, Codec.RAW, Codec.RAW);
+    RpcServer rpc = new RpcServer(server.getNetwork(), 1 << 20);
+    rpc.register(
+        fill,
+        (size, responder) -> responder.respond(Unpooled.wrappedBuffer(new byte[size.readInt()])));
+    rpc.listen(serverMachine.getAddress(2), 1024);
+    RpcChannel fillChannel =
+        new RpcChannel(client, client.getNetwork(), serverMachine.getAddress(2));
+    List<CompletableFuture<Integer>> sizes =
+        Stream.of(20 << 20, 1)
+            .map(
+                size ->
+                    fillChannel
+                        .call(fill, Unpooled.copyInt(size), 10 * TIMEOUT_NANOS)
+                        .thenApply(ByteBuf::readableBytes))
+            .toList();
+    assertThat(sizes.stream().map(simulation::await)).containsExactly(20 << 20, 1);
   }
 }

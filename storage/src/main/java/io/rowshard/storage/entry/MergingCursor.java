@@ -92,6 +92,11 @@ public final class MergingCursor {
     return Status.READY;
   }
 
+  /** Returns whether the next {@link #fetch} reads a large entry. */
+  public boolean isReadingLargeRow() {
+    return fold != null;
+  }
+
   public Slice getKey() {
     return consumed.get(0).key;
   }

@@ -1,7 +1,6 @@
 package io.rowshard.storage.entry;
 
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.rpc.RpcException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +30,17 @@ public final class VersionFold {
   public void add(Slice version) throws RpcException {
     isComplete = Version.hasFlag(version, Version.HIDES_OLDER);
     List<Slice> versions = merged == null ? List.of(version) : List.of(merged, version);
-    merged = new VersionMerger().merge(versions, VersionMerger.Mode.PARTIAL, cutoffMillis);
-    if (merged != null && versions.size() > 1 && merged.getLength() > MAX_VERSION_BYTES) {
-      throw describeOversizedRow(merged.getLength());
+    int maxBytes = merged == null ? Integer.MAX_VALUE : MAX_VERSION_BYTES;
+    merged = new VersionMerger(maxBytes).merge(versions, VersionMerger.Mode.PARTIAL, cutoffMillis);
+    if (merged != null && merged.getLength() > maxBytes) {
+      throw describeOversizedRow();
     }
   }
 
-  public static RpcException describeOversizedRow(int byteCount) {
+  public static RpcException describeOversizedRow() {
     return new RpcException(
         RpcException.Code.INVALID_ARGUMENT,
-        MutationView.describeExcess("row", byteCount, Limits.MAX_ROW_BYTES));
+        "the row exceeds the limit of " + Limits.MAX_ROW_BYTES + " bytes");
   }
 
   /** Returns whether older versions are hidden, and so need not be read. */

@@ -26,6 +26,16 @@ public final class VersionMerger {
 
   private final ByteBuilder output = new ByteBuilder();
   private final Slice result = new Slice();
+  private final int maxBytes;
+
+  public VersionMerger() {
+    this(Integer.MAX_VALUE);
+  }
+
+  /** Creates a merger for one use, whose result is incomplete if it exceeds {@code maxBytes}. */
+  VersionMerger(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /**
    * Returns the merged version, which is valid until the next call and may be one of the inputs, or
@@ -57,7 +67,7 @@ public final class VersionMerger {
     long timestampMillis = Version.getTimestampMillis(versions.get(0));
     int flags = openCursors(versions) & ~Version.HAS_CELL_FLAGS;
     Version.appendHeader(output.clear(), 0, timestampMillis);
-    while (!cursors.isEmpty()) {
+    while (!cursors.isEmpty() && output.getLength() <= maxBytes) {
       findLeastColumn();
       VersionCursor cell = column.get(0);
       boolean isDropped =

@@ -67,12 +67,14 @@ public final class Memtable {
   private final Arena arena;
   private final KeyTable keys = new KeyTable();
 
-  /** Both indexed by key ID. */
+  /** All indexed by key ID. */
   private final LongArrayList headAddresses = new LongArrayList();
 
   private final IntArrayList writeCounts = new IntArrayList();
+  private final IntArrayList chainBytes = new IntArrayList();
 
   private long memoryBytes;
+  private int maxChainBytes;
   private long newestTimestampMillis;
 
   public Memtable(ChunkPool pool) {
@@ -82,6 +84,11 @@ public final class Memtable {
 
   public long getMemoryBytes() {
     return memoryBytes;
+  }
+
+  /** Returns an upper bound on the size of any one key's merged versions. */
+  public int getMaxRowBytes() {
+    return maxChainBytes;
   }
 
   public long getNewestTimestampMillis() {
@@ -97,7 +104,11 @@ public final class Memtable {
     if (id == headAddresses.size()) {
       headAddresses.add(NO_ADDRESS);
       writeCounts.add(0);
+      chainBytes.add(0);
     }
+    int olderBytes = Version.hasFlag(version, Version.HIDES_OLDER) ? 0 : chainBytes.getInt(id);
+    chainBytes.set(id, olderBytes + version.getLength());
+    maxChainBytes = Math.max(maxChainBytes, chainBytes.getInt(id));
     setHead(id, version, headAddresses.getLong(id), workspace);
     int writeCount = writeCounts.getInt(id) + 1;
     writeCounts.set(id, writeCount % WRITES_PER_MERGE);
@@ -108,7 +119,7 @@ public final class Memtable {
     setMemoryBytes(
         arena.getCapacity()
             + keys.getHeapBytes()
-            + (long) (Long.BYTES + Integer.BYTES) * headAddresses.elements().length);
+            + (long) (Long.BYTES + 2 * Integer.BYTES) * headAddresses.elements().length);
   }
 
   private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {
@@ -161,7 +172,9 @@ public final class Memtable {
       copyVersion(address, workspace);
     }
     if (workspace.versions.size() > 1) {
-      setHead(id, workspace.mergeVersions(), address, workspace);
+      Slice merged = workspace.mergeVersions();
+      chainBytes.set(id, chainBytes.getInt(id) - workspace.copies.getLength() + merged.getLength());
+      setHead(id, merged, address, workspace);
     }
   }
 

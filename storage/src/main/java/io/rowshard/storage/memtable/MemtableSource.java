@@ -42,6 +42,11 @@ public final class MemtableSource implements EntrySource {
     return isCut ? key.toByteArray() : endKey;
   }
 
+  /** Returns the size of the entries that are copied now. */
+  public int getCopiedBytes() {
+    return batch.getLength();
+  }
+
   private void copyBatch(int entryLimit, int byteLimit) {
     batch.clear();
     for (int count = 0;

@@ -1,0 +1,68 @@
+package io.rowshard.storage;
+
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the memory of an engine's reads in progress. Reading a large entry takes several times its
+ * size, which is not known in advance, so few such reads run at once.
+ */
+final class ReadLimiter {
+  private static final int MAX_QUEUED_READ_COUNT = 32;
+  private static final int MAX_LOAD_COUNT = 2;
+
+  private final EventLoop loop;
+  private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
+  private int queuedReadCount;
+  private int loadCount;
+  private long usedBytes;
+
+  ReadLimiter(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Counts {@code byteCount} bytes as used until {@code read} completes. */
+  <T> CompletableFuture<T> trackMemory(long byteCount, CompletableFuture<T> read) {
+    if (byteCount == 0 || read.isDone()) {
+      return read;
+    }
+    usedBytes += byteCount;
+    return read.whenComplete((value, failure) -> usedBytes -= byteCount);
+  }
+
+  /** Runs a get or scan of a large row after the earlier ones, or fails if too many wait. */
+  <T> CompletableFuture<T> submitLargeRead(Supplier<CompletableFuture<T>> read) {
+    if (queuedReadCount == MAX_QUEUED_READ_COUNT) {
+      return refuse(queuedReadCount);
+    }
+    queuedReadCount++;
+    CompletableFuture<T> result =
+        lastRead
+            .thenComposeAsync(unused -> read.get(), loop)
+            .whenComplete((value, failure) -> queuedReadCount--);
+    lastRead = result.handle((value, failure) -> true);
+    return result;
+  }
+
+  /**
+   * Starts a mutation's load of a large row, or fails if too many run. Its batch cannot wait long.
+   */
+  <T> CompletableFuture<T> startLargeLoad(Supplier<CompletableFuture<T>> load) {
+    if (loadCount == MAX_LOAD_COUNT) {
+      return refuse(loadCount);
+    }
+    loadCount++;
+    return load.get().whenComplete((value, failure) -> loadCount--);
+  }
+
+  private static <T> CompletableFuture<T> refuse(int readCount) {
+    return CompletableFuture.failedFuture(
+        new IOException("the server is overloaded: " + readCount + " large rows are being read"));
+  }
+}
