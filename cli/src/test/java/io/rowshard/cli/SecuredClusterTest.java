@@ -180,7 +180,10 @@ final class SecuredClusterTest {
     try (RowshardClient admin = connect("admin");
         RowshardClient client = connect("client")) {
       admin.admin().createTable("granted", List.of());
-      assertThatThrownBy(client.write(put)::join).hasMessageContaining("has no write grant");
+      admin.admin().grant("granted", "other", Set.of(Permission.READ));
+      assertThatThrownBy(client.write(put)::join).hasMessageContaining("has no grant");
+      assertThat(findErrorCode(() -> client.admin().listRanges("granted")))
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
       assertThatThrownBy(client::flush).isInstanceOf(RowshardException.class);
       assertThat(
               findErrorCode(
@@ -189,6 +192,10 @@ final class SecuredClusterTest {
 
       admin.admin().grant("granted", "client", Set.of(Permission.WRITE));
       client.write(put).join();
+      assertThat(client.admin().listTables())
+          .filteredOn(table -> table.name().equals("granted"))
+          .singleElement()
+          .satisfies(table -> assertThat(table.grants()).containsOnlyKeys("client"));
       assertThat(findErrorCode(() -> client.get("granted", ROW_KEY)))
           .isEqualTo(ErrorCode.PERMISSION_DENIED);
       assertThat(

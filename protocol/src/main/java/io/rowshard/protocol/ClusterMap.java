@@ -51,6 +51,11 @@ public final class ClusterMap {
     return tables.get(tableId);
   }
 
+  /** Returns every table, including dropped ones, in no particular order. */
+  public Collection<TableInfo> getTables() {
+    return Collections.unmodifiableCollection(tables.values());
+  }
+
   /** Applies a complete update, or the merge of an update's pages, that starts at this version. */
   public void apply(MapUpdate update) {
     for (ServerInfo server : update.getServersList()) {

@@ -1,6 +1,7 @@
 package io.rowshard.server;
 
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.runtime.PeerIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,37 @@ final class Grants {
     return findDenial(caller, table, table.getOptions().getWritersList(), "write");
   }
 
+  /** Returns whether {@code caller} may see the table's routes, whose start keys are row keys. */
+  static boolean canLocate(PeerIdentity caller, TableInfo table) {
+    return isGranted(caller, table.getOptions().getReadersList())
+        || isGranted(caller, table.getOptions().getWritersList());
+  }
+
+  /** Returns {@code table} without the grants that {@code caller} may not see: those of others. */
+  static TableInfo redactGrants(PeerIdentity caller, TableInfo table) {
+    if (caller.role().includes(PeerIdentity.Role.ADMIN)) {
+      return table;
+    }
+    TableOptions options = table.getOptions();
+    return table.toBuilder()
+        .setOptions(
+            options.toBuilder()
+                .clearReaders()
+                .addAllReaders(
+                    options.getReadersList().stream().filter(caller.name()::equals).toList())
+                .clearWriters()
+                .addAllWriters(
+                    options.getWritersList().stream().filter(caller.name()::equals).toList()))
+        .build();
+  }
+
+  private static boolean isGranted(PeerIdentity caller, List<String> grantees) {
+    return caller.role().includes(PeerIdentity.Role.ADMIN) || grantees.contains(caller.name());
+  }
+
   private static @Nullable String findDenial(
       PeerIdentity caller, TableInfo table, List<String> grantees, String access) {
-    if (caller.role().includes(PeerIdentity.Role.ADMIN) || grantees.contains(caller.name())) {
+    if (isGranted(caller, grantees)) {
       return null;
     }
     return "certificate '%s' has no %s grant on table '%s'"

@@ -74,16 +74,19 @@ final class LocationCache {
    * or, if all those tables are cached, at most {@link #getOldestVersion}. The update's version
    * must be at least {@link #getVersion}.
    *
+   * @param deniedTables those of {@code tableNames} whose routes the answer lacks
    * @return whether a location may have changed
    */
-  boolean apply(List<String> tableNames, MapUpdate update) {
+  boolean apply(List<String> tableNames, Set<String> deniedTables, MapUpdate update) {
     boolean isChanged = update.getVersion() > getOldestVersion();
     applyServers(update.getServersList());
     applyTables(update.getTablesList());
     version = update.getVersion();
     for (String name : tableNames) {
       TableInfo table = tables.get(name);
-      if (table != null) {
+      if (deniedTables.contains(name)) {
+        isChanged |= routesByTable.remove(name) != null;
+      } else if (table != null) {
         applyRoutes(table, update);
       }
     }

@@ -14,6 +14,7 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +45,17 @@ final class Locator {
       long deadlineNanos,
       CompletableFuture<Void> future) {}
 
-  /** One request and the further pages of its answer. */
+  /**
+   * One request and the further pages of its answer.
+   *
+   * @param deniedTables those whose routes a page left out, because this client has no grant
+   */
   private record Fetch(
-      RpcChannel channel, GetMapRequest request, long startNanos, MapUpdate.Builder pages) {
+      RpcChannel channel,
+      GetMapRequest request,
+      long startNanos,
+      MapUpdate.Builder pages,
+      Set<String> deniedTables) {
     boolean isLongPoll() {
       return request.getWaitMillis() > 0;
     }
@@ -185,7 +194,13 @@ final class Locator {
     }
     RpcChannel channel = channels.chooseChannel(lastSource);
     lastSource = channel.getAddress();
-    fetch = new Fetch(channel, request.build(), context.getNowNanos(), MapUpdate.newBuilder());
+    fetch =
+        new Fetch(
+            channel,
+            request.build(),
+            context.getNowNanos(),
+            MapUpdate.newBuilder(),
+            new HashSet<>(0));
     requestPage(fetch, fetch.request());
   }
 
@@ -240,6 +255,7 @@ final class Locator {
   private void handlePage(Fetch current, GetMapResponse response) {
     MapUpdate page = response.getMap();
     current.pages().mergeFrom(page);
+    current.deniedTables().addAll(response.getDeniedTableNamesList());
     if (!page.getComplete()) {
       requestPage(
           current,
@@ -253,7 +269,11 @@ final class Locator {
     // A server that has just started, or lost the coordinators, may be behind this client.
     boolean isCurrent = page.getVersion() > 0 && page.getVersion() >= cache.getVersion();
     boolean isChanged =
-        isCurrent && cache.apply(current.request().getTableNamesList(), current.pages().build());
+        isCurrent
+            && cache.apply(
+                current.request().getTableNamesList(),
+                current.deniedTables(),
+                current.pages().build());
     wasLastPollEmpty = current.isLongPoll() && !isChanged;
     sampleClock(current, response.getWallClockMillis());
     if (isChanged) {
@@ -295,6 +315,15 @@ final class Locator {
         || (cache.getRoutes(table) != null
             && current.request().getTableNamesList().contains(table))) {
       waiter.future().complete(null);
+      return true;
+    }
+    if (current.deniedTables().contains(table)) {
+      waiter
+          .future()
+          .completeExceptionally(
+              new RpcException(
+                  Code.PERMISSION_DENIED,
+                  "this client's certificate has no grant on table '" + table + "'"));
       return true;
     }
     if (cache.getTable(table) == null && freshnessNanos >= context.tuning().tableGraceNanos()) {

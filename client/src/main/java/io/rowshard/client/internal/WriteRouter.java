@@ -116,7 +116,10 @@ final class WriteRouter {
     for (PendingWrite write = queue.getHead(), next; write != null; write = next) {
       next = write.nextInRange;
       if (write.unansweredCount > 0 || write.resolveTarget != null) {
-        ledger.fail(write, ErrorCode.TABLE_NOT_FOUND, "the table was dropped");
+        ledger.fail(
+            write,
+            ErrorCode.TABLE_NOT_FOUND,
+            "the table was dropped, or this client lost its last grant on it");
       }
     }
     List.copyOf(queue.getUnknownWrites()).forEach(queue::removeUnknownWrite);
