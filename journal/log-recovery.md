@@ -1,0 +1,44 @@
+# Reading a dead server's log
+
+Each new owner fences the log and fetches only its own ranges' records, so no recovery waits for another.
+The risk is that a segment is read and sent once for each owner. The budget was about 300 ms for 256 MiB.
+
+## Design
+
+All three replicas are asked at once, and only one that has answered is read, so a dead replica costs no
+timeout. All owners prefer the same holder for a segment. It reads the file once, keeps it for 3 s and
+filters it for each of them.
+
+## Measurements
+
+`LogBenchmark recovery`, 256 MiB in uncompressed 16 MiB segments, all servers in one process with one
+disk. The machine was shared, at a load average of 35 to 63. Three alternating runs each; a run has one cold
+round and two warm ones.
+
+| New owners | Holder's filter | Cold: ms / CPU s | Warm: ms / CPU s |
+|---|---|---|---|
+| 5 | Walks the records | 604-1,705 / 4.5-8.1 | 285-505 / 1.5-2.9 |
+| 5 | Uses an index of range IDs | 1,126-2,873 / 8.0-9.8 | 359-694 / 1.2-2.7 |
+| 32 | Walks the records | 1,239-3,075 / 11-20 | 361-1,059 / 2.8-6.5 |
+| 32 | Uses an index of range IDs | 1,017-3,012 / 12-14 | 266-2,183 / 2.1-10 |
+
+The budget was met only in the best warm rounds, and a real recovery is cold. We guessed that filtering
+dominated, since every owner walks every record on the holder's event loop. The index showed no gain
+beyond the noise. It stays because it moves that walk to the thread that loads the file. A profile of
+three rounds with 5 owners put filtering with its copy at 14%, and page faults on fresh memory at 23%.
+In a real server, the C2 compiler took 66% of all CPU in the 1.5 s after a peer was killed.
+
+Cold rounds usually read every segment from two disks. A fixed 30 ms wait for the preferred holder and a
+hedge after 400 ms both expired while the code was still being compiled. The wait now counts from the
+other holders' answers, and the hedge is 800 ms. Some second reads remain under load.
+
+## A damaged replica that is still running
+
+A running replica is authoritative, but its file may be corrupt, and then no replica may be able to serve
+the length that it reported.
+
+1. The first version let it fall back to its valid prefix as a lower bound. A test with all three replicas
+   damaged showed that this silently shortened a log whose true length was known.
+2. Treating it as no answer was safe, but the cluster simulation found that one empty, one damaged and one
+   intact restarted replica then blocked recovery forever.
+3. It now counts as an answer without a file, like an empty disk.
