@@ -35,7 +35,10 @@ final class SegmentRecovery {
   /** What one server needs from a log: matching records above {@code baseLsn}. */
   record Selection(int ownerServerId, long baseLsn, List<RecordFilter> filters) {}
 
-  /** The selected records of the groups {@code firstLsn} to {@code lastLsn}, in order. */
+  /**
+   * The selected records of the groups {@code firstLsn} to {@code lastLsn}, in order. The receiver
+   * owns the list.
+   */
   record Result(long firstLsn, long lastLsn, List<ReplayPage.Group> groups) {}
 
   private static final class Holder {
@@ -143,7 +146,7 @@ final class SegmentRecovery {
     long nowNanos = context.getNowNanos();
     Optional<FenceResponse> extent = decideExtent(nowNanos);
     if (extent.isPresent() && !hasSelectedGroups(extent.get())) {
-      complete(extent.get(), List.of());
+      complete(extent.get(), new ArrayList<>());
       return;
     }
     long idleNanos = nowNanos - lastProgressNanos;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.Disk;
+import io.rowshard.segment.SegmentService.ReplayFilter;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedDisk.Snapshot;
@@ -50,6 +51,18 @@ class LogRecoveryTest {
 
     largeLog.assertRecoverable(large.getServer(2));
     assertThat(large.sumCounter("recovery.loads")).isEqualTo(1);
+  }
+
+  @Test
+  void returnsOneBufferForEachSegmentOfARange() {
+    log.commitGroups(39);
+
+    List<ReplayFilter> filters =
+        List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0), new ReplayFilter(99, 1, 0));
+
+    assertThat(simulation.await(newOwner.service.recover(log.close(), filters)))
+        .extracting(List::size)
+        .containsExactly(3, 0);
   }
 
   @Test

@@ -156,7 +156,7 @@ final class TestLog implements ReplicatedLog.Listener {
     return server
         .service
         .recover(close(), List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)))
-        .thenApply(records -> records.get(0).stream().map(TestLog::verifyRecord).toList());
+        .thenApply(ranges -> verifyRecords(ranges.get(0)));
   }
 
   /** Checks that a recovery returns consecutive groups, and among them every committed one. */
@@ -192,8 +192,18 @@ final class TestLog implements ReplicatedLog.Listener {
     LogRecords.end(group, offset);
   }
 
+  private static List<Long> verifyRecords(List<ByteBuf> buffers) {
+    List<Long> lsns = new ArrayList<>();
+    for (ByteBuf records : buffers) {
+      while (records.isReadable()) {
+        lsns.add(
+            verifyRecord(records.readSlice(LogRecords.getLength(records, records.readerIndex()))));
+      }
+    }
+    return lsns;
+  }
+
   private static long verifyRecord(ByteBuf record) {
-    assertThat(LogRecords.getLength(record, 0)).isEqualTo(record.readableBytes());
     assertThat(LogRecords.getRangeId(record, 0)).isEqualTo(RANGE_ID);
     assertThat(LogRecords.getEpoch(record, 0)).isEqualTo(EPOCH);
     ByteBuf body = record.slice().skipBytes(LogRecords.HEADER_BYTES);
