@@ -343,6 +343,7 @@ final class FaultInjector {
     scheduleRepair(duration, () -> frameFaults.remove(source));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void readAndCrash(Node server) {
     recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
     listClients(Role.READER).forEach(reader -> reader.issueRequests(READ_BURST_SIZE));

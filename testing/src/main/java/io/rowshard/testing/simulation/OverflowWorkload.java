@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
@@ -41,7 +42,7 @@ final class OverflowWorkload {
     this.counts = counts;
   }
 
-  /** The counter overflows at 2 and at -3 times the step. */
+  /** Adds or subtracts 2^62, of which the counter can hold from -2 to 1. */
   @SuppressWarnings("FutureReturnValueIgnored") // A write that has no outcome stays UNKNOWN.
   void issueIncrement(ClientCore client) {
     Write write = new Write((choices.isChosen(0.6) ? 1L : -1L) << 62);
@@ -53,7 +54,7 @@ final class OverflowWorkload {
         .thenApply(saved -> WriteStatus.SAVED)
         .exceptionallyCompose(
             wrapper -> {
-              WriteException failure = (WriteException) wrapper.getCause();
+              WriteException failure = (WriteException) requireNonNull(wrapper.getCause());
               if (failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 counts.increment("history.writes.overflowed");
               }

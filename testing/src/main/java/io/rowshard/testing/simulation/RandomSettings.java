@@ -51,7 +51,7 @@ final class RandomSettings {
         .groupIntervalNanos(choices.chooseNanos(1, 30))
         .maxLogBytes(choices.chooseLong(8 << 10, 256 << 10))
         .splitBytes(choices.chooseLong(24 << 10, 1 << 20))
-        .splitRowsPerSecond(choices.chooseLong(10, 1_000))
+        .splitRowsPerSecond(choices.chooseInt(10, 1_000))
         .tickNanos(choices.chooseNanos(100, 250))
         .commitIntervalNanos(choices.chooseNanos(20, 1_000))
         .garbageScanIntervalNanos(choices.chooseNanos(500, 10_000))

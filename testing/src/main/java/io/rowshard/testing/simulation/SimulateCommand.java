@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.base.Throwables;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** Runs a range of seeds on a pool of threads. Exits with 1 if any seed fails. */
 @Command(
@@ -69,6 +73,10 @@ public final class SimulateCommand implements Callable<Integer> {
   @SuppressWarnings("UnusedVariable") // Read by picocli.
   private boolean isHelpRequested;
 
+  @Spec
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  private CommandSpec spec;
+
   private final PrintStream out = System.out;
   private final Counts totals = new Counts();
   private final Counts reachingSeedCounts = new Counts();
@@ -81,6 +89,11 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    if (seedCount < 1 || threadCount < 1) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--count=%d and --threads=%d must be at least 1".formatted(seedCount, threadCount));
+    }
     configureLogging(isTracing);
     SeedRunner runner = bug == null ? ClusterSimulation::runSeed : BugClassLoader.createRunner(bug);
     long startNanos = System.nanoTime();
@@ -129,7 +142,7 @@ public final class SimulateCommand implements Callable<Integer> {
       running.result.get(SEED_TIMEOUT_MINUTES, MINUTES).counts().forEach(this::addCount);
     } catch (ExecutionException e) {
       failedCount++;
-      String details = Throwables.getStackTraceAsString(e.getCause());
+      String details = Throwables.getStackTraceAsString(requireNonNull(e.getCause()));
       out.printf(
           "FAILED seed=%d %s%n",
           running.seed, seedCount == 1 ? details : details.lines().findFirst().orElse(""));
