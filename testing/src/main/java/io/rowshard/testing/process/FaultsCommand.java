@@ -57,6 +57,7 @@ final class FaultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CheckCommand.checkPositive("--rate", requestsPerSecond);
     List<FaultScenario> failedScenarios = new ArrayList<>();
     for (FaultScenario scenario :
         scenarios.isEmpty() ? List.of(FaultScenario.values()) : scenarios) {

@@ -47,6 +47,9 @@ final class HistoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    CheckCommand.checkPositive("--rate", requestsPerSecond);
+    CheckCommand.checkPositive("--clients", clientCount);
+    CheckCommand.checkPositive("--ranges", rangeCount);
     String prefix = "history-" + System.currentTimeMillis();
     WorkloadConfig config = new WorkloadConfig(List.of(prefix + "-a", prefix + "-b"), 2_048, 1_024);
     try (RowshardClient client = RowshardClient.connect(bootstrapServers)) {
