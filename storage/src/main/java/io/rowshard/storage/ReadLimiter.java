@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * Bounds the memory of an engine's reads in progress. Reading a large entry takes several times its
- * size, which is not known in advance, so few such reads run at once.
+ * size, which is not known in advance, so one such read runs at a time.
  */
 final class ReadLimiter {
   private static final int MAX_QUEUED_READ_COUNT = 32;
@@ -36,29 +36,31 @@ final class ReadLimiter {
     return read.whenComplete((value, failure) -> usedBytes -= byteCount);
   }
 
-  /** Runs a get or scan of a large row after the earlier ones, or fails if too many wait. */
+  /** Runs a get or scan of a large row after the earlier reads, or fails if too many wait. */
   <T> CompletableFuture<T> submitLargeRead(Supplier<CompletableFuture<T>> read) {
     if (queuedReadCount == MAX_QUEUED_READ_COUNT) {
       return refuse(queuedReadCount);
     }
     queuedReadCount++;
-    CompletableFuture<T> result =
-        lastRead
-            .thenComposeAsync(unused -> read.get(), loop)
-            .whenComplete((value, failure) -> queuedReadCount--);
-    lastRead = result.handle((value, failure) -> true);
-    return result;
+    return enqueue(read).whenComplete((value, failure) -> queuedReadCount--);
   }
 
   /**
-   * Starts a mutation's load of a large row, or fails if too many run. Its batch cannot wait long.
+   * As {@link #submitLargeRead}, for a mutation. Few may wait, because a batch cannot wait long.
    */
-  <T> CompletableFuture<T> startLargeLoad(Supplier<CompletableFuture<T>> load) {
+  <T> CompletableFuture<T> submitLargeLoad(Supplier<CompletableFuture<T>> load) {
     if (loadCount == MAX_LOAD_COUNT) {
       return refuse(loadCount);
     }
     loadCount++;
-    return load.get().whenComplete((value, failure) -> loadCount--);
+    return enqueue(load).whenComplete((value, failure) -> loadCount--);
+  }
+
+  /** Runs {@code read} after the earlier ones. The caller bounds how many it has waiting. */
+  <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> read) {
+    CompletableFuture<T> result = lastRead.thenComposeAsync(unused -> read.get(), loop);
+    lastRead = result.handle((value, failure) -> true);
+    return result;
   }
 
   private static <T> CompletableFuture<T> refuse(int readCount) {

@@ -171,7 +171,7 @@ final class RowReader {
         state
             .engine
             .reads()
-            .startLargeLoad(() -> loadColumns(runs, id, lookup))
+            .submitLargeLoad(() -> loadColumns(runs, id, lookup))
             .whenComplete((versions, failure) -> largeLoads.remove(id));
     if (!load.isDone()) {
       largeLoads.put(id, load);

@@ -58,7 +58,7 @@ final class RunWriteJob {
   private final RunBuilder builder;
   private final Consumer<Run> onSuccess;
   private final Consumer<IOException> onFailure;
-  private final VersionMerger merger = new VersionMerger();
+
   private final Slice rowKeyView = new Slice();
 
   private byte[] checkpoint = {};
@@ -66,6 +66,15 @@ final class RunWriteJob {
   private @Nullable MergingCursor cursor;
   private RunFiles.@Nullable Writer writer;
   private boolean isCancelled;
+  private VersionMerger merger = new VersionMerger();
+
+  /** While this job holds the engine's turn for large rows: completing this ends the turn. */
+  private @Nullable CompletableFuture<Void> largeRowTurn;
+
+  private long turnRowCount;
+
+  /** The I/O during turns, whose delay is taken between them. */
+  private long undelayedBytes;
 
   /**
    * Exactly one of the callbacks runs, after the last use of the sources.
@@ -129,8 +138,16 @@ final class RunWriteJob {
   }
 
   private void performIo(Step step) {
+    boolean isLargeRow = cursor != null && cursor.isReadingLargeRow();
+    if (!isLargeRow || requireNonNull(cursor).getLargeRowCount() != turnRowCount) {
+      endLargeRowTurn();
+    }
     if (step == Step.NEEDS_FETCH) {
-      continueWith(requireNonNull(cursor).fetch(), this::submitStepAfterDelay);
+      if (isLargeRow && largeRowTurn == null) {
+        loop.schedule(plan.getDelayNanos(takeUndelayedBytes()), this::awaitLargeRowTurn);
+      } else {
+        fetch();
+      }
       return;
     }
     if (writer == null) {
@@ -145,8 +162,43 @@ final class RunWriteJob {
     }
   }
 
+  private void fetch() {
+    continueWith(requireNonNull(cursor).fetch(), this::submitStepAfterDelay);
+  }
+
+  private void awaitLargeRowTurn() {
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    largeRowTurn = turn;
+    turnRowCount = requireNonNull(cursor).getLargeRowCount();
+    loop.observe(
+        state
+            .engine
+            .reads()
+            .enqueue(
+                () -> {
+                  fetch();
+                  return turn;
+                }),
+        ended -> {});
+  }
+
+  private void endLargeRowTurn() {
+    if (largeRowTurn != null) {
+      merger = new VersionMerger(); // The old one holds a copy of the row.
+      largeRowTurn.complete(null);
+      largeRowTurn = null;
+    }
+  }
+
+  private long takeUndelayedBytes() {
+    long byteCount = undelayedBytes;
+    undelayedBytes = 0;
+    return byteCount;
+  }
+
   private void submitStepAfterDelay(int byteCount) {
-    long delayNanos = plan.getDelayNanos(byteCount);
+    undelayedBytes += byteCount;
+    long delayNanos = largeRowTurn == null ? plan.getDelayNanos(takeUndelayedBytes()) : 0;
     if (delayNanos == 0) {
       submitStep();
     } else {
@@ -210,6 +262,7 @@ final class RunWriteJob {
   }
 
   private void fail(IOException failure) {
+    endLargeRowTurn();
     builder.takeChunk().release();
     if (writer != null) {
       writer.close();

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 
 /** Run files in a map, with random latency and optional failures. */
 final class InMemoryRunFiles implements RunFiles {
+  private static final int LARGE_READ_BYTES = 256 << 10;
+
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
   double failureProbability;
@@ -25,10 +27,12 @@ final class InMemoryRunFiles implements RunFiles {
   int openWriterCount;
   long readCount;
   long readBytes;
+  int maxConcurrentLargeReadCount;
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
   private long lastFileId;
+  private int largeReadCount;
 
   InMemoryRunFiles(EventLoop loop, ByteBufAllocator allocator) {
     this.loop = loop;
@@ -83,11 +87,15 @@ final class InMemoryRunFiles implements RunFiles {
       FileInfo file, long offset, int length, Priority priority) {
     readCount++;
     readBytes += length;
+    int weight = length >= LARGE_READ_BYTES ? 1 : 0;
+    largeReadCount += weight;
+    maxConcurrentLargeReadCount = Math.max(maxConcurrentLargeReadCount, largeReadCount);
     return completeLater(
-        () ->
-            allocator
-                .buffer(length)
-                .writeBytes(contents.get(file.getFileId()), (int) offset, length));
+            () ->
+                allocator
+                    .buffer(length)
+                    .writeBytes(contents.get(file.getFileId()), (int) offset, length))
+        .whenComplete((bytes, failure) -> largeReadCount -= weight);
   }
 
   @Override

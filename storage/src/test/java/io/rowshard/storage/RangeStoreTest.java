@@ -275,4 +275,39 @@ class RangeStoreTest {
     }
     assertThat(fixture.store.getActiveMaxRowBytes()).isBetween(1_000_000, 1_100_000);
   }
+
+  @Test
+  void readsOneLargeRowAtATime() {
+    byte[] value = new byte[300_000];
+    new Random(1).nextBytes(value);
+    for (int index = 0; index < 10; index++) {
+      fixture.apply(put("row" + index % 3, "c" + index, toText(value)));
+      fixture.flush();
+    }
+    fixture.files.maxConcurrentLargeReadCount = 0;
+    List<CompletableFuture<?>> operations =
+        List.of(
+            fixture.store.awaitCompactions(),
+            fixture.getAsync("row0"),
+            fixture.scanAsync("row1", "", 1, 1 << 20),
+            fixture.applyAsync(increment("row2", "n", 1).encode()));
+    operations.forEach(fixture.simulation::await);
+    assertThat(fixture.store.getRuns()).hasSize(1);
+    assertThat(fixture.files.maxConcurrentLargeReadCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsDirectorySmallForLongKeys() {
+    Random random = new Random(1);
+    for (int index = 0; index < 2_000; index++) {
+      byte[] key = new byte[Limits.MAX_ROW_KEY_BYTES];
+      random.nextBytes(key);
+      fixture.apply(put(toText(key), "c", "value"));
+    }
+    fixture.flush();
+    fixture.reopen(1, "", "");
+    fixture.files.readBytes = 0;
+    assertThat(fixture.get("\0")).as("a key that only the directory rules out").isEmpty();
+    assertThat(fixture.files.readBytes).isBetween(1L, fixture.store.getStoredBytes() / 200);
+  }
 }

@@ -35,6 +35,7 @@ public final class MergingCursor {
   private @Nullable VersionFold fold;
 
   private int foldIndex;
+  private long largeRowCount;
 
   /** Merges {@code sources}, which are newest first. Cells below the cutoff may be dropped. */
   public MergingCursor(List<EntrySource> sources, long cutoffMillis) {
@@ -76,6 +77,7 @@ public final class MergingCursor {
     }
     fold = new VersionFold(cutoffMillis);
     foldIndex = 0;
+    largeRowCount++;
     return continueFold(fold);
   }
 
@@ -95,6 +97,11 @@ public final class MergingCursor {
   /** Returns whether the next {@link #fetch} reads a large entry. */
   public boolean isReadingLargeRow() {
     return fold != null;
+  }
+
+  /** Returns the number of large rows that this cursor has begun to read. */
+  public long getLargeRowCount() {
+    return largeRowCount;
   }
 
   public Slice getKey() {

@@ -16,6 +16,9 @@ public final class VersionMerger {
     READ
   }
 
+  /** A larger merge is measured first, because a growing array briefly takes twice its size. */
+  private static final int MAX_UNMEASURED_BYTES = 4 << 20;
+
   private final List<VersionCursor> cursorPool = new ArrayList<>();
 
   /** The cursors that have a cell, newest first. */
@@ -65,8 +68,9 @@ public final class VersionMerger {
 
   private Slice mergeCells(List<Slice> versions, Mode mode, long cutoffMillis) {
     long timestampMillis = Version.getTimestampMillis(versions.get(0));
+    reserveOutput(versions);
     int flags = openCursors(versions) & ~Version.HAS_CELL_FLAGS;
-    Version.appendHeader(output.clear(), 0, timestampMillis);
+    Version.appendHeader(output, 0, timestampMillis);
     while (!cursors.isEmpty() && output.getLength() <= maxBytes) {
       findLeastColumn();
       VersionCursor cell = column.get(0);
@@ -77,14 +81,51 @@ public final class VersionMerger {
           && appendColumn(mode != Mode.READ && cell.getTimestampMillis() != timestampMillis) != 0) {
         flags |= Version.HAS_CELL_FLAGS;
       }
-      for (int index = 0; index < column.size(); index++) {
-        if (!column.get(index).next()) {
-          cursors.remove(column.get(index).clear());
-        }
-      }
+      skipColumn();
     }
     output.getArray()[0] = (byte) flags;
     return output.slice(0, result);
+  }
+
+  /** Empties the output. For a large merge, this also allocates about as much as it will need. */
+  private void reserveOutput(List<Slice> versions) {
+    output.clear();
+    long inputBytes = 0;
+    for (int index = 0; index < versions.size(); index++) {
+      inputBytes += versions.get(index).getLength();
+    }
+    if (inputBytes <= MAX_UNMEASURED_BYTES) {
+      return;
+    }
+    long outputBytes = Version.HEADER_BYTES;
+    for (openCursors(versions); !cursors.isEmpty(); skipColumn()) {
+      findLeastColumn();
+      if (outputBytes <= maxBytes) {
+        outputBytes += Version.CELL_HEADER_BYTES + Long.BYTES + column.get(0).getName().getLength();
+        for (int index = findBaseIndex(); index >= 0; index--) {
+          outputBytes += column.get(index).getValueLength();
+        }
+      }
+    }
+    output.extend(Math.toIntExact(outputBytes));
+    output.truncate(0);
+  }
+
+  private void skipColumn() {
+    for (int index = 0; index < column.size(); index++) {
+      if (!column.get(index).next()) {
+        cursors.remove(column.get(index).clear());
+      }
+    }
+  }
+
+  /** Returns the index of the oldest of the column's cells that make up its value. */
+  private int findBaseIndex() {
+    int baseIndex = 0;
+    while (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) && baseIndex + 1 < column.size()) {
+      baseIndex++;
+    }
+    return baseIndex;
   }
 
   /** Opens the versions that no newer one hides, and returns the union of their flags. */
@@ -121,10 +162,10 @@ public final class VersionMerger {
   /** Appends the column's newest cell, joined to the cells that it extends. Returns its flags. */
   private int appendColumn(boolean withTimestamp) {
     VersionCursor newest = column.get(0);
-    int baseIndex = 0;
-    int valueLength = newest.getValueLength();
-    while (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) && baseIndex + 1 < column.size()) {
-      valueLength += column.get(++baseIndex).getValueLength();
+    int baseIndex = findBaseIndex();
+    int valueLength = 0;
+    for (int index = 0; index <= baseIndex; index++) {
+      valueLength += column.get(index).getValueLength();
     }
     int cellFlags =
         (withTimestamp ? Version.CELL_TIMESTAMP : 0)

@@ -32,6 +32,12 @@ public final class RunBuilder {
 
   private static final int FILTER_BYTES_PER_KEY = 2;
 
+  /**
+   * Partitions grow in proportion to longer keys, because the directory has a key for each
+   * partition and stays in memory.
+   */
+  private static final int LONG_KEY_BYTES = 128;
+
   /** An entry the size of this many blocks is marked as large, and is read only when needed. */
   private static final int BLOCKS_PER_LARGE_ENTRY = 16;
 
@@ -84,7 +90,7 @@ public final class RunBuilder {
     if (block.getLength() >= layout.blockBytes) {
       endBlock(version.getLength() / layout.blockBytes >= BLOCKS_PER_LARGE_ENTRY);
       if (partitionEntries.getLength() + FILTER_BYTES_PER_KEY * keyHashes.size()
-          >= layout.partitionBytes) {
+          >= (long) layout.partitionBytes * Math.max(1, key.getLength() / LONG_KEY_BYTES)) {
         endPartition();
       }
     }
