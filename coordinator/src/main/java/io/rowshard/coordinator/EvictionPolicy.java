@@ -22,6 +22,9 @@ final class EvictionPolicy {
   /** Failures this close together become one map change, and none receives another's ranges. */
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
+  /** How long recoveries may load the cluster after an eviction, in silence timeouts. */
+  private static final int RECOVERY_TIMEOUT_COUNT = 6;
+
   private static final int MAX_STALL_BACKOFF_DOUBLINGS = 5;
   private static final int SERVERS_PER_STALL_EVICTION = 50;
 
@@ -202,6 +205,14 @@ final class EvictionPolicy {
       server.health.evictionNanos = lastEvictionNanos;
       server.health.recordIncident(lastEvictionNanos, config.quarantineNanos());
       metrics.evictions.increment();
+    }
+    // Otherwise, on busy machines, each recovery silences another server and evictions cascade.
+    for (Server server : metadata.getServers()) {
+      if (lastEvictionNanos >= server.health.recoveryEndNanos) {
+        server.health.recoveryStartNanos = lastEvictionNanos;
+      }
+      server.health.recoveryEndNanos =
+          lastEvictionNanos + RECOVERY_TIMEOUT_COUNT * config.silenceTimeoutNanos();
     }
     assigner.evictServers(servers);
   }

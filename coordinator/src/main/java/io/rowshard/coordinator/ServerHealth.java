@@ -58,6 +58,13 @@ final class ServerHealth {
   /** Whether the server was already slow when it last sent a heartbeat without a stall. */
   boolean overloaded;
 
+  /**
+   * Until this time, recoveries load the cluster, and a server may be late without having failed.
+   */
+  long recoveryEndNanos;
+
+  long recoveryStartNanos;
+
   /** How many ranges the server may keep while it is shedding. */
   int retainedRangeCount = Integer.MAX_VALUE;
 
@@ -75,7 +82,11 @@ final class ServerHealth {
 
   /** Returns how long this server may be silent, or its log stalled, before it is evicted. */
   long getTimeoutNanos(CoordinatorConfig config) {
-    return config.silenceTimeoutNanos() * (overloaded ? OVERLOAD_TIMEOUT_FACTOR : 1);
+    // A server that fell silent before the recoveries began does not get longer.
+    boolean loadedByRecovery =
+        lastContactNanos > recoveryStartNanos && lastContactNanos < recoveryEndNanos;
+    return config.silenceTimeoutNanos()
+        * (overloaded || loadedByRecovery ? OVERLOAD_TIMEOUT_FACTOR : 1);
   }
 
   /** Returns whether the server has been slow for a noticeable part of the slow timeout. */

@@ -52,6 +52,18 @@ class FailureDetectionTest {
   }
 
   @Test
+  void serverThatFallsSilentDuringRecoveriesGetsLongerTimeout() {
+    ControlPlane cluster = new ControlPlane(12, 60);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    cluster.getServerProcess(1).pause();
+    cluster.runForSeconds(5);
+    assertThat(cluster.getCount("evictions")).isOne();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getCount("evictions")).isEqualTo(2);
+  }
+
+  @Test
   void serverThatWitnessesReachIsEvictedOnlyAfterLongIsolation() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.coordinatorMachines.forEach(
