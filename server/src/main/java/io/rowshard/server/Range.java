@@ -82,6 +82,10 @@ final class Range {
     return state;
   }
 
+  boolean isRecovering() {
+    return state == State.RECOVERING;
+  }
+
   boolean isReadable() {
     return state == State.OPEN || state == State.CLOSING;
   }

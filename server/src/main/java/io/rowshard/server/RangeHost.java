@@ -241,6 +241,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     ranges.drop(range);
     flusher.remove(range);
     releaser.remove(range);
+    opener.remove(range);
   }
 
   private void pollFlusher() {

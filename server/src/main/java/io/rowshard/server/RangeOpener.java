@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.math.IntMath;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.runtime.EventLoop;
@@ -11,11 +12,13 @@ import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.storage.RangeStore;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,7 @@ final class RangeOpener {
   private final ServerContext context;
   private final RunFiles files;
   private final MetadataCommitter committer;
+  private final RecoveryQueue queue = new RecoveryQueue();
 
   RangeOpener(ServerContext context, RunFiles files, MetadataCommitter committer) {
     this.context = context;
@@ -45,12 +49,30 @@ final class RangeOpener {
     if (closedLog == null) {
       ranges.forEach(range -> openStore(range, List.of(), FIRST_RETRY_NANOS));
     } else {
-      readLog(ranges, closedLog, FIRST_RETRY_NANOS);
+      // Each part takes every nth range, because neighbors are often equally busy.
+      int partCount =
+          IntMath.divide(ranges.size(), RecoveryQueue.MAX_RANGE_COUNT, RoundingMode.CEILING);
+      for (int part = 0; part < partCount; part++) {
+        List<Range> partRanges =
+            IntStream.iterate(part, i -> i < ranges.size(), i -> i + partCount)
+                .mapToObj(ranges::get)
+                .toList();
+        enqueueRead(partRanges, closedLog, FIRST_RETRY_NANOS);
+      }
     }
   }
 
+  /** Forgets a dropped range. */
+  void remove(Range range) {
+    context.loop().execute(() -> queue.release(range));
+  }
+
+  private void enqueueRead(List<Range> ranges, LogRecord closedLog, long retryNanos) {
+    queue.add(ranges, () -> readLog(ranges, closedLog, retryNanos));
+  }
+
   private void readLog(List<Range> candidates, LogRecord closedLog, long retryNanos) {
-    List<Range> ranges = candidates.stream().filter(RangeOpener::isRecovering).toList();
+    List<Range> ranges = candidates.stream().filter(Range::isRecovering).toList();
     if (ranges.isEmpty()) {
       return;
     }
@@ -85,11 +107,11 @@ final class RangeOpener {
                     "cannot be recovered from log " + closedLog.getLogId(),
                     failure,
                     retryNanos,
-                    nextNanos -> readLog(ranges, closedLog, nextNanos)));
+                    nextNanos -> enqueueRead(ranges, closedLog, nextNanos)));
   }
 
   private void openStore(Range range, List<ByteBuf> records, long retryNanos) {
-    if (!isRecovering(range)) {
+    if (!range.isRecovering()) {
       return;
     }
     Consumer<IOException> onFailure =
@@ -111,7 +133,7 @@ final class RangeOpener {
                     files,
                     () -> committer.commitRange(range, false)),
             store -> {
-              if (!isRecovering(range)) {
+              if (!range.isRecovering()) {
                 store.close();
                 return;
               }
@@ -163,14 +185,15 @@ final class RangeOpener {
   /** Skips a step of a range that has been dropped or released, and whose store is thus closed. */
   private static CompletableFuture<Void> continueRecovery(
       Range range, Supplier<CompletableFuture<Void>> step) {
-    return isRecovering(range) ? step.get() : CompletableFuture.completedFuture(null);
+    return range.isRecovering() ? step.get() : CompletableFuture.completedFuture(null);
   }
 
   private void finishRecovery(Range range, RangeSessions sessions) {
-    if (isRecovering(range)) {
+    if (range.isRecovering()) {
       range.finishRecovery(sessions);
       committer.commitRange(range, true);
     }
+    queue.release(range);
   }
 
   private void retry(
@@ -182,12 +205,9 @@ final class RangeOpener {
     String reason = problem + ": " + failure.getMessage();
     LOG.warn("{} and {} more: {}", ranges.get(0), ranges.size() - 1, reason);
     ranges.forEach(range -> range.setUnavailableReason(reason));
+    ranges.forEach(queue::release);
     context
         .loop()
         .schedule(delayNanos, () -> attempt.accept(Math.min(2 * delayNanos, MAX_RETRY_NANOS)));
-  }
-
-  private static boolean isRecovering(Range range) {
-    return range.getState() == Range.State.RECOVERING;
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenHost the host that both ports bind to
  * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
- * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time
+ * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time. At
+ *     most a sixth of {@code memoryBytes} applies.
  * @param splitBytes the stored size at which a range splits
  * @param splitRowsPerSecond the write rate at which a range splits, if a key divides its load
  * @param tickNanos the interval of heartbeats and maintenance
@@ -43,6 +44,8 @@ public record ServerConfig(
     checkArgument(!coordinators.isEmpty(), "coordinators must not be empty");
     checkArgument(maxLogBytes > 0, "maxLogBytes is %s, but must be positive", maxLogBytes);
     coordinators = List.copyOf(coordinators);
+    // A recovery holds unflushed records on the heap of a server of the same size.
+    maxLogBytes = Math.min(maxLogBytes, memoryBytes / 6);
   }
 
   public static Builder builder(
