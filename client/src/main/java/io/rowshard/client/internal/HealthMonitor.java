@@ -105,13 +105,13 @@ final class HealthMonitor {
       lastPromptReplyNanos = nowNanos;
     }
     if (!suspects.isEmpty() && suspects.contains(server)) {
-      assessServer(server, nowNanos);
+      assessServer(server, nowNanos, /* hasReplied= */ true);
     }
   }
 
   void recordFailure(ServerQueue server, long nowNanos) {
     suspects.add(server);
-    assessServer(server, nowNanos);
+    assessServer(server, nowNanos, /* hasReplied= */ false);
   }
 
   /** Records that a range made no progress; {@code isMapStale} if it may have a new owner. */
@@ -147,7 +147,8 @@ final class HealthMonitor {
     }
     if (!suspects.isEmpty() && nowNanos >= nextSuspectCheckNanos) {
       nextSuspectCheckNanos = nowNanos + lateNanos / CHECKS_PER_LATE_PERIOD;
-      List.copyOf(suspects).forEach(server -> assessServer(server, nowNanos));
+      List.copyOf(suspects)
+          .forEach(server -> assessServer(server, nowNanos, /* hasReplied= */ false));
     }
     if (needsShedding) {
       needsShedding = false;
@@ -164,7 +165,7 @@ final class HealthMonitor {
             : context.alignTimeout(recentCalls.element().sendNanos + lateNanos));
   }
 
-  private void assessServer(ServerQueue server, long nowNanos) {
+  private void assessServer(ServerQueue server, long nowNanos, boolean hasReplied) {
     long stallNanos = server.getStallNanos(nowNanos);
     boolean hasWrites = server.hasWrites();
     if (!hasWrites && server.calls.isEmpty()) {
@@ -179,6 +180,7 @@ final class HealthMonitor {
       setUnhealthy(
           server,
           (server.lastFailure != null && RpcException.getCode(server.lastFailure) == Code.REFUSED)
+              || (server.share.isUnhealthy() && !hasReplied)
               || stallNanos >= computeStallLimitNanos(server)
               || isLateAmongPeers(stallNanos, server.share, nowNanos));
       return;
