@@ -1,7 +1,6 @@
 package io.rowshard.testing.process;
 
 import io.rowshard.cli.LocalNode;
-import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,12 +76,7 @@ final class CoordinatorFaults {
     tables.forEach(table -> run.getAdmin().createTable(table, splitKeys));
     ServerFaults.killServer(run);
     ServerFaults.killCluster(run);
-    Waits.waitUntil(
-        "all ranges are open",
-        () -> {
-          ClusterStatus status = run.getAdmin().getClusterStatus();
-          return status.getRangeCount() > 60_000 && status.getUnavailableRangeCount() == 0;
-        });
+    run.waitUntilAllRangesOpen(60_000);
   }
 
   /** The simulation replaces ZooKeeper, so only this scenario mixes faults of the real ensemble. */

@@ -8,6 +8,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -210,6 +211,19 @@ final class FaultRun implements AutoCloseable {
                             range.table(),
                             Bytes.concat(range.location().startKey(), new byte[1]))));
     waitForWrites();
+  }
+
+  /**
+   * Waits until the cluster has at least {@code minRangeCount} ranges, and all of them are open.
+   */
+  void waitUntilAllRangesOpen(int minRangeCount) {
+    Waits.waitUntil(
+        "all ranges are open",
+        () -> {
+          cluster.checkNoProcessFailed();
+          ClusterStatus status = getAdmin().getClusterStatus();
+          return status.getRangeCount() >= minRangeCount && status.getUnavailableRangeCount() == 0;
+        });
   }
 
   /** Waits until every file has three replicas again. */

@@ -126,9 +126,7 @@ final class ServerFaults {
       }
     }
     killCluster(run);
-    Waits.waitUntil(
-        "all ranges are open",
-        () -> run.getAdmin().getClusterStatus().getUnavailableRangeCount() == 0);
+    run.waitUntilAllRangesOpen(keys.size());
   }
 
   static void killCluster(FaultRun run) {
