@@ -25,7 +25,7 @@ import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
-import io.rowshard.segment.SegmentMethods;
+import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;

@@ -1,5 +1,19 @@
 package io.rowshard.segment;
 
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.recovery.LogRecovery;
+import io.rowshard.segment.replica.LocalDisk;
+import io.rowshard.segment.replica.RunReplicaStore;
+import io.rowshard.segment.writer.ReplicatedFileWriter;
+import io.rowshard.segment.replica.RunScrubber;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.writer.WriterContext;
+import io.rowshard.segment.replica.LogReplicaStore;
+import io.rowshard.segment.writer.FileIdAllocator;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.context.SegmentMetrics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Gauge;

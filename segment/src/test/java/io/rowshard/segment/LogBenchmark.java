@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import io.rowshard.segment.format.GroupFormat;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;

@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import io.rowshard.segment.format.ReplicaName;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,6 +1,8 @@
 package io.rowshard.segment;
 
-import static io.rowshard.segment.RunFormat.CONTENT_BYTES;
+import io.rowshard.segment.format.RunFormat;
+import io.rowshard.segment.format.ReplicaName;
+import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import io.rowshard.segment.format.ReplicaName;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;

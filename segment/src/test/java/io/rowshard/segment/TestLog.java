@@ -1,5 +1,7 @@
 package io.rowshard.segment;
 
+import io.rowshard.segment.format.GroupFormat;
+import io.rowshard.segment.format.ReplicaName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enforces the module boundaries and the injection rule of {@code docs/architecture.md}. */
 final class ArchitectureTest {
@@ -70,14 +72,26 @@ final class ArchitectureTest {
     assertThat(violations).isEmpty();
   }
 
-  @Test
-  void clientInternalsStayInTheClient() {
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "segment", "storage", "server"})
+  void subpackagesArePrivateToTheirModule(String module) {
     noClasses()
         .that()
-        .resideOutsideOfPackage("io.rowshard.client..")
+        .resideOutsideOfPackage(ROOT_PACKAGE + module + "..")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("io.rowshard.client.internal..")
+        .resideInAPackage(ROOT_PACKAGE + module + ".*..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void replicasAreReachedOnlyThroughRpc() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.rowshard.segment.writer", "io.rowshard.segment.recovery")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.rowshard.segment.replica")
         .check(CLASSES);
   }
 

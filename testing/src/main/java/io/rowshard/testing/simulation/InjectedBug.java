@@ -33,24 +33,24 @@ enum InjectedBug {
     return switch (this) {
       case NO_LOG_SYNC ->
           replaceUses(
-              "segment.LogReplicaStore",
+              "segment.replica.LogReplicaStore",
               "createFile",
               "DIRECT_SYNC",
               "$_ = io.rowshard.runtime.Disk.Mode.DIRECT;");
-      case NO_RUN_SYNC -> replaceUses("segment.RunUpload", "publish", "sync", "");
-      case NO_DIRECTORY_SYNC -> replaceUses("segment.RunUpload", "publish", "syncDirectory", "");
+      case NO_RUN_SYNC -> replaceUses("segment.replica.RunUpload", "publish", "sync", "");
+      case NO_DIRECTORY_SYNC -> replaceUses("segment.replica.RunUpload", "publish", "syncDirectory", "");
       case COMMIT_AFTER_TWO_REPLICAS ->
           replaceUses(
-              "segment.OpenSegment",
+              "segment.writer.OpenSegment",
               "broadcast",
               "isComplete",
               "$_ = $0.getAcknowledgedCount() == 2;");
       case REPLY_BEFORE_COMMIT ->
           replaceUses("server.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
-      case NO_FENCE -> replaceBody("segment.LogAppender", "fence", "{}");
+      case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
       case RESTARTED_REPLICA_TRUSTED ->
           replaceUses(
-              "segment.LogReplicaStore",
+              "segment.replica.LogReplicaStore",
               "fence",
               "LOWER_BOUND",
               "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
@@ -92,7 +92,7 @@ enum InjectedBug {
           replaceUses("server.RangeOpener", "readLog", "getFlushedLsn", "$_ = 0L;");
       case LOG_RELEASED_EARLY ->
           replaceBody("server.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
-      case NO_RUN_CHECKSUM -> replaceBody("segment.RunFormat", "findInvalidBlock", "return -1L;");
+      case NO_RUN_CHECKSUM -> replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");

@@ -1,0 +1,13 @@
+package io.rowshard.segment.context;
+
+import io.rowshard.segment.SegmentConfig;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.runtime.EventLoop;
+
+/** The services that every part of this module uses. */
+public record SegmentContext(
+    SegmentConfig config, EventLoop loop, ByteBufAllocator allocator, SegmentMetrics metrics) {
+  public long getNowNanos() {
+    return loop.getMonotonicNanos();
+  }
+}

@@ -1,0 +1,207 @@
+package io.rowshard.segment.peer;
+
+import io.rowshard.segment.context.SegmentContext;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.ReferenceCountUtil;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the holders of replicas by server ID. The local holder is called like any other, but
+ * without a connection or an encoding.
+ */
+public final class Peers {
+  /** Each class of traffic has its own connection, so a transfer never delays an append. */
+  public enum Traffic {
+    LOG,
+    INTERACTIVE,
+    BULK
+  }
+
+  /** Serves one method. It borrows the request's buffer, and gives up the response's. */
+  interface Handler<Q, R> {
+    CompletableFuture<R> handle(Q request) throws IOException;
+  }
+
+  private record Peer(ServerInfo server, Map<Traffic, RpcChannel> channels) {}
+
+  private final SegmentContext context;
+  private final EventLoop loop;
+  private final Network network;
+  private final RpcServer rpcServer;
+  private final ClusterMap map;
+  private final long incarnation;
+  private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
+
+  public Peers(
+      SegmentContext context,
+      Network network,
+      RpcServer rpcServer,
+      ClusterMap map,
+      long incarnation) {
+    this.context = context;
+    this.loop = context.loop();
+    this.network = network;
+    this.rpcServer = rpcServer;
+    this.map = map;
+    this.incarnation = incarnation;
+  }
+
+  public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+    handlers.put(method.id(), handler);
+    rpcServer.register(
+        method,
+        (request, responder) ->
+            loop.observe(
+                invoke(handler, request),
+                response -> {
+                  responder.respond(response);
+                  ReferenceCountUtil.release(response);
+                },
+                responder::fail));
+  }
+
+  public boolean isLocal(int serverId) {
+    ServerInfo server = map.getServer(serverId);
+    return server != null && server.getIncarnation() == incarnation;
+  }
+
+  /**
+   * Sends a request, and runs exactly one of the callbacks later. The buffer of the request is
+   * borrowed until this returns, and that of the response until {@code onResponse} returns.
+   */
+  public <Q, R> void call(
+      int serverId,
+      Traffic traffic,
+      Method<Q, R> method,
+      Q request,
+      Consumer<R> onResponse,
+      Consumer<IOException> onFailure) {
+    long timeoutNanos = context.config().rpcTimeoutNanos() * (traffic == Traffic.BULK ? 3 : 1);
+    ServerInfo server = map.getServer(serverId);
+    if (server == null) {
+      String message = "serverId=" + serverId + " is not in the cluster map";
+      loop.execute(() -> onFailure.accept(new RpcException(Code.UNREACHABLE, message)));
+    } else if (server.getIncarnation() == incarnation) {
+      @SuppressWarnings("unchecked") // register stored it with the same method.
+      Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
+      new LocalCall<>(method, timeoutNanos, onResponse, onFailure).await(invoke(handler, request));
+    } else {
+      loop.observe(
+          getChannel(server, traffic).call(method, request, timeoutNanos), onResponse, onFailure);
+    }
+  }
+
+  /**
+   * Fails the calls to servers that have restarted or been declared dead. A connection to a machine
+   * that lost power would otherwise stay silent until its timeout.
+   */
+  public void disconnectLostServers() {
+    for (Peer peer : List.copyOf(peers.values())) {
+      int serverId = peer.server.getServerId();
+      ServerInfo current = requireNonNull(map.getServer(serverId));
+      if (current.getIncarnation() != peer.server.getIncarnation()
+          || (peer.server.getLive() && !current.getLive())) {
+        peers.remove(serverId);
+        peer.channels.values().forEach(RpcChannel::disconnect);
+      } else {
+        peers.put(serverId, new Peer(current, peer.channels));
+      }
+    }
+  }
+
+  private RpcChannel getChannel(ServerInfo server, Traffic traffic) {
+    Peer peer = peers.get(server.getServerId());
+    if (peer == null) {
+      peer = new Peer(server, new EnumMap<>(Traffic.class));
+      peers.put(server.getServerId(), peer);
+    }
+    RpcChannel channel = peer.channels.get(traffic);
+    if (channel == null) {
+      channel = new RpcChannel(loop, network, Address.parse(server.getPeerAddress()));
+      peer.channels.put(traffic, channel);
+    }
+    return channel;
+  }
+
+  private static <Q, R> CompletableFuture<R> invoke(Handler<Q, R> handler, Q request) {
+    try {
+      return handler.handle(request);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** A call to the local holder. It times out like a remote one, because a disk can stall. */
+  private final class LocalCall<R> {
+    private final Consumer<R> onResponse;
+    private final Consumer<IOException> onFailure;
+    private EventLoop.@Nullable Timer timer;
+
+    LocalCall(
+        Method<?, R> method,
+        long timeoutNanos,
+        Consumer<R> onResponse,
+        Consumer<IOException> onFailure) {
+      this.onResponse = onResponse;
+      this.onFailure = onFailure;
+      this.timer =
+          loop.schedule(
+              timeoutNanos,
+              () ->
+                  fail(
+                      new RpcException(
+                          Code.TIMEOUT, method.name() + " on the local disk timed out")));
+    }
+
+    void await(CompletableFuture<R> response) {
+      if (response.isDone()) {
+        loop.execute(() -> loop.observe(response, this::succeed, this::fail));
+      } else {
+        loop.observe(response, this::succeed, this::fail);
+      }
+    }
+
+    private void succeed(R response) {
+      if (tryFinish()) {
+        onResponse.accept(response);
+      }
+      ReferenceCountUtil.release(response);
+    }
+
+    private void fail(IOException failure) {
+      if (tryFinish()) {
+        onFailure.accept(failure);
+      }
+    }
+
+    private boolean tryFinish() {
+      if (timer == null) {
+        return false;
+      }
+      timer.cancel();
+      timer = null;
+      return true;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.rowshard.segment.peer;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.CreateSegmentRequest;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FenceRequest;
+import io.rowshard.protocol.proto.FenceResponse;
+import io.rowshard.protocol.proto.FileRequest;
+import io.rowshard.protocol.proto.ReadRunRequest;
+import io.rowshard.protocol.proto.ReadSegmentRequest;
+import io.rowshard.protocol.proto.RunIdList;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.runtime.PeerIdentity.Role;
+
+/** The calls that the holder of a replica serves on its peer port. */
+public final class SegmentMethods {
+  private static final Codec<Empty> EMPTY = Codec.of(Empty.parser());
+
+  /** Creates an empty log replica, durably. It is never repeated for one file ID. */
+  public static final Method<CreateSegmentRequest, Empty> CREATE_SEGMENT =
+      define(64, "CreateSegment", CreateSegmentRequest.parser(), EMPTY);
+
+  /** Succeeds once the group and every earlier group of the replica are synced. */
+  public static final Method<AppendRequest, Empty> APPEND =
+      new Method<>(65, "Append", Role.NODE, AppendRequest.CODEC, EMPTY);
+
+  /** Succeeds if the replica would accept an append now. */
+  public static final Method<FileRequest, Empty> BARRIER =
+      define(66, "Barrier", FileRequest.parser(), EMPTY);
+
+  public static final Method<FenceRequest, FenceResponse> FENCE =
+      define(67, "Fence", FenceRequest.parser(), Codec.of(FenceResponse.parser()));
+
+  /** The response is a {@link ReplayPage}. */
+  public static final Method<ReadSegmentRequest, ByteBuf> READ_SEGMENT =
+      define(68, "ReadSegment", ReadSegmentRequest.parser(), Codec.RAW);
+
+  /** The last request of a file succeeds once the file and its name are synced. */
+  public static final Method<WriteRunRequest, Empty> WRITE_RUN =
+      new Method<>(69, "WriteRun", Role.NODE, WriteRunRequest.CODEC, EMPTY);
+
+  /** The response is the verified content. */
+  public static final Method<ReadRunRequest, ByteBuf> READ_RUN =
+      define(70, "ReadRun", ReadRunRequest.parser(), Codec.RAW);
+
+  public static final Method<RunIdList, RunIdList> CHECK_RUNS =
+      define(71, "CheckRuns", RunIdList.parser(), Codec.of(RunIdList.parser()));
+
+  /** Deletes a file that its creator has abandoned without introducing it to metadata. */
+  public static final Method<FileRequest, Empty> DISCARD =
+      define(72, "Discard", FileRequest.parser(), EMPTY);
+
+  private SegmentMethods() {}
+
+  private static <Q extends MessageLite, R> Method<Q, R> define(
+      int id, String name, Parser<Q> requestParser, Codec<R> responseCodec) {
+    return new Method<>(id, name, Role.NODE, Codec.of(requestParser), responseCodec);
+  }
+}

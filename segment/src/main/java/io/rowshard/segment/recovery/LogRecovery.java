@@ -1,0 +1,146 @@
+package io.rowshard.segment.recovery;
+
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.LogRecords;
+import io.rowshard.segment.SegmentService;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparingLong;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RecordFilter;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.recovery.SegmentRecovery.Result;
+import io.rowshard.segment.recovery.SegmentRecovery.Selection;
+import io.rowshard.segment.SegmentService.ReplayFilter;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads some ranges' records from a closed log. It recovers all segments in parallel, then takes
+ * each LSN once, up to the first one that no segment holds.
+ */
+public final class LogRecovery {
+  private interface RecordVisitor {
+    void visit(long rangeId, ByteBuf source, int offset, int length);
+  }
+
+  private final LogRecord log;
+  private final Selection selection;
+  private final Long2ObjectMap<List<ByteBuf>> recordsByRangeId =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  public LogRecovery(LogRecord log, List<ReplayFilter> filters) {
+    checkArgument(log.getClosed(), "logId=%s is not closed", log.getLogId());
+    this.log = log;
+    for (ReplayFilter filter : filters) {
+      checkArgument(
+          recordsByRangeId.put(filter.rangeId(), new ArrayList<>()) == null,
+          "rangeId=%s has two filters",
+          filter.rangeId());
+    }
+    long minFlushedLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElse(0);
+    this.selection =
+        new Selection(
+            log.getServerId(),
+            Math.max(minFlushedLsn, log.getManifest().getReleasedLsn()),
+            filters.stream().map(LogRecovery::toMessage).toList());
+  }
+
+  /** Completes only when every unsealed segment, spares included, can commit nothing more. */
+  public CompletableFuture<List<List<ByteBuf>>> start(SegmentContext context, Peers peers) {
+    List<CompletableFuture<Result>> segments =
+        log.getManifest().getSegmentsList().stream()
+            .filter(segment -> !segment.getSealed() || segment.getLastLsn() > selection.baseLsn())
+            .map(segment -> SegmentRecovery.recover(context, peers, segment, selection))
+            .toList();
+    return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            recovered -> {
+              List<Result> results = segments.stream().map(CompletableFuture::join).toList();
+              return context.loop().submit(Pool.FLUSH, () -> merge(results));
+            });
+  }
+
+  /** Consumes the groups of {@code segments}, so that little is in memory twice. */
+  private List<List<ByteBuf>> merge(List<Result> segments) throws IOException {
+    long endLsn = selection.baseLsn();
+    for (Result segment : segments.stream().sorted(comparingLong(Result::firstLsn)).toList()) {
+      if (segment.firstLsn() > endLsn + 1) {
+        break;
+      }
+      long mergedLsn = endLsn;
+      segment.groups().removeIf(group -> group.lsn() <= mergedLsn);
+      partitionByRange(segment.groups());
+      segment.groups().clear();
+      endLsn = Math.max(endLsn, segment.lastLsn());
+    }
+    for (SegmentInfo segment : log.getManifest().getSegmentsList()) {
+      if (segment.getSealed()
+          && segment.getFirstLsn() <= segment.getLastLsn()
+          && segment.getLastLsn() > endLsn) {
+        throw new IOException(
+            "log %d is corrupt: no segment holds lsn=%d, but segment %s is sealed at lsn=%d"
+                .formatted(
+                    log.getLogId(),
+                    endLsn + 1,
+                    ReplicaName.formatId(segment.getFileId()),
+                    segment.getLastLsn()));
+      }
+    }
+    return List.copyOf(recordsByRangeId.values());
+  }
+
+  /**
+   * Copies each range's records to one buffer of their exact size. An object for each record would
+   * double the memory of small records, and a shared buffer would live until the last range opens.
+   */
+  private void partitionByRange(List<ReplayPage.Group> groups) {
+    Long2IntOpenHashMap byteCounts = new Long2IntOpenHashMap();
+    visitRecords(groups, (rangeId, source, offset, length) -> byteCounts.addTo(rangeId, length));
+    Long2ObjectMap<ByteBuf> buffers = new Long2ObjectOpenHashMap<>();
+    byteCounts.forEach(
+        (rangeId, byteCount) ->
+            buffers.put(rangeId, Unpooled.wrappedBuffer(new byte[byteCount]).clear()));
+    visitRecords(
+        groups,
+        (rangeId, source, offset, length) ->
+            buffers.get(rangeId).writeBytes(source, offset, length));
+    for (Long2ObjectMap.Entry<List<ByteBuf>> range : recordsByRangeId.long2ObjectEntrySet()) {
+      ByteBuf records = buffers.get(range.getLongKey());
+      if (records != null) {
+        range.getValue().add(records);
+      }
+    }
+  }
+
+  private static void visitRecords(List<ReplayPage.Group> groups, RecordVisitor visitor) {
+    for (ReplayPage.Group group : groups) {
+      ByteBuf records = group.records();
+      for (int offset = 0; offset < records.writerIndex(); ) {
+        int length = LogRecords.getLength(records, offset);
+        visitor.visit(LogRecords.getRangeId(records, offset), records, offset, length);
+        offset += length;
+      }
+    }
+  }
+
+  private static RecordFilter toMessage(ReplayFilter filter) {
+    return RecordFilter.newBuilder()
+        .setRangeId(filter.rangeId())
+        .setEpoch(filter.epoch())
+        .setFlushedLsn(filter.flushedLsn())
+        .build();
+  }
+}

@@ -1,0 +1,131 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.ReplicaName;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.SegmentService.DiskStatus;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The local disk, its I/O buffers and its free space. A disk is full once only the reserve is free,
+ * and then leaves placement. Half of the reserve lets a full cluster still flush and recover
+ * ranges. Runs may not use the other half, so that logs keep committing.
+ */
+public final class LocalDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
+  private static final long POLL_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_DELETE_RETRY_NANOS = SECONDS.toNanos(60);
+
+  /** A blocking operation without a result. */
+  interface Task {
+    void run() throws IOException;
+  }
+
+  final Disk files;
+  final AlignedBufferPool buffers;
+
+  private final SegmentContext context;
+  private long totalBytes;
+  private long freeBytes;
+  private boolean full;
+
+  public LocalDisk(SegmentContext context, Disk files) throws IOException {
+    this.context = context;
+    this.files = files;
+    this.buffers = new AlignedBufferPool(files);
+    onSpaceMeasured(files.getSpace());
+  }
+
+  public DiskStatus getStatus() {
+    return new DiskStatus(totalBytes, freeBytes, full);
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  /** Accounts for the next bytes of a run, or returns false. */
+  boolean tryAllocateRunBytes(int byteCount) {
+    if (freeBytes - byteCount < getReserveBytes() / 2) {
+      return false;
+    }
+    setFreeBytes(Math.max(0, freeBytes - byteCount));
+    return true;
+  }
+
+  CompletableFuture<Void> submit(Pool pool, Task task) {
+    return context
+        .loop()
+        .submit(
+            pool,
+            () -> {
+              task.run();
+              return null;
+            });
+  }
+
+  /** Deletes a file in the background. Nothing else remembers the file, so a failure is retried. */
+  void deleteFile(ReplicaName name) {
+    deleteFile(name, POLL_NANOS);
+  }
+
+  private void deleteFile(ReplicaName name, long retryNanos) {
+    context
+        .loop()
+        .observe(
+            submit(Pool.FLUSH, () -> files.delete(name.toString())),
+            deleted -> {},
+            failure -> {
+              LOG.warn("Cannot delete {}: {}", name, failure.toString());
+              context
+                  .loop()
+                  .schedule(
+                      retryNanos,
+                      () -> deleteFile(name, Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS)));
+            });
+  }
+
+  private void measureSpace() {
+    context
+        .loop()
+        .observe(
+            context.loop().submit(Pool.READ, files::getSpace),
+            this::onSpaceMeasured,
+            failure -> {
+              LOG.warn("Cannot measure the free disk space: {}", failure.toString());
+              context.loop().schedule(POLL_NANOS, this::measureSpace);
+            });
+  }
+
+  private void onSpaceMeasured(Disk.Space space) {
+    totalBytes = space.totalBytes();
+    setFreeBytes(space.freeBytes());
+    context.loop().schedule(POLL_NANOS, this::measureSpace);
+  }
+
+  private void setFreeBytes(long byteCount) {
+    freeBytes = byteCount;
+    // The hysteresis keeps the state, which the whole cluster learns, from flapping.
+    long thresholdBytes = full ? getReserveBytes() + getReserveBytes() / 4 : getReserveBytes();
+    if (full != (freeBytes < thresholdBytes)) {
+      full = !full;
+      LOG.warn(
+          "The disk is {}: freeBytes={} reserveBytes={}",
+          full ? "full" : "no longer full",
+          freeBytes,
+          getReserveBytes());
+    }
+  }
+
+  private long getReserveBytes() {
+    return Math.min(context.config().reserveBytes(), totalBytes / 10);
+  }
+}

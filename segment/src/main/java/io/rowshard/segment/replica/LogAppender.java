@@ -1,0 +1,292 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.peer.AppendRequest;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.GroupPayload;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.GroupFormat;
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends groups to a log replica that this process created. Only such a replica accepts appends,
+ * so a fence needs no write and yet survives restarts and lost disks.
+ *
+ * <p>One synced write is in progress at a time, and it takes all groups that arrived during the
+ * previous one. The file thus always holds a prefix of the groups.
+ */
+final class LogAppender {
+  /** Above the owner's own limit on uncommitted bytes, so only a stalled disk reaches it. */
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  private static final int BATCH_BUFFER_BYTES = 1 << 20;
+  private static final int PREWRITE_BYTES = 1 << 20;
+
+  /** The groups of one write. */
+  private static final class Batch {
+    final List<ByteBuffer> buffers = new ArrayList<>(1);
+    final List<CompletableFuture<Empty>> acknowledgements = new ArrayList<>(1);
+    long byteCount;
+    long lastLsn;
+  }
+
+  private final SegmentContext context;
+  private final LocalDisk disk;
+  private final ReplicaName name;
+  private final Disk.File file;
+
+  private @Nullable Batch queuedBatch;
+  private boolean writing;
+  private long writeOffset;
+  private long fileBytes;
+  private long firstLsn;
+  private long lastAcceptedLsn;
+  private long lastAcknowledgedLsn;
+  private @Nullable IOException refusal;
+  private @Nullable Runnable onClosed;
+
+  LogAppender(
+      SegmentContext context, LocalDisk disk, ReplicaName name, Disk.File file, long fileBytes) {
+    this.context = context;
+    this.disk = disk;
+    this.name = name;
+    this.file = file;
+    this.fileBytes = fileBytes & -Disk.BLOCK_BYTES;
+  }
+
+  /** Returns the first acknowledged LSN, or 0. */
+  long getFirstLsn() {
+    return lastAcknowledgedLsn == 0 ? 0 : firstLsn;
+  }
+
+  /** Returns the last acknowledged LSN, or 0. It never changes after a {@link #fence}. */
+  long getLastLsn() {
+    return lastAcknowledgedLsn;
+  }
+
+  long getFileBytes() {
+    return fileBytes;
+  }
+
+  void checkWritable() throws IOException {
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** Refuses later appends, and those that have not been acknowledged yet. */
+  void fence() {
+    refusal = new RpcException(Code.FENCED, name + " is fenced by a recovery");
+  }
+
+  CompletableFuture<Empty> append(AppendRequest request) throws IOException {
+    if (refusal == null) {
+      refusal = findRefusal(request);
+    }
+    checkWritable();
+    if (firstLsn == 0) {
+      firstLsn = request.lsn();
+    }
+    lastAcceptedLsn = request.lsn();
+    if (queuedBatch == null) {
+      queuedBatch = new Batch();
+    }
+    CompletableFuture<Empty> acknowledgement = new CompletableFuture<>();
+    queuedBatch.acknowledgements.add(acknowledgement);
+    addFrame(queuedBatch, request);
+    startNextOperation();
+    return acknowledgement;
+  }
+
+  /** Returns whether a part of the file that appends will reach has never been written. */
+  boolean needsPrewrite() {
+    return refusal == null && fileBytes < context.config().segmentBytes();
+  }
+
+  /**
+   * Extends the file with zeros, unless it is busy. A later write over them changes no file system
+   * metadata, so its sync is several times faster.
+   */
+  void prewrite(Runnable onComplete) {
+    if (writing) {
+      onComplete.run();
+      return;
+    }
+    writing = true;
+    long offset = fileBytes;
+    int byteCount = (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - offset);
+    LocalDisk.Task task =
+        () -> {
+          ByteBuffer zeros = disk.buffers.acquire(byteCount);
+          AlignedBufferPool.fillZeros(zeros, byteCount);
+          write(offset, List.of(zeros));
+        };
+    context
+        .loop()
+        .observe(
+            disk.submit(Pool.LOG, task),
+            written -> {
+              fileBytes = offset + byteCount;
+              finishOperation();
+              onComplete.run();
+            },
+            failure -> {
+              refuse(failure);
+              finishOperation();
+              onComplete.run();
+            });
+  }
+
+  /** Closes the file, and runs {@code callback} when no write can reach it any more. */
+  void close(Runnable callback) {
+    refuse(new RpcException(Code.NOT_FOUND, name + " is deleted"));
+    onClosed = callback;
+    startNextOperation();
+  }
+
+  private @Nullable IOException findRefusal(AppendRequest request) {
+    int length = request.payload().readableBytes();
+    boolean consecutive = firstLsn == 0 ? request.lsn() > 0 : request.lsn() == lastAcceptedLsn + 1;
+    if (!consecutive || length > GroupPayload.MAX_BYTES) {
+      return new RpcException(
+          Code.INVALID_ARGUMENT,
+          "%s cannot append lsn=%d with length=%d after lsn=%d"
+              .formatted(name, request.lsn(), length, lastAcceptedLsn));
+    }
+    if (GroupPayload.computeChecksum(request.payload()) != request.checksum()) {
+      return new RpcException(
+          Code.CORRUPT, name + " received a wrong checksum for lsn=" + request.lsn());
+    }
+    if (queuedBatch != null && queuedBatch.byteCount > MAX_QUEUED_BYTES) {
+      return new RpcException(
+          Code.UNAVAILABLE, name + " waits for the disk with queuedBytes=" + queuedBatch.byteCount);
+    }
+    return null;
+  }
+
+  private void addFrame(Batch batch, AppendRequest request) {
+    ByteBuf payload = request.payload();
+    int length = payload.readableBytes();
+    int frameBytes = GroupFormat.getFrameBytes(length);
+    ByteBuffer buffer = getWritableBuffer(batch, frameBytes);
+    GroupFormat.writeHeader(
+        buffer, name, new GroupFormat.Header(request.lsn(), length, request.checksum()));
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      buffer = getWritableBuffer(batch, length - copiedBytes);
+      int partBytes = Math.min(buffer.remaining(), length - copiedBytes);
+      payload.getBytes(
+          payload.readerIndex() + copiedBytes, buffer.limit(buffer.position() + partBytes));
+      buffer.limit(buffer.capacity());
+      copiedBytes += partBytes;
+    }
+    AlignedBufferPool.fillZeros(buffer, AlignedBufferPool.alignUp(buffer.position()));
+    batch.byteCount += frameBytes;
+    batch.lastLsn = request.lsn();
+  }
+
+  private ByteBuffer getWritableBuffer(Batch batch, int expectedBytes) {
+    List<ByteBuffer> buffers = batch.buffers;
+    if (buffers.isEmpty() || !buffers.get(buffers.size() - 1).hasRemaining()) {
+      // Each buffer is one sync, so a batch that can still grow gets room for more groups.
+      int minBytes = writing ? Math.min(BATCH_BUFFER_BYTES, context.config().segmentBytes()) : 0;
+      int byteCount = Math.max(minBytes, expectedBytes);
+      buffers.add(disk.buffers.acquire(Math.min(byteCount, AlignedBufferPool.MAX_BUFFER_BYTES)));
+    }
+    return buffers.get(buffers.size() - 1);
+  }
+
+  private void startNextOperation() {
+    if (writing) {
+      return;
+    }
+    if (queuedBatch != null) {
+      Batch batch = queuedBatch;
+      queuedBatch = null;
+      writeBatch(batch);
+    } else if (onClosed != null) {
+      Runnable callback = onClosed;
+      onClosed = null;
+      context
+          .loop()
+          .observe(
+              disk.submit(Pool.LOG, file::close),
+              closed -> callback.run(),
+              failure -> callback.run());
+    }
+  }
+
+  private void finishOperation() {
+    writing = false;
+    startNextOperation();
+  }
+
+  private void writeBatch(Batch batch) {
+    if (refusal != null) {
+      batch.buffers.forEach(disk.buffers::release);
+      acknowledge(batch);
+      return;
+    }
+    writing = true;
+    long offset = writeOffset;
+    writeOffset += batch.byteCount;
+    fileBytes = Math.max(fileBytes, writeOffset);
+    context.metrics().syncs.increment(batch.buffers.size());
+    context.metrics().logBytes.increment((double) batch.byteCount);
+    context
+        .loop()
+        .observe(
+            disk.submit(Pool.LOG, () -> write(offset, batch.buffers)),
+            written -> acknowledge(batch),
+            failure -> {
+              refuse(failure);
+              acknowledge(batch);
+            });
+  }
+
+  /** Writes and releases {@code buffers}. Blocks. */
+  private void write(long offset, List<ByteBuffer> buffers) throws IOException {
+    try {
+      long nextOffset = offset;
+      for (ByteBuffer buffer : buffers) {
+        int byteCount = buffer.flip().remaining();
+        file.write(nextOffset, buffer);
+        nextOffset += byteCount;
+      }
+    } finally {
+      buffers.forEach(disk.buffers::release);
+    }
+  }
+
+  private void acknowledge(Batch batch) {
+    IOException failure = refusal;
+    if (failure == null) {
+      lastAcknowledgedLsn = batch.lastLsn;
+    }
+    finishOperation();
+    for (CompletableFuture<Empty> acknowledgement : batch.acknowledgements) {
+      if (failure == null) {
+        acknowledgement.complete(Empty.getDefaultInstance());
+      } else {
+        acknowledgement.completeExceptionally(failure);
+      }
+    }
+  }
+
+  /** The file's content after a failed write is unknown, so nothing may be appended behind it. */
+  private void refuse(IOException cause) {
+    if (refusal == null) {
+      refusal = cause;
+    }
+  }
+}

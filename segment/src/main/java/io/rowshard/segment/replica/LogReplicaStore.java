@@ -1,0 +1,284 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.peer.AppendRequest;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.format.SegmentContent;
+import io.rowshard.segment.context.SegmentContext;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FenceRequest;
+import io.rowshard.protocol.proto.FenceResponse;
+import io.rowshard.protocol.proto.FenceResponse.State;
+import io.rowshard.protocol.proto.ReadSegmentRequest;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.format.ReplicaName.Kind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log replicas on the local disk, of any server's log, and the files kept for recycling. */
+public final class LogReplicaStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReplicaStore.class);
+  private static final int MAX_FREE_FILE_COUNT = 48;
+  private static final long PREWRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final class Replica {
+    final ReplicaName name;
+
+    /** Null if an earlier process created the file. */
+    final @Nullable LogAppender appender;
+
+    /** Whether a recovery has failed to read groups that the appender acknowledged. */
+    boolean unreadable;
+
+    Replica(ReplicaName name, @Nullable LogAppender appender) {
+      this.name = name;
+      this.appender = appender;
+    }
+  }
+
+  private final SegmentContext context;
+  private final LocalDisk disk;
+  private final SegmentCache cache;
+  private final Long2ObjectLinkedOpenHashMap<Replica> replicas =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
+  private boolean prewriting;
+
+  public LogReplicaStore(SegmentContext context, LocalDisk disk, List<ReplicaName> existingFiles) {
+    this.context = context;
+    this.disk = disk;
+    this.cache = new SegmentCache(context, disk);
+    for (ReplicaName name : existingFiles) {
+      if (name.kind() == Kind.LOG) {
+        replicas.put(name.fileId(), new Replica(name, null));
+      } else if (name.kind() == Kind.FREE) {
+        freeFiles.add(name);
+      }
+    }
+  }
+
+  public LongCollection getFileIds() {
+    return replicas.keySet();
+  }
+
+  public CompletableFuture<Empty> create(long fileId) throws IOException {
+    if (replicas.containsKey(fileId)) {
+      throw new RpcException(
+          Code.ALREADY_EXISTS, "segment " + ReplicaName.formatId(fileId) + " exists");
+    }
+    ReplicaName name = new ReplicaName(fileId, context.loop().getRandom().nextLong(), Kind.LOG);
+    ReplicaName freeFile = freeFiles.pollLast();
+    if (freeFile != null) {
+      context.metrics().recycledFiles.increment();
+    }
+    return context
+        .loop()
+        .submit(Pool.LOG, () -> createFile(name, freeFile))
+        .whenComplete(
+            (appender, failure) -> {
+              if (failure != null) {
+                disk.deleteFile(name);
+                if (freeFile != null) {
+                  disk.deleteFile(freeFile);
+                }
+              }
+            })
+        .thenApply(
+            appender -> {
+              replicas.put(fileId, new Replica(name, appender));
+              if (!prewriting) {
+                prewriteNextFile();
+              }
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  public CompletableFuture<Empty> append(AppendRequest request) throws IOException {
+    return getAppender(request.fileId()).append(request);
+  }
+
+  public void checkWritable(long fileId) throws IOException {
+    getAppender(fileId).checkWritable();
+  }
+
+  public CompletableFuture<FenceResponse> fence(FenceRequest request) {
+    Replica replica = fenceReplica(request.getFileId());
+    if (replica == null) {
+      return CompletableFuture.completedFuture(createResponse(State.MISSING, 0, 0));
+    }
+    if (request.getSealed()) {
+      return CompletableFuture.completedFuture(createResponse(State.LOWER_BOUND, 0, 0));
+    }
+    LogAppender appender = replica.appender;
+    if (appender == null) {
+      return cache
+          .load(replica.name)
+          .thenApply(
+              content ->
+                  createResponse(State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
+    }
+    FenceResponse response =
+        createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
+    // A length that no replica can serve would block recovery, so a damaged replica gives none.
+    return replica.unreadable && response.getLastLsn() > 0
+        ? loadGroups(
+            replica.name, response.getFirstLsn(), response.getLastLsn(), content -> response)
+        : CompletableFuture.completedFuture(response);
+  }
+
+  public CompletableFuture<ByteBuf> read(ReadSegmentRequest request) throws IOException {
+    Replica replica = fenceReplica(request.getFileId());
+    if (replica == null) {
+      throw new RpcException(
+          Code.NOT_FOUND, "segment " + ReplicaName.formatId(request.getFileId()) + " is missing");
+    }
+    if (request.getFirstLsn() <= 0 || request.getFirstLsn() > request.getLastLsn()) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "first_lsn=%d must be from 1 to last_lsn=%d"
+              .formatted(request.getFirstLsn(), request.getLastLsn()));
+    }
+    return loadGroups(
+            replica.name,
+            request.getFirstLsn(),
+            request.getLastLsn(),
+            content -> ReplayPage.encode(content, request, context.allocator()))
+        .whenComplete((page, failure) -> replica.unreadable |= failure != null);
+  }
+
+  public void delete(long fileId) {
+    Replica replica = replicas.remove(fileId);
+    if (replica == null) {
+      return;
+    }
+    LogAppender appender = replica.appender;
+    if (appender == null) {
+      recycle(replica.name);
+    } else if (appender.getFileBytes() > 2L * context.config().segmentBytes()) {
+      appender.close(() -> disk.deleteFile(replica.name));
+    } else {
+      appender.close(() -> recycle(replica.name));
+    }
+  }
+
+  /** Blocks. The name is durable before any append, so a synced group is never under an old one. */
+  private LogAppender createFile(ReplicaName name, @Nullable ReplicaName freeFile)
+      throws IOException {
+    Disk.File file;
+    if (freeFile == null) {
+      file = disk.files.create(name.toString(), Disk.Mode.DIRECT_SYNC);
+    } else {
+      disk.files.rename(freeFile.toString(), name.toString());
+      file = disk.files.open(name.toString(), Disk.Mode.DIRECT_SYNC);
+    }
+    try {
+      if (freeFile == null) {
+        file.sync();
+      }
+      disk.files.syncDirectory();
+      return new LogAppender(context, disk, name, file, file.getLength());
+    } catch (IOException e) {
+      try (file) {
+        throw e;
+      }
+    }
+  }
+
+  /** Pre-writes new files in small steps, oldest first, which is the order of their use. */
+  private void prewriteNextFile() {
+    prewriting = false;
+    if (disk.isFull()) {
+      return;
+    }
+    for (Replica replica : replicas.values()) {
+      if (replica.appender != null && replica.appender.needsPrewrite()) {
+        prewriting = true;
+        replica.appender.prewrite(
+            () -> context.loop().schedule(PREWRITE_INTERVAL_NANOS, this::prewriteNextFile));
+        return;
+      }
+    }
+  }
+
+  private void recycle(ReplicaName name) {
+    if (freeFiles.size() >= MAX_FREE_FILE_COUNT || disk.isFull()) {
+      disk.deleteFile(name);
+      return;
+    }
+    ReplicaName freeFile = name.withKind(Kind.FREE);
+    context
+        .loop()
+        .observe(
+            disk.submit(Pool.LOG, () -> disk.files.rename(name.toString(), freeFile.toString())),
+            renamed -> {
+              if (freeFiles.size() < MAX_FREE_FILE_COUNT) {
+                freeFiles.addLast(freeFile);
+              } else {
+                disk.deleteFile(freeFile);
+              }
+            },
+            failure -> {
+              LOG.warn("Cannot recycle {}: {}", name, failure.toString());
+              disk.deleteFile(name);
+            });
+  }
+
+  private LogAppender getAppender(long fileId) throws RpcException {
+    Replica replica = replicas.get(fileId);
+    if (replica == null || replica.appender == null) {
+      throw new RpcException(
+          Code.NOT_FOUND,
+          "segment " + ReplicaName.formatId(fileId) + " is not open in this process");
+    }
+    return replica.appender;
+  }
+
+  private @Nullable Replica fenceReplica(long fileId) {
+    Replica replica = replicas.get(fileId);
+    if (replica != null && replica.appender != null) {
+      replica.appender.fence();
+    }
+    return replica;
+  }
+
+  /** Applies {@code reader} to a replica's content, or fails if any of the groups is not in it. */
+  private <T> CompletableFuture<T> loadGroups(
+      ReplicaName name, long firstLsn, long lastLsn, Function<SegmentContent, T> reader) {
+    return cache
+        .load(name)
+        .thenCompose(
+            content -> {
+              if (firstLsn >= content.getFirstLsn() && lastLsn <= content.getLastLsn()) {
+                return CompletableFuture.completedFuture(reader.apply(content));
+              }
+              context.metrics().corruptReplicas.increment();
+              String message =
+                  "%s has valid groups %d to %d, expected %d to %d"
+                      .formatted(
+                          name, content.getFirstLsn(), content.getLastLsn(), firstLsn, lastLsn);
+              return CompletableFuture.failedFuture(new RpcException(Code.CORRUPT, message));
+            });
+  }
+
+  private static FenceResponse createResponse(State state, long firstLsn, long lastLsn) {
+    return FenceResponse.newBuilder()
+        .setState(state)
+        .setFirstLsn(firstLsn)
+        .setLastLsn(lastLsn)
+        .build();
+  }
+}

@@ -1,0 +1,232 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.peer.WriteRunRequest;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.RunFormat;
+import io.rowshard.segment.format.AlignedBufferPool;
+import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
+import static io.rowshard.runtime.Disk.BLOCK_BYTES;
+import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.ReadRunRequest;
+import io.rowshard.protocol.proto.RunIdList;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.format.ReplicaName.Kind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The run replicas on the local disk, of any server's ranges. */
+public final class RunReplicaStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RunReplicaStore.class);
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  private final SegmentContext context;
+  private final LocalDisk disk;
+  private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
+  private final LongSet corruptFileIds = new LongOpenHashSet();
+  private long queuedBytes;
+
+  public RunReplicaStore(SegmentContext context, LocalDisk disk, List<ReplicaName> existingFiles) {
+    this.context = context;
+    this.disk = disk;
+    for (ReplicaName name : existingFiles) {
+      if (name.kind() == Kind.RUN) {
+        runs.put(name.fileId(), name);
+      } else if (name.kind() == Kind.PARTIAL) {
+        // No later process can complete this upload.
+        disk.deleteFile(name);
+      }
+    }
+  }
+
+  public LongCollection getFileIds() {
+    LongCollection fileIds = new LongArrayList(runs.keySet());
+    fileIds.addAll(uploads.keySet());
+    return fileIds;
+  }
+
+  /** Returns the complete runs, as a view. */
+  Collection<ReplicaName> getRuns() {
+    return runs.values();
+  }
+
+  boolean hasRun(long fileId) {
+    return runs.containsKey(fileId);
+  }
+
+  public CompletableFuture<Empty> write(WriteRunRequest request) throws IOException {
+    long fileId = request.fileId();
+    int byteCount = request.blocks().readableBytes();
+    RunUpload upload = admit(request);
+    queuedBytes += byteCount;
+    context.metrics().runBytes.increment(byteCount);
+    return upload
+        .write(request)
+        .whenComplete((written, failure) -> queuedBytes -= byteCount)
+        .thenApply(
+            written -> {
+              if (request.last() && uploads.remove(fileId, upload)) {
+                runs.put(fileId, upload.getFinalName());
+              }
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  public CompletableFuture<ByteBuf> read(ReadRunRequest request) throws IOException {
+    ReplicaName name = runs.get(request.getFileId());
+    if (name == null) {
+      throw new RpcException(
+          Code.NOT_FOUND, "run " + ReplicaName.formatId(request.getFileId()) + " is missing");
+    }
+    long offset = request.getOffset();
+    int length = request.getLength();
+    if (offset < 0
+        || length <= 0
+        || length > MAX_READ_BYTES
+        || offset > name.tag() * CONTENT_BYTES - length) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "%s cannot be read at offset=%d with length=%d".formatted(name, offset, length));
+    }
+    Pool pool = request.getForeground() ? Pool.READ : Pool.FLUSH;
+    return recordCorruption(
+        name, context.loop().submit(pool, () -> readContent(name, offset, length)));
+  }
+
+  /** Verifies the checksums of some blocks, and remembers a mismatch for {@link #findDamaged}. */
+  CompletableFuture<Void> verify(ReplicaName name, long firstBlockIndex, int blockCount) {
+    LocalDisk.Task task = () -> disk.buffers.release(readBlocks(name, firstBlockIndex, blockCount));
+    return recordCorruption(name, disk.submit(Pool.COMPACTION, task));
+  }
+
+  void markCorrupt(ReplicaName name, Throwable cause) {
+    if (runs.containsKey(name.fileId()) && corruptFileIds.add(name.fileId())) {
+      context.metrics().corruptReplicas.increment();
+      LOG.warn("Run replica {} needs repair: {}", name, cause.toString());
+    }
+  }
+
+  public RunIdList findDamaged(RunIdList request) {
+    RunIdList.Builder response = RunIdList.newBuilder();
+    for (long fileId : request.getFileIdsList()) {
+      if (!runs.containsKey(fileId) || corruptFileIds.contains(fileId)) {
+        response.addFileIds(fileId);
+      }
+    }
+    return response.build();
+  }
+
+  public void delete(long fileId) {
+    corruptFileIds.remove(fileId);
+    ReplicaName name = runs.remove(fileId);
+    if (name != null) {
+      disk.deleteFile(name);
+    }
+    RunUpload upload = uploads.remove(fileId);
+    if (upload != null) {
+      context
+          .loop()
+          .observe(
+              upload.abort(),
+              deleted -> {},
+              failure ->
+                  LOG.warn("Cannot close {}: {}", upload.getFinalName(), failure.toString()));
+    }
+  }
+
+  /** Returns the upload that the request starts or continues. */
+  private RunUpload admit(WriteRunRequest request) throws RpcException {
+    long fileId = request.fileId();
+    int byteCount = request.blocks().readableBytes();
+    RunUpload existing = uploads.get(fileId);
+    RunUpload upload = existing == null ? new RunUpload(disk, fileId) : existing;
+    if (byteCount % BLOCK_BYTES != 0
+        || byteCount > AlignedBufferPool.MAX_BUFFER_BYTES
+        || runs.containsKey(fileId)
+        || !upload.acceptsBlock(request.firstBlockIndex())) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "run %s does not continue with firstBlockIndex=%d and byteCount=%d"
+              .formatted(ReplicaName.formatId(fileId), request.firstBlockIndex(), byteCount));
+    }
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      throw new RpcException(
+          Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);
+    }
+    if (!disk.tryAllocateRunBytes(byteCount)) {
+      throw new RpcException(
+          Code.DISK_FULL, "the disk is full: freeBytes=" + disk.getStatus().freeBytes());
+    }
+    uploads.put(fileId, upload);
+    return upload;
+  }
+
+  private <T> CompletableFuture<T> recordCorruption(ReplicaName name, CompletableFuture<T> read) {
+    return read.whenComplete(
+        (value, failure) -> {
+          if (failure instanceof RpcException rpcFailure && rpcFailure.getCode() == Code.CORRUPT) {
+            markCorrupt(name, failure);
+          }
+        });
+  }
+
+  /** Blocks. */
+  private ByteBuf readContent(ReplicaName name, long offset, int length) throws IOException {
+    long firstBlockIndex = offset / CONTENT_BYTES;
+    int blockCount = (int) (RunFormat.getBlockCount(offset + length) - firstBlockIndex);
+    ByteBuffer blocks = readBlocks(name, firstBlockIndex, blockCount);
+    ByteBuf content = context.allocator().ioBuffer(length);
+    int skippedBytes = (int) (offset % CONTENT_BYTES);
+    for (int blockOffset = 0; content.writerIndex() < length; blockOffset += BLOCK_BYTES) {
+      int partBytes = Math.min(CONTENT_BYTES - skippedBytes, length - content.writerIndex());
+      int start = blockOffset + skippedBytes;
+      content.writeBytes(blocks.limit(start + partBytes).position(start));
+      skippedBytes = 0;
+    }
+    disk.buffers.release(blocks);
+    return content;
+  }
+
+  /** Returns verified blocks in a pooled buffer. Blocks. */
+  private ByteBuffer readBlocks(ReplicaName name, long firstBlockIndex, int blockCount)
+      throws IOException {
+    int byteCount = blockCount * BLOCK_BYTES;
+    ByteBuffer blocks = disk.buffers.acquire(byteCount).limit(byteCount);
+    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+      if (file.read(firstBlockIndex * BLOCK_BYTES, blocks) < byteCount) {
+        throw new RpcException(Code.CORRUPT, name + " is truncated");
+      }
+      long invalidIndex = new RunFormat(name.fileId()).findInvalidBlock(blocks, firstBlockIndex);
+      if (invalidIndex >= 0) {
+        throw new RpcException(
+            Code.CORRUPT, name + " has a wrong checksum in block " + invalidIndex);
+      }
+      return blocks;
+    } catch (IOException e) {
+      disk.buffers.release(blocks);
+      throw e instanceof NoSuchFileException
+          ? new RpcException(Code.CORRUPT, name + " has disappeared", e)
+          : e;
+    }
+  }
+}

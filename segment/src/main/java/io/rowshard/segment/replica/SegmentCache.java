@@ -1,0 +1,82 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.format.SegmentContent;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop.Pool;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds fenced log replicas in memory for a few seconds, so that one read of the disk serves all
+ * the servers that recover ranges from them.
+ */
+final class SegmentCache {
+  private static final long RETENTION_NANOS = SECONDS.toNanos(3);
+
+  private final SegmentContext context;
+  private final LocalDisk disk;
+  private final Long2ObjectLinkedOpenHashMap<SegmentContent> contents =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<List<CompletableFuture<SegmentContent>>> loads =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long cachedBytes;
+
+  SegmentCache(SegmentContext context, LocalDisk disk) {
+    this.context = context;
+    this.disk = disk;
+  }
+
+  /** Returns a replica's content, which is valid only in the future's synchronous stages. */
+  CompletableFuture<SegmentContent> load(ReplicaName name) {
+    SegmentContent cached = contents.getAndMoveToLast(name.fileId());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    CompletableFuture<SegmentContent> waiter = new CompletableFuture<>();
+    List<CompletableFuture<SegmentContent>> waiters = loads.get(name.fileId());
+    if (waiters == null) {
+      waiters = new ArrayList<>();
+      loads.put(name.fileId(), waiters);
+      context
+          .loop()
+          .observe(
+              context.loop().submit(Pool.FLUSH, () -> readContent(name)),
+              content -> onLoaded(name.fileId(), content),
+              failure ->
+                  loads.remove(name.fileId()).forEach(each -> each.completeExceptionally(failure)));
+    }
+    waiters.add(waiter);
+    return waiter;
+  }
+
+  private SegmentContent readContent(ReplicaName name) throws IOException {
+    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+      return SegmentContent.read(file, name, disk.buffers, context.allocator());
+    }
+  }
+
+  private void onLoaded(long fileId, SegmentContent content) {
+    context.metrics().loadedSegments.increment();
+    cachedBytes += content.getByteCount();
+    while (cachedBytes > context.config().recoveryCacheBytes() && !contents.isEmpty()) {
+      evict(contents.firstLongKey(), contents.get(contents.firstLongKey()));
+    }
+    contents.put(fileId, content);
+    context.loop().schedule(RETENTION_NANOS, () -> evict(fileId, content));
+    loads.remove(fileId).forEach(waiter -> waiter.complete(content));
+  }
+
+  private void evict(long fileId, SegmentContent content) {
+    if (contents.remove(fileId, content)) {
+      cachedBytes -= content.getByteCount();
+      content.release();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.rowshard.segment.writer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * Decides when a replica is late. It is compared with other servers and not with a fixed timeout,
+ * because leaving it helps only if they are faster.
+ *
+ * <p>A replica gets four times the latency of its peers on the same call, so replicas that share a
+ * busy disk are slow together and none is late. It also gets twice the recent peak latency of the
+ * other servers, so stalls that are usual in the cluster pass. A server's own history never counts
+ * in its favor.
+ */
+final class LatenessPolicy {
+  private static final int PEER_LATENCY_FACTOR = 4;
+  private static final int PEAK_LATENCY_FACTOR = 2;
+
+  /** Recent peaks raise the allowance to at most this multiple of its base. */
+  private static final int MAX_ALLOWANCE_FACTOR = 5;
+
+  private static final long PEAK_HALF_LIFE_NANOS = SECONDS.toNanos(15);
+
+  /** The transfer time allowed for a backlog: 100 MB/s. */
+  private static final int NANOS_PER_BYTE = 10;
+
+  private record Peak(long latencyNanos, long observedNanos) {
+    long getDecayedNanos(long nowNanos) {
+      return latencyNanos >> Math.min(63, (nowNanos - observedNanos) / PEAK_HALF_LIFE_NANOS);
+    }
+  }
+
+  private final long baseNanos;
+  private final long maxPeakNanos;
+  private final Int2ObjectMap<Peak> peaksByServerId = new Int2ObjectOpenHashMap<>();
+
+  LatenessPolicy(long baseNanos) {
+    this.baseNanos = baseNanos;
+    this.maxPeakNanos = baseNanos * MAX_ALLOWANCE_FACTOR / PEAK_LATENCY_FACTOR;
+  }
+
+  long getBaseNanos() {
+    return baseNanos;
+  }
+
+  /** Records that {@code serverId} has just acknowledged {@code call}. */
+  void recordLatency(int serverId, ReplicatedCall call, long nowNanos) {
+    long latencyNanos =
+        Math.min(maxPeakNanos, nowNanos - call.getSentNanos() - getTransferNanos(call));
+    if (latencyNanos * PEAK_LATENCY_FACTOR > baseNanos) {
+      Peak peak = peaksByServerId.get(serverId);
+      if (peak == null || latencyNanos >= peak.getDecayedNanos(nowNanos)) {
+        peaksByServerId.put(serverId, new Peak(latencyNanos, nowNanos));
+      }
+    }
+  }
+
+  /** Returns the time until the pending replicas of {@code call} may be late; 0 if they are. */
+  long getRemainingNanos(ReplicatedCall call, long nowNanos) {
+    if (call.getAcknowledgedCount() == 0) {
+      return baseNanos;
+    }
+    long allowanceNanos = baseNanos;
+    IntList pendingServerIds = call.getPendingServerIds();
+    for (Int2ObjectMap.Entry<Peak> entry : peaksByServerId.int2ObjectEntrySet()) {
+      if (!pendingServerIds.contains(entry.getIntKey())) {
+        long peakNanos = entry.getValue().getDecayedNanos(nowNanos);
+        allowanceNanos = Math.max(allowanceNanos, peakNanos * PEAK_LATENCY_FACTOR);
+      }
+    }
+    allowanceNanos += getTransferNanos(call);
+    if (call.getAcknowledgedCount() == 1) {
+      // The only answer is usually the local one, and says nothing about the network.
+      allowanceNanos *= PEER_LATENCY_FACTOR;
+    }
+    allowanceNanos = Math.max(allowanceNanos, call.getLatencyNanos() * PEER_LATENCY_FACTOR);
+    return Math.max(0, call.getSentNanos() + allowanceNanos - nowNanos);
+  }
+
+  private static long getTransferNanos(ReplicatedCall call) {
+    return call.getBacklogBytes() * NANOS_PER_BYTE;
+  }
+}

@@ -1,0 +1,400 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.GroupPayload;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop.Pool;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner's side of a log: pipelines groups to the current segment, and commits them in order.
+ *
+ * <p>When a segment is full, the next group <em>rolls</em> to a spare. When a replica is late or
+ * fails, the log <em>switches</em>: it sends every uncommitted group again, to a spare. The earlier
+ * segment may still complete first, in which case it commits those groups.
+ */
+final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Only runs are scrubbed, so an idle log must not be the only copy of a record for long. */
+  private static final long MAX_AGE_NANOS = MINUTES.toNanos(30);
+
+  /** Without a spare, a segment may grow to this multiple of its normal size. */
+  private static final int OVERFLOW_FACTOR = 4;
+
+  /** A larger group is compressed off the event loop, where it would take over 0.5 ms. */
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+
+  /** Runs once {@code lsn} is committed and a request from {@code sequence} on is acknowledged. */
+  private record Waiter(long lsn, long sequence, long startNanos, Runnable callback) {}
+
+  private final SegmentContext context;
+  private final WriterContext writer;
+  private final ReplicatedLog.Listener listener;
+  private final SegmentCatalog catalog;
+  private final SparePool spares;
+  private final LatenessPolicy latenessPolicy;
+  private final LatenessTimer latenessTimer;
+
+  /** A group is absent until it is encoded. */
+  private final Long2ObjectMap<GroupPayload> uncommittedGroups = new Long2ObjectOpenHashMap<>();
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** In the order of their first use, so {@link #current} is the last. */
+  private final List<OpenSegment> unsealedSegments = new ArrayList<>();
+
+  private @Nullable OpenSegment current;
+  private long lastLsn;
+  private long committedLsn;
+
+  /** The last LSN that is known to be older than {@link #MAX_AGE_NANOS}. */
+  private long agedLsn;
+
+  private long sampledLsn;
+  private long sampleNanos;
+
+  /** The last LSN that was sent to a segment that is not abandoned. */
+  private long sentLsn;
+
+  // Every group or barrier sent to a segment takes the next sequence number.
+  private long sentSequence;
+  private long acknowledgedSequence;
+  private long requiredSequence;
+  private boolean barrierScheduled;
+  private boolean closed;
+
+  LogWriter(SegmentContext context, WriterContext writer, ReplicatedLog.Listener listener) {
+    this.context = context;
+    this.writer = writer;
+    this.listener = listener;
+    this.sampleNanos = context.getNowNanos();
+    this.catalog = new SegmentCatalog(context, writer.placement(), listener);
+    this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
+    this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
+    this.latenessTimer =
+        new LatenessTimer(context.loop(), latenessPolicy, this::findOldestCall, this::onLateCall);
+    context.loop().execute(this::maintainPeriodically);
+  }
+
+  @Override
+  public long append(ByteBuf records, Runnable onCommit) {
+    checkArgument(
+        records.readableBytes() <= GroupPayload.MAX_RECORD_BYTES,
+        "a group of %s bytes exceeds the limit of %s",
+        records.readableBytes(),
+        GroupPayload.MAX_RECORD_BYTES);
+    long lsn = ++lastLsn;
+    if (closed) {
+      records.release();
+      return lsn;
+    }
+
+    waiters.addLast(new Waiter(lsn, 0, context.getNowNanos(), onCommit));
+    boolean compress = records.readableBytes() >= context.config().minCompressedBytes();
+    if (compress && records.readableBytes() > MAX_INLINE_BYTES) {
+      context
+          .loop()
+          .observe(
+              context
+                  .loop()
+                  .submit(Pool.LOG, () -> GroupPayload.encode(records, true, context.allocator())),
+              group -> onEncoded(lsn, group));
+    } else {
+      onEncoded(lsn, GroupPayload.encode(records, compress, context.allocator()));
+    }
+    return lsn;
+  }
+
+  @Override
+  public void confirmOwnership(Runnable onConfirm) {
+    if (!closed) {
+      requiredSequence = sentSequence + 1;
+      waiters.addLast(new Waiter(lastLsn, requiredSequence, context.getNowNanos(), onConfirm));
+      scheduleBarrier();
+    }
+  }
+
+  @Override
+  public void release(long lsn) {
+    if (!closed) {
+      catalog.release(Math.min(lsn, committedLsn));
+    }
+  }
+
+  @Override
+  public long getRequiredFlushLsn() {
+    return Math.max(agedLsn, catalog.getRequiredFlushLsn());
+  }
+
+  @Override
+  public long getStallNanos() {
+    Waiter oldest = waiters.peekFirst();
+    return oldest == null ? 0 : context.getNowNanos() - oldest.startNanos;
+  }
+
+  void close() {
+    closed = true;
+    spares.close();
+    uncommittedGroups.values().forEach(group -> group.bytes().release());
+    uncommittedGroups.clear();
+    waiters.clear();
+    unsealedSegments.clear();
+    current = null;
+  }
+
+  /** Leaves segments that have lost a replica, and keeps a current segment and enough spares. */
+  public void maintainSegments() {
+    if (closed) {
+      return;
+    }
+    spares.removeLostSpares();
+    if (current == null) {
+      tryRoll(IntList.of());
+    } else if (writer.placement().hasLostReplica(current.getReplicas())
+        && trySwitch(IntList.of())) {
+      context.metrics().failureSwitches.increment();
+    }
+    sendGroups();
+    replenishSpares();
+  }
+
+  @Override
+  public void onAcknowledged(long sequence) {
+    acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
+    commitGroups();
+    sealSegments();
+    scheduleBarrier();
+    latenessTimer.stopIfIdle();
+    Waiter waiter;
+    while ((waiter = waiters.peekFirst()) != null
+        && waiter.lsn <= committedLsn
+        && waiter.sequence <= acknowledgedSequence) {
+      waiters.removeFirst().callback.run();
+    }
+  }
+
+  @Override
+  public void onReplicaFailed(OpenSegment segment, int serverId, IOException failure) {
+    if (closed) {
+      return;
+    }
+    if (RpcException.getCode(failure) == Code.FENCED) {
+      close();
+      listener.onFenced();
+      return;
+    }
+    if (!unsealedSegments.contains(segment)) {
+      return;
+    }
+    if (!segment.isAbandoned()) {
+      LOG.info(
+          "Leaving segment {}, because its replica on server {} failed: {}",
+          ReplicaName.formatId(segment.getFileId()),
+          serverId,
+          failure.getMessage());
+      context.metrics().failureSwitches.increment();
+      writer.placement().reportFailure(serverId);
+      spares.pause();
+      abandonSegments();
+    }
+    if (segment.getDurableLsn() < segment.getFirstLsn()) {
+      // Forgetting it now bounds the manifest while one spare after another fails.
+      unsealedSegments.remove(segment);
+      catalog.remove(segment.getFileId());
+    }
+    sealSegments();
+    maintainSegments();
+  }
+
+  private void maintainPeriodically() {
+    if (!closed) {
+      maintainSegments();
+      catalog.updateRequiredFlushLsn();
+      updateAgedLsn();
+      context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
+    }
+  }
+
+  private void updateAgedLsn() {
+    if (context.getNowNanos() - sampleNanos >= MAX_AGE_NANOS) {
+      agedLsn = sampledLsn;
+      sampledLsn = committedLsn;
+      sampleNanos = context.getNowNanos();
+    }
+  }
+
+  private void replenishSpares() {
+    spares.replenish(current == null ? List.of() : current.getReplicas());
+  }
+
+  private void onEncoded(long lsn, GroupPayload group) {
+    if (closed) {
+      group.bytes().release();
+    } else {
+      uncommittedGroups.put(lsn, group);
+      sendGroups();
+    }
+  }
+
+  private void sendGroups() {
+    long segmentBytes = context.config().segmentBytes();
+    GroupPayload group;
+    while ((group = uncommittedGroups.get(sentLsn + 1)) != null) {
+      boolean canOverflow = canAppend(group, segmentBytes * OVERFLOW_FACTOR);
+      if (!canAppend(group, segmentBytes)) {
+        // Growing the current file costs less than a stall on a server that is known to be slow.
+        if (tryRoll(canOverflow ? getOtherSuspects() : IntList.of())) {
+          replenishSpares();
+        }
+      }
+      if (current == null || !canAppend(group, segmentBytes * OVERFLOW_FACTOR)) {
+        return;
+      }
+      sentLsn++;
+      current.sendGroup(++sentSequence, group);
+      latenessTimer.start();
+    }
+  }
+
+  private boolean canAppend(GroupPayload group, long limitBytes) {
+    return current != null && current.getLastLsn() == sentLsn && current.hasRoom(group, limitBytes);
+  }
+
+  /** Defers the barrier, because a group that is appended in the meantime replaces it. */
+  private void scheduleBarrier() {
+    if (barrierScheduled || requiredSequence <= sentSequence) {
+      return;
+    }
+    barrierScheduled = true;
+    context
+        .loop()
+        .execute(
+            () -> {
+              barrierScheduled = false;
+              if (requiredSequence > sentSequence
+                  && current != null
+                  && !current.hasBarrierInFlight()) {
+                context.metrics().barriers.increment();
+                current.sendBarrier(++sentSequence);
+                latenessTimer.start();
+              }
+            });
+  }
+
+  private void commitGroups() {
+    // A segment's groups count only once all groups before its first one have committed.
+    for (boolean advanced = true; advanced; ) {
+      advanced = false;
+      for (OpenSegment segment : unsealedSegments) {
+        while (segment.getFirstLsn() <= committedLsn + 1
+            && committedLsn < segment.getDurableLsn()) {
+          uncommittedGroups.remove(++committedLsn).bytes().release();
+          advanced = true;
+        }
+      }
+    }
+    sentLsn = Math.max(sentLsn, committedLsn);
+  }
+
+  /** Seals the former segments whose groups have all committed, there or on another segment. */
+  private void sealSegments() {
+    for (int i = unsealedSegments.size() - 1; i >= 0; i--) {
+      OpenSegment segment = unsealedSegments.get(i);
+      boolean awaited = !segment.isAbandoned() && segment.hasBarrierInFlight();
+      if (segment != current && !awaited && segment.getLastLsn() <= committedLsn) {
+        unsealedSegments.remove(i);
+        catalog.seal(segment.getFileId(), segment.getFirstLsn(), segment.getDurableLsn());
+      }
+    }
+  }
+
+  private @Nullable ReplicatedCall findOldestCall() {
+    for (OpenSegment segment : unsealedSegments) {
+      ReplicatedCall call = segment.getOldestCall();
+      if (call != null && !segment.isAbandoned()) {
+        return call;
+      }
+    }
+    return null;
+  }
+
+  private void onLateCall(ReplicatedCall call) {
+    IntList lateServerIds = call.getPendingServerIds();
+    lateServerIds.forEach(writer.placement()::reportLate);
+    if (trySwitch(lateServerIds)) {
+      long nowNanos = context.getNowNanos();
+      LOG.info(
+          "Switching to a spare segment, because servers {} are late after {} ms",
+          lateServerIds,
+          NANOSECONDS.toMillis(nowNanos - call.getSentNanos()));
+      context.metrics().lateSwitches.increment();
+    }
+    maintainSegments();
+  }
+
+  /** Returns the suspected servers that the current segment does not use. */
+  private IntList getOtherSuspects() {
+    IntList serverIds = writer.placement().getSuspectServerIds();
+    if (current != null) {
+      current
+          .getReplicas()
+          .forEach(replica -> serverIds.removeIf((int id) -> id == replica.getServerId()));
+    }
+    return serverIds;
+  }
+
+  private boolean tryRoll(IntList excludedIds) {
+    SegmentInfo spare = spares.take(excludedIds);
+    if (spare != null) {
+      activate(spare);
+    }
+    return spare != null;
+  }
+
+  private boolean trySwitch(IntList excludedIds) {
+    SegmentInfo spare = spares.take(excludedIds);
+    if (spare != null) {
+      abandonSegments();
+      activate(spare);
+    }
+    return spare != null;
+  }
+
+  /** Stops relying on the requests in flight, so that their groups and barriers are sent again. */
+  private void abandonSegments() {
+    unsealedSegments.forEach(OpenSegment::abandon);
+    current = null;
+    sentLsn = committedLsn;
+    if (requiredSequence > acknowledgedSequence) {
+      requiredSequence = sentSequence + 1;
+    }
+  }
+
+  private void activate(SegmentInfo spare) {
+    current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, latenessPolicy, this);
+    unsealedSegments.add(current);
+    sealSegments();
+    scheduleBarrier();
+  }
+}

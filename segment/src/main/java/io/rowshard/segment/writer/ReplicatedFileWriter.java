@@ -1,0 +1,95 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.segment.ReplicatedLog;
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.FileInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One log, and the runs that its server writes while the log is open. */
+public final class ReplicatedFileWriter implements SegmentService.Writer {
+  private final SegmentContext context;
+  private final WriterContext writer;
+  private final RunReader runReader;
+  private final RunHealthMonitor healthMonitor;
+  private final LogWriter log;
+  private final RunFiles runFiles = new ReplicatedRunFiles();
+  private final LatenessPolicy runLatenessPolicy;
+  private final List<RunWriter> runWriters = new ArrayList<>();
+  private int runCount;
+  private boolean closed;
+
+  public ReplicatedFileWriter(
+      SegmentContext context, WriterContext writer, ReplicatedLog.Listener listener) {
+    this.context = context;
+    this.writer = writer;
+    this.healthMonitor = new RunHealthMonitor(context, writer.peers(), writer.placement());
+    this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
+    this.log = new LogWriter(context, writer, listener);
+    this.runLatenessPolicy = new LatenessPolicy(context.config().lateRunNanos());
+  }
+
+  @Override
+  public LogWriter getLog() {
+    return log;
+  }
+
+  @Override
+  public RunFiles getRunFiles() {
+    return runFiles;
+  }
+
+  @Override
+  public long getFileIdFloor() {
+    return writer.fileIds().getFloor();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    log.close();
+    runWriters.forEach(ReplicatedFileWriter::abortRun);
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  private static void abortRun(RunWriter runWriter) {
+    runWriter.abort(new IOException("the log that the run belongs to is closed"));
+  }
+
+  private final class ReplicatedRunFiles implements RunFiles {
+    @Override
+    public RunFiles.Writer createWriter() {
+      RunWriter runWriter =
+          new RunWriter(context, writer, runLatenessPolicy, runCount++, runWriters::remove);
+      runWriters.add(runWriter);
+      if (closed) {
+        abortRun(runWriter);
+      }
+      return runWriter;
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> read(
+        FileInfo file, long offset, int length, Priority priority) {
+      return runReader.read(file, offset, length, priority);
+    }
+
+    @Override
+    public boolean needsRepair(FileInfo file) {
+      return healthMonitor.needsRepair(file);
+    }
+
+    @Override
+    public boolean isClusterFull() {
+      return writer.placement().isClusterFull();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RunIdList;
+import io.rowshard.segment.peer.Peers.Traffic;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Learns which replicas of the local ranges' runs are missing or corrupt. It asks each holder in
+ * batches, periodically and after each of the holder's restarts. It keeps no list of runs: callers
+ * name them repeatedly, and what they stop naming is forgotten.
+ */
+final class RunHealthMonitor {
+  private static final long BATCH_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A report outlives this many check intervals, each of which would renew it. */
+  private static final int DAMAGE_RETENTION_INTERVALS = 3;
+
+  private static final class Holder {
+    final Long2LongMap damageExpiryNanos = new Long2LongOpenHashMap(0);
+    LongSet checkedFileIds = new LongOpenHashSet(0);
+    LongList nextBatch = new LongArrayList();
+    long incarnation;
+    long intervalEndNanos;
+  }
+
+  private final SegmentContext context;
+  private final Peers peers;
+  private final Placement placement;
+  private final Int2ObjectMap<Holder> holders = new Int2ObjectOpenHashMap<>();
+
+  RunHealthMonitor(SegmentContext context, Peers peers, Placement placement) {
+    this.context = context;
+    this.peers = peers;
+    this.placement = placement;
+  }
+
+  /** Returns false while no copy could be written, however damaged the file is. */
+  boolean needsRepair(FileInfo file) {
+    boolean needed = false;
+    for (int i = 0; i < file.getServerIdsCount(); i++) {
+      int serverId = file.getServerIds(i);
+      if (placement.isLive(serverId)) {
+        requestCheck(file.getFileId(), serverId);
+      }
+      needed |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
+    }
+    return needed && placement.hasRoomForRun();
+  }
+
+  boolean isDamaged(long fileId, int serverId) {
+    Holder holder = holders.get(serverId);
+    return holder != null && holder.damageExpiryNanos.get(fileId) > context.getNowNanos();
+  }
+
+  void reportDamage(long fileId, int serverId) {
+    long retentionNanos = DAMAGE_RETENTION_INTERVALS * context.config().checkIntervalNanos();
+    getHolder(serverId).damageExpiryNanos.put(fileId, context.getNowNanos() + retentionNanos);
+  }
+
+  /** Returns the holder's state, after starting a new interval if one is due. */
+  private Holder getHolder(int serverId) {
+    Holder holder = holders.computeIfAbsent(serverId, id -> new Holder());
+    long nowNanos = context.getNowNanos();
+    long incarnation = placement.getIncarnation(serverId);
+    if (holder.incarnation != incarnation || nowNanos >= holder.intervalEndNanos) {
+      holder.incarnation = incarnation;
+      holder.intervalEndNanos = nowNanos + context.config().checkIntervalNanos();
+      holder.checkedFileIds = new LongOpenHashSet(0);
+      holder.damageExpiryNanos.values().removeIf((long expiryNanos) -> expiryNanos <= nowNanos);
+    }
+    return holder;
+  }
+
+  private void requestCheck(long fileId, int serverId) {
+    Holder holder = getHolder(serverId);
+    if (holder.checkedFileIds.add(fileId)) {
+      if (holder.nextBatch.isEmpty()) {
+        context.loop().schedule(BATCH_DELAY_NANOS, () -> sendBatch(serverId, holder));
+      }
+      holder.nextBatch.add(fileId);
+    }
+  }
+
+  private void sendBatch(int serverId, Holder holder) {
+    LongList batch = holder.nextBatch;
+    holder.nextBatch = new LongArrayList();
+    peers.call(
+        serverId,
+        Traffic.BULK,
+        SegmentMethods.CHECK_RUNS,
+        RunIdList.newBuilder().addAllFileIds(batch).build(),
+        damaged -> damaged.getFileIdsList().forEach(fileId -> reportDamage(fileId, serverId)),
+        failure -> batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId)));
+  }
+}

@@ -1,0 +1,199 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.replica.RunReplicaStore;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.peer.Suspects;
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
+import static java.util.Comparator.comparingInt;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.ReadRunRequest;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.RunFiles.Priority;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads runs, from the local replica if there is a healthy one. It asks the next replica as soon as
+ * one fails, or in addition when one is late.
+ */
+final class RunReader {
+  /** The transfer time allowed before a read counts as late: 100 MB/s. */
+  private static final int NANOS_PER_BYTE = 10;
+
+  private final SegmentContext context;
+  private final Peers peers;
+  private final Placement placement;
+  private final RunHealthMonitor healthMonitor;
+  private final Suspects slowServers;
+
+  RunReader(
+      SegmentContext context, Peers peers, Placement placement, RunHealthMonitor healthMonitor) {
+    this.context = context;
+    this.peers = peers;
+    this.placement = placement;
+    this.healthMonitor = healthMonitor;
+    this.slowServers = new Suspects(context);
+  }
+
+  CompletableFuture<ByteBuf> read(FileInfo file, long offset, int length, Priority priority) {
+    checkArgument(
+        offset >= 0 && length >= 0 && offset <= file.getLength() - length,
+        "offset=%s and length=%s are outside a run of %s bytes",
+        offset,
+        length,
+        file.getLength());
+    if (length == 0) {
+      return CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
+    }
+    if (length <= MAX_READ_BYTES) {
+      return new HedgedRead(file, offset, length, priority).start();
+    }
+    ByteBuf content = context.allocator().ioBuffer(length);
+    return readParts(file, offset, length, priority, content)
+        .whenComplete(
+            (complete, failure) -> {
+              if (failure != null) {
+                content.release();
+              }
+            });
+  }
+
+  private CompletableFuture<ByteBuf> readParts(
+      FileInfo file, long offset, int length, Priority priority, ByteBuf content) {
+    int readBytes = content.readableBytes();
+    if (readBytes == length) {
+      return CompletableFuture.completedFuture(content);
+    }
+    return read(file, offset + readBytes, Math.min(MAX_READ_BYTES, length - readBytes), priority)
+        .thenCompose(
+            part -> {
+              content.writeBytes(part);
+              part.release();
+              return readParts(file, offset, length, priority, content);
+            });
+  }
+
+  /** Lower is better. */
+  private int rankReplica(long fileId, int serverId) {
+    return (healthMonitor.isDamaged(fileId, serverId) ? 8 : 0)
+        + (placement.isLive(serverId) ? 0 : 4)
+        + (slowServers.contains(serverId) ? 2 : 0)
+        + (peers.isLocal(serverId) ? 0 : 1);
+  }
+
+  private final class HedgedRead {
+    private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+    private final ReadRunRequest request;
+    private final List<Integer> serverIds;
+    private final List<String> failures = new ArrayList<>(0);
+    private int askedCount;
+    private EventLoop.@Nullable Timer hedgeTimer;
+
+    HedgedRead(FileInfo file, long offset, int length, Priority priority) {
+      checkArgument(file.getServerIdsCount() > 0, "run %s has no replica", file.getFileId());
+      request =
+          ReadRunRequest.newBuilder()
+              .setFileId(file.getFileId())
+              .setOffset(offset)
+              .setLength(length)
+              .setForeground(priority == Priority.FOREGROUND)
+              .build();
+      serverIds = new ArrayList<>(file.getServerIdsList());
+      serverIds.sort(comparingInt(serverId -> rankReplica(file.getFileId(), serverId)));
+    }
+
+    CompletableFuture<ByteBuf> start() {
+      askNextReplica();
+      return result;
+    }
+
+    private void askNextReplica() {
+      int serverId = serverIds.get(askedCount++);
+      boolean local = peers.isLocal(serverId);
+      peers.call(
+          serverId,
+          request.getForeground() ? Traffic.INTERACTIVE : Traffic.BULK,
+          SegmentMethods.READ_RUN,
+          request,
+          content -> onContent(serverId, content, local),
+          failure -> onFailure(serverId, failure));
+      if (askedCount < serverIds.size()) {
+        SegmentConfig config = context.config();
+        long delayNanos = request.getForeground() ? config.hedgeNanos() : 2 * config.lateRunNanos();
+        hedgeTimer =
+            context
+                .loop()
+                .schedule(
+                    delayNanos + (long) request.getLength() * NANOS_PER_BYTE,
+                    () -> {
+                      context.metrics().hedgedReads.increment();
+                      askNextReplica();
+                    });
+      }
+    }
+
+    private void onContent(int serverId, ByteBuf content, boolean local) {
+      if (content.readableBytes() != request.getLength()) {
+        onFailure(serverId, new IOException("the response has length=" + content.readableBytes()));
+      } else if (!result.isDone()) {
+        cancelHedge();
+        // The replicas that were asked earlier have failed or lost the race.
+        if (failures.isEmpty()) {
+          serverIds.subList(0, serverIds.indexOf(serverId)).forEach(slowServers::add);
+        }
+        result.complete(
+            local
+                ? content.retain()
+                : context.allocator().ioBuffer(request.getLength()).writeBytes(content));
+      }
+    }
+
+    private void onFailure(int serverId, IOException failure) {
+      context.metrics().failedReads.increment();
+      Code code = RpcException.getCode(failure);
+      if (code == Code.CORRUPT || code == Code.NOT_FOUND) {
+        healthMonitor.reportDamage(request.getFileId(), serverId);
+      } else {
+        slowServers.add(serverId);
+      }
+      if (result.isDone()) {
+        return;
+      }
+      failures.add("server " + serverId + ": " + failure.getMessage());
+      cancelHedge();
+      if (askedCount < serverIds.size()) {
+        askNextReplica();
+      } else if (failures.size() == serverIds.size()) {
+        result.completeExceptionally(
+            new IOException(
+                "no replica of run %s can be read at offset=%d: %s"
+                    .formatted(
+                        ReplicaName.formatId(request.getFileId()),
+                        request.getOffset(),
+                        String.join("; ", failures))));
+      }
+    }
+
+    private void cancelHedge() {
+      if (hedgeTimer != null) {
+        hedgeTimer.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.peer.Placement;
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.SegmentInfo;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The owner's copy of its log's manifest. Every change is passed on to metadata. */
+final class SegmentCatalog {
+  private static final class Entry {
+    SegmentInfo info;
+
+    /** When a replica was first seen to be lost, or 0. */
+    long lostSinceNanos;
+
+    Entry(SegmentInfo info) {
+      this.info = info;
+    }
+  }
+
+  private final SegmentContext context;
+  private final Placement placement;
+  private final ReplicatedLog.Listener listener;
+  private final Long2ObjectMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+  private long releasedLsn;
+  private long requiredFlushLsn;
+
+  SegmentCatalog(SegmentContext context, Placement placement, ReplicatedLog.Listener listener) {
+    this.context = context;
+    this.placement = placement;
+    this.listener = listener;
+  }
+
+  /** Adds a spare. It may be used once the future completes. */
+  CompletableFuture<Void> add(SegmentInfo spare, boolean urgent) {
+    entries.put(spare.getFileId(), new Entry(spare));
+    return register(urgent);
+  }
+
+  /** Removes a segment through which no group has committed or ever will. */
+  void remove(long fileId) {
+    entries.remove(fileId);
+    registerLater();
+  }
+
+  /** Records the committed groups of a segment that takes no more appends. */
+  void seal(long fileId, long firstLsn, long lastLsn) {
+    if (lastLsn < firstLsn || lastLsn <= releasedLsn) {
+      remove(fileId);
+      return;
+    }
+    Entry entry = requireNonNull(entries.get(fileId));
+    entry.info =
+        entry.info.toBuilder().setSealed(true).setFirstLsn(firstLsn).setLastLsn(lastLsn).build();
+    updateRequiredFlushLsn();
+    registerLater();
+  }
+
+  void release(long lsn) {
+    releasedLsn = Math.max(releasedLsn, lsn);
+    if (entries
+        .values()
+        .removeIf(entry -> entry.info.getSealed() && entry.info.getLastLsn() <= releasedLsn)) {
+      updateRequiredFlushLsn();
+      registerLater();
+    }
+  }
+
+  long getRequiredFlushLsn() {
+    return requiredFlushLsn;
+  }
+
+  /**
+   * Computes the LSN that the server should flush past. That covers segments that lost a replica a
+   * while ago, which leaves the first seconds after a failure to recovery. It also covers the older
+   * half of too many segments, because small groups fill files without filling memtables.
+   */
+  void updateRequiredFlushLsn() {
+    long nowNanos = context.getNowNanos();
+    long requiredLsn = 0;
+    int sealedCount = 0;
+    for (Entry entry : entries.values()) {
+      if (!entry.info.getSealed()) {
+        continue;
+      }
+      sealedCount++;
+      if (!placement.hasLostReplica(entry.info.getReplicasList())) {
+        entry.lostSinceNanos = 0;
+      } else if (entry.lostSinceNanos == 0) {
+        entry.lostSinceNanos = nowNanos;
+      } else if (nowNanos - entry.lostSinceNanos >= context.config().reprotectDelayNanos()) {
+        requiredLsn = Math.max(requiredLsn, entry.info.getLastLsn());
+      }
+    }
+    requiredFlushLsn =
+        sealedCount > context.config().maxSealedCount()
+            ? Math.max(requiredLsn, getSealedLastLsn(sealedCount / 2))
+            : requiredLsn;
+  }
+
+  /** Returns the last LSN of the sealed segment at {@code index} in LSN order. */
+  private long getSealedLastLsn(int index) {
+    return entries.values().stream()
+        .filter(entry -> entry.info.getSealed())
+        .mapToLong(entry -> entry.info.getLastLsn())
+        .sorted()
+        .toArray()[index];
+  }
+
+  private void registerLater() {
+    context.loop().observe(register(false), registered -> {});
+  }
+
+  private CompletableFuture<Void> register(boolean urgent) {
+    LogManifest.Builder manifest = LogManifest.newBuilder().setReleasedLsn(releasedLsn);
+    entries.values().forEach(entry -> manifest.addSegments(entry.info));
+    return listener.registerManifest(manifest.build(), urgent);
+  }
+}

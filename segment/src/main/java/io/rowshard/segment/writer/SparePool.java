@@ -1,0 +1,252 @@
+package io.rowshard.segment.writer;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
+import static java.util.Comparator.comparingInt;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.proto.CreateSegmentRequest;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.segment.peer.Peers.Traffic;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One log's spare segments: created on their replicas and registered in metadata ahead of time, so
+ * that the log can continue on one without a round trip.
+ */
+final class SparePool {
+  private static final Logger LOG = LoggerFactory.getLogger(SparePool.class);
+
+  /** The pool also holds as many spares as the log took in this time, to outlast a failover. */
+  private static final long DEMAND_WINDOW_NANOS = SECONDS.toNanos(5);
+
+  private static final int MAX_DEMAND_COUNT = 12;
+
+  /** Room for spares that exclude a current replica, or that wait for a suspicion to expire. */
+  private static final int MAX_SURPLUS_COUNT = 5;
+
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private enum State {
+    CREATING,
+    REGISTERING,
+    READY,
+    ABANDONED
+  }
+
+  private static final class Spare {
+    final SegmentInfo info;
+    State state = State.CREATING;
+    int createdReplicaCount;
+
+    Spare(SegmentInfo info) {
+      this.info = info;
+    }
+
+    boolean excludes(IntCollection serverIds) {
+      return info.getReplicasList().stream()
+          .noneMatch(replica -> serverIds.contains(replica.getServerId()));
+    }
+  }
+
+  private final SegmentContext context;
+  private final WriterContext writer;
+  private final Placement placement;
+  private final SegmentCatalog catalog;
+  private final Runnable onChange;
+
+  /** Oldest first. */
+  private final List<Spare> spares = new ArrayList<>();
+
+  private final LongArrayFIFOQueue recentTakeNanos = new LongArrayFIFOQueue();
+  private int rotation;
+  private boolean paused;
+  private boolean closed;
+
+  /** {@code onChange} runs when a spare becomes ready, or when creation may resume. */
+  SparePool(
+      SegmentContext context, WriterContext writer, SegmentCatalog catalog, Runnable onChange) {
+    this.context = context;
+    this.writer = writer;
+    this.placement = writer.placement();
+    this.catalog = catalog;
+    this.onChange = onChange;
+  }
+
+  /** Removes and returns the best ready spare without {@code excludedIds}, or null. */
+  @Nullable SegmentInfo take(IntCollection excludedIds) {
+    Optional<Spare> best =
+        spares.stream()
+            .filter(spare -> spare.state == State.READY && spare.excludes(excludedIds))
+            .min(comparingInt(this::getPenalty));
+    if (best.isEmpty()) {
+      return null;
+    }
+    spares.remove(best.get());
+    recentTakeNanos.enqueue(context.getNowNanos());
+    return best.get().info;
+  }
+
+  void removeLostSpares() {
+    for (Spare spare : List.copyOf(spares)) {
+      if (placement.hasLostReplica(spare.info.getReplicasList())) {
+        abandon(spare);
+      }
+    }
+  }
+
+  /** Creates spares until there are enough, and until one excludes each of the given replicas. */
+  void replenish(List<SegmentReplica> currentReplicas) {
+    if (paused || closed) {
+      return;
+    }
+    int targetCount = context.config().minSpareCount() + getDemandCount();
+    int maxCount = targetCount + MAX_SURPLUS_COUNT;
+    createSpares(IntList.of(), targetCount, maxCount);
+    for (SegmentReplica replica : currentReplicas) {
+      createSpares(IntList.of(replica.getServerId()), 1, maxCount);
+    }
+  }
+
+  /** Suspends creation briefly, so that a failure that repeats cannot cause a busy loop. */
+  void pause() {
+    if (!paused) {
+      paused = true;
+      context
+          .loop()
+          .schedule(
+              RETRY_DELAY_NANOS,
+              () -> {
+                paused = false;
+                onChange.run();
+              });
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private int getDemandCount() {
+    long cutoffNanos = context.getNowNanos() - DEMAND_WINDOW_NANOS;
+    while (recentTakeNanos.size() > MAX_DEMAND_COUNT + 1
+        || (!recentTakeNanos.isEmpty() && recentTakeNanos.firstLong() < cutoffNanos)) {
+      recentTakeNanos.dequeueLong();
+    }
+    // A single take, such as the log's first, is no sign of demand.
+    return Math.max(0, recentTakeNanos.size() - 1);
+  }
+
+  /** Creates spares until {@code targetCount} of them are as good as a new one would be. */
+  private void createSpares(IntCollection excludedIds, int targetCount, int maxCount) {
+    while (true) {
+      List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, excludedIds);
+      int penalty = placement.getPenalty(replicas);
+      long goodCount =
+          spares.stream()
+              .filter(spare -> spare.excludes(excludedIds) && getPenalty(spare) <= penalty)
+              .count();
+      if (replicas.isEmpty()
+          || goodCount >= targetCount
+          || (spares.size() >= maxCount && !abandonWorseSpare(penalty))) {
+        return;
+      }
+      rotation++;
+      create(replicas);
+    }
+  }
+
+  private boolean abandonWorseSpare(int penalty) {
+    Optional<Spare> worst =
+        spares.stream()
+            .filter(spare -> getPenalty(spare) > penalty + 1)
+            .max(comparingInt(this::getPenalty));
+    worst.ifPresent(this::abandon);
+    return worst.isPresent();
+  }
+
+  private int getPenalty(Spare spare) {
+    return placement.getPenalty(spare.info.getReplicasList());
+  }
+
+  private void create(List<SegmentReplica> replicas) {
+    long fileId = writer.fileIds().allocate();
+    Spare spare =
+        new Spare(SegmentInfo.newBuilder().setFileId(fileId).addAllReplicas(replicas).build());
+    spares.add(spare);
+    for (SegmentReplica replica : replicas) {
+      CreateSegmentRequest request =
+          CreateSegmentRequest.newBuilder()
+              .setFileId(fileId)
+              .setIncarnation(replica.getIncarnation())
+              .build();
+      writer
+          .peers()
+          .call(
+              replica.getServerId(),
+              Traffic.LOG,
+              SegmentMethods.CREATE_SEGMENT,
+              request,
+              created -> onReplicaCreated(spare),
+              failure -> onCreateFailed(spare, replica.getServerId(), failure));
+    }
+  }
+
+  private void onReplicaCreated(Spare spare) {
+    if (closed
+        || spare.state != State.CREATING
+        || ++spare.createdReplicaCount < Placement.REPLICA_COUNT) {
+      return;
+    }
+    spare.state = State.REGISTERING;
+    long healthyCount =
+        spares.stream().filter(each -> each.state == State.READY && getPenalty(each) == 0).count();
+    boolean urgent = healthyCount < context.config().minSpareCount() + getDemandCount() / 2 - 1;
+    context
+        .loop()
+        .observe(
+            catalog.add(spare.info, urgent || healthyCount == 0),
+            registered -> {
+              if (spare.state == State.REGISTERING) {
+                spare.state = State.READY;
+                context.loop().execute(onChange);
+              }
+            });
+    writer.fileIds().release(spare.info.getFileId());
+  }
+
+  private void onCreateFailed(Spare spare, int serverId, IOException failure) {
+    placement.reportFailure(serverId);
+    if (!closed && spare.state == State.CREATING) {
+      LOG.debug("Cannot create a spare segment on server {}: {}", serverId, failure.toString());
+      abandon(spare);
+      pause();
+    }
+  }
+
+  private void abandon(Spare spare) {
+    long fileId = spare.info.getFileId();
+    State previousState = spare.state;
+    spare.state = State.ABANDONED;
+    spares.remove(spare);
+    if (previousState == State.CREATING) {
+      writer.fileIds().release(fileId);
+      writer.discardFile(fileId, spare.info.getReplicasList(), Traffic.LOG);
+    } else {
+      catalog.remove(fileId);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.rowshard.segment.peer;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.context.SegmentMetrics;
+import io.rowshard.segment.SegmentConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerInfo.State;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private final ClusterMap map = new ClusterMap();
+  private final SimulatedProcess process = new Simulation(1).addMachine("host").startProcess();
+  private final Placement placement =
+      new Placement(
+          new SegmentContext(
+              SegmentConfig.defaults(),
+              process,
+              process.getNetwork().getAllocator(),
+              new SegmentMetrics(new SimpleMeterRegistry())),
+          map);
+
+  @Test
+  void boundsCopysetsAndBalancesFollowers() {
+    addServers(300, server -> {});
+    Set<List<Integer>> copysets = new HashSet<>();
+    Multiset<Integer> replicaCounts = HashMultiset.create();
+
+    for (int serverId = 1; serverId <= 300; serverId++) {
+      placement.setLocalServerId(serverId);
+      for (int rotation = 0; rotation < 20; rotation++) {
+        List<Integer> serverIds = choose(rotation);
+        assertThat(serverIds).startsWith(serverId);
+        copysets.add(serverIds);
+        replicaCounts.addAll(serverIds);
+      }
+    }
+
+    assertThat(copysets).hasSize(4 * 300);
+    assertThat(replicaCounts.entrySet()).allMatch(entry -> entry.getCount() == 60);
+  }
+
+  @Test
+  void usesThreeRacksWhenThereAreThree() {
+    addServers(30, server -> server.setRack("rack" + Math.min(2, server.getServerId() / 14)));
+
+    for (int rotation = 0; rotation < 8; rotation++) {
+      assertThat(choose(rotation))
+          .extracting(serverId -> map.getServer(serverId).getRack())
+          .containsExactlyInAnyOrder("rack0", "rack1", "rack2");
+    }
+  }
+
+  @Test
+  void usesThreeMachinesWhenThereAreTwoRacks() {
+    addServers(
+        12,
+        server ->
+            server
+                .setMachine("machine" + server.getServerId() % 3)
+                .setRack("rack" + server.getServerId() % 3 % 2));
+
+    for (int rotation = 0; rotation < 8; rotation++) {
+      assertThat(choose(rotation)).extracting(serverId -> serverId % 3).containsOnly(0, 1, 2);
+    }
+  }
+
+  @Test
+  void usesDrainingAndThenLateServersOnlyAsALastResort() {
+    addServers(
+        5, server -> server.setState(server.getServerId() == 2 ? State.DRAINING : State.ACTIVE));
+    placement.reportLate(3);
+    assertThat(choose(0)).containsExactlyInAnyOrder(1, 4, 5);
+
+    placement.reportFailure(4);
+    assertThat(choose(0)).containsExactlyInAnyOrder(1, 2, 5);
+
+    placement.reportFailure(5);
+    assertThat(choose(0)).hasSize(3).contains(1, 2);
+  }
+
+  private void addServers(int serverCount, Consumer<ServerInfo.Builder> customizer) {
+    MapUpdate.Builder update = MapUpdate.newBuilder().setVersion(serverCount);
+    for (int serverId = 1; serverId <= serverCount; serverId++) {
+      ServerInfo.Builder server =
+          ServerInfo.newBuilder()
+              .setServerId(serverId)
+              .setMachine("machine" + serverId)
+              .setLive(true)
+              .setMapVersion(serverId);
+      customizer.accept(server);
+      update.addServers(server);
+    }
+    map.apply(update.build());
+    placement.setLocalServerId(1);
+  }
+
+  private List<Integer> choose(int rotation) {
+    return placement.chooseLogReplicas(rotation, IntList.of()).stream()
+        .map(SegmentReplica::getServerId)
+        .toList();
+  }
+}
