@@ -1,5 +1,8 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
+import io.rowshard.server.session.RangeSessions;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.segment.LogRecords;

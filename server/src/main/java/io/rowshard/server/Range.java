@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RangeSessions;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 

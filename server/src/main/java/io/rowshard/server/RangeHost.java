@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RangeSessions;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.LogManifest;

@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RangeSessions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.SessionId;
 import io.rowshard.runtime.PeerIdentity;
 import org.jspecify.annotations.Nullable;
 

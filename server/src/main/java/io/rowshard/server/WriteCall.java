@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.SessionId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;

@@ -1,5 +1,7 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.RangeSessions;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;

@@ -1,5 +1,8 @@
 package io.rowshard.server;
 
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
+import io.rowshard.server.session.RangeSessions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

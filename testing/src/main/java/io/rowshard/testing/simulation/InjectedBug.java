@@ -63,13 +63,13 @@ enum InjectedBug {
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->
-          replaceBody("server.RangeSessions", "createCheckpoint", "return new byte[0];");
+          replaceBody("server.session.RangeSessions", "createCheckpoint", "return new byte[0];");
       case SESSIONS_NOT_REPLAYED ->
           prependCode(
               "server.MutationRecord",
               "replay",
-              "$2 = new io.rowshard.server.RangeSessions(new byte[0], $3);");
-      case NO_EXPIRY_FLOOR -> replaceBody("server.RangeSessions", "isExpired", "return false;");
+              "$2 = new io.rowshard.server.session.RangeSessions(new byte[0], $3);");
+      case NO_EXPIRY_FLOOR -> replaceBody("server.session.RangeSessions", "isExpired", "return false;");
       case NO_PREFIX_RULE ->
           replaceUses(
               "client.internal.WriteSender",

@@ -1,4 +1,4 @@
-package io.rowshard.server;
+package io.rowshard.server.session;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.SessionTable.Field;
+import io.rowshard.server.session.SessionTable.Field;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * session:    id:u128 highestSequence:u64 deadlineMillis:u64 outcomeCount:u32 {@link RetainedOutcome}*
  * </pre>
  */
-final class RangeSessions {
+public final class RangeSessions {
   private static final int FORMAT_VERSION = 1;
   private static final int OUTCOME_MEMORY_BYTES = 96;
 
@@ -41,8 +41,8 @@ final class RangeSessions {
   private static final long MIN_RETENTION_MILLIS = 5_000;
 
   /** One reading of both clocks. */
-  record Now(long wallMillis, long monotonicMillis) {
-    static Now read(EventLoop loop) {
+  public record Now(long wallMillis, long monotonicMillis) {
+    public static Now read(EventLoop loop) {
       return new Now(loop.getWallClockMillis(), NANOSECONDS.toMillis(loop.getMonotonicNanos()));
     }
   }
@@ -61,7 +61,7 @@ final class RangeSessions {
   private long outcomeMemoryBytes;
 
   /** Restores a checkpoint, which is empty for a new range. */
-  RangeSessions(byte[] checkpoint, Now now) throws IOException {
+  public RangeSessions(byte[] checkpoint, Now now) throws IOException {
     if (checkpoint.length == 0) {
       return;
     }
@@ -85,7 +85,7 @@ final class RangeSessions {
     }
   }
 
-  byte[] createCheckpoint() {
+  public byte[] createCheckpoint() {
     ByteBuf target = Unpooled.buffer(64 + 48 * table.getSessionCount());
     target.writeByte(FORMAT_VERSION).writeLong(expiredFloorMillis).writeLong(outcomeFloorMillis);
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
@@ -101,12 +101,12 @@ final class RangeSessions {
   }
 
   /** Returns the highest sequence decided for a session, or 0 if the session is not known. */
-  long getHighestSequence(SessionId id) {
+  public long getHighestSequence(SessionId id) {
     int slot = table.find(id);
     return slot == SessionTable.ABSENT ? 0 : table.get(slot, Field.HIGHEST_SEQUENCE);
   }
 
-  @Nullable RetainedOutcome findOutcome(SessionId id, long sequence) {
+  public @Nullable RetainedOutcome findOutcome(SessionId id, long sequence) {
     List<RetainedOutcome> retained = outcomes.getOrDefault(id, List.of());
     int index =
         Collections.binarySearch(Lists.transform(retained, RetainedOutcome::sequence), sequence);
@@ -114,17 +114,17 @@ final class RangeSessions {
   }
 
   /** Returns whether a mutation with this deadline may have been applied and then forgotten. */
-  boolean isExpired(long deadlineMillis) {
+  public boolean isExpired(long deadlineMillis) {
     return deadlineMillis <= expiredFloorMillis;
   }
 
   /** Returns whether the absence of an outcome with this deadline proves that there was none. */
-  boolean hasAllOutcomes(long deadlineMillis) {
+  public boolean hasAllOutcomes(long deadlineMillis) {
     return deadlineMillis > outcomeFloorMillis;
   }
 
   /** Records that a session's mutation, which is above its highest sequence, has been decided. */
-  void advance(SessionId id, long sequence, long deadlineMillis, Now now) {
+  public void advance(SessionId id, long sequence, long deadlineMillis, Now now) {
     int slot = table.add(id, sequence);
     long latestMillis = Math.max(table.get(slot, Field.DEADLINE_MILLIS), deadlineMillis);
     long remainingMillis = Math.max(latestMillis - now.wallMillis(), MIN_RETENTION_MILLIS);
@@ -133,7 +133,7 @@ final class RangeSessions {
   }
 
   /** Keeps the outcome of the mutation that the session has just advanced to. */
-  void retain(SessionId id, RetainedOutcome outcome) {
+  public void retain(SessionId id, RetainedOutcome outcome) {
     List<RetainedOutcome> retained = outcomes.computeIfAbsent(id, unused -> new ArrayList<>(1));
     retained.add(outcome);
     table.set(table.find(id), Field.OUTCOME_COUNT, retained.size());
@@ -141,7 +141,7 @@ final class RangeSessions {
   }
 
   /** Drops the outcomes below {@code sequence}, except the ascending {@code unknownSequences}. */
-  void acknowledge(SessionId id, long sequence, long[] unknownSequences) {
+  public void acknowledge(SessionId id, long sequence, long[] unknownSequences) {
     int slot = table.find(id);
     List<RetainedOutcome> retained = slot == SessionTable.ABSENT ? List.of() : getOutcomes(slot);
     if (!retained.isEmpty() && retained.get(0).sequence() < sequence) {
@@ -154,7 +154,7 @@ final class RangeSessions {
   }
 
   /** Drops the outcomes and sessions that have expired, and returns the number of sessions. */
-  int expire(Now now) {
+  public int expire(Now now) {
     int previousCount = table.getSessionCount();
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       while (table.isUsed(slot) && expireOutcomes(slot, now)) {
@@ -211,7 +211,7 @@ final class RangeSessions {
   }
 
   /** Returns an estimate of the heap that this object retains. */
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return table.getMemoryBytes() + outcomeMemoryBytes;
   }
 }

@@ -1,14 +1,14 @@
-package io.rowshard.server;
+package io.rowshard.server.session;
 
 import io.netty.buffer.ByteBuf;
 
 /** The random identity of one client. */
-record SessionId(long high, long low) {
-  static SessionId read(ByteBuf source) {
+public record SessionId(long high, long low) {
+  public static SessionId read(ByteBuf source) {
     return new SessionId(source.readLong(), source.readLong());
   }
 
-  void write(ByteBuf target) {
+  public void write(ByteBuf target) {
     target.writeLong(high).writeLong(low);
   }
 }

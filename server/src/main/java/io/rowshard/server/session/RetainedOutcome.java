@@ -1,4 +1,4 @@
-package io.rowshard.server;
+package io.rowshard.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,9 +9,9 @@ import io.rowshard.protocol.WriteOutcome;
  *
  * <p>Its encoding is {@code sequence:u64 deadlineMillis:u64 rejected:u8 payloadLength:u32 payload}.
  */
-@SuppressWarnings("ArrayRecordComponent") // The payload is never modified or compared.
+@SuppressWarnings("ArrayRecordComponent") public // The payload is never modified or compared.
 record RetainedOutcome(long sequence, long deadlineMillis, boolean rejected, byte[] payload) {
-  static RetainedOutcome read(ByteBuf source) {
+  public static RetainedOutcome read(ByteBuf source) {
     long sequence = source.readLong();
     long deadlineMillis = source.readLong();
     boolean rejected = source.readBoolean();
@@ -19,12 +19,12 @@ record RetainedOutcome(long sequence, long deadlineMillis, boolean rejected, byt
     return new RetainedOutcome(sequence, deadlineMillis, rejected, payload);
   }
 
-  void write(ByteBuf target) {
+  public void write(ByteBuf target) {
     target.writeLong(sequence).writeLong(deadlineMillis).writeBoolean(rejected);
     target.writeInt(payload.length).writeBytes(payload);
   }
 
-  WriteOutcome getOutcome() {
+  public WriteOutcome getOutcome() {
     return rejected ? WriteOutcome.REJECTED : WriteOutcome.SAVED;
   }
 }

@@ -1,4 +1,4 @@
-package io.rowshard.server;
+package io.rowshard.server.session;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
