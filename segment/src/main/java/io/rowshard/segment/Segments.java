@@ -1,19 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.peer.Placement;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.recovery.LogRecovery;
-import io.rowshard.segment.replica.LocalDisk;
-import io.rowshard.segment.replica.RunReplicaStore;
-import io.rowshard.segment.writer.ReplicatedFileWriter;
-import io.rowshard.segment.replica.RunScrubber;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.writer.WriterContext;
-import io.rowshard.segment.replica.LogReplicaStore;
-import io.rowshard.segment.writer.FileIdAllocator;
-import io.rowshard.segment.peer.SegmentMethods;
-import io.rowshard.segment.context.SegmentMetrics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Gauge;
@@ -28,6 +14,20 @@ import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.context.SegmentMetrics;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.recovery.LogRecovery;
+import io.rowshard.segment.replica.LocalDisk;
+import io.rowshard.segment.replica.LogReplicaStore;
+import io.rowshard.segment.replica.RunReplicaStore;
+import io.rowshard.segment.replica.RunScrubber;
+import io.rowshard.segment.writer.FileIdAllocator;
+import io.rowshard.segment.writer.ReplicatedFileWriter;
+import io.rowshard.segment.writer.WriterContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +118,7 @@ public final class Segments implements SegmentService {
         .execute(
             () -> {
               peers.disconnectLostServers();
-              List.copyOf(writers).forEach(writer -> writer.getLog().maintainSegments());
+              List.copyOf(writers).forEach(ReplicatedFileWriter::maintainSegments);
             });
   }
 

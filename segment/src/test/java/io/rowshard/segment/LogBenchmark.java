@@ -1,6 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.format.GroupFormat;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +13,7 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.format.GroupFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.format.ReplicaName;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.SegmentService.ReplayFilter;
 import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedDisk.Snapshot;
 import io.rowshard.simulator.Simulation;

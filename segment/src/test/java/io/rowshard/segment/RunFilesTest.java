@@ -1,7 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.format.RunFormat;
-import io.rowshard.segment.format.ReplicaName;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +12,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.simulator.SimulatedDisk.Snapshot;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;

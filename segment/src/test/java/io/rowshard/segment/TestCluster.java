@@ -1,6 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.format.ReplicaName;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,6 +9,7 @@ import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Network;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;

@@ -1,7 +1,5 @@
 package io.rowshard.segment;
 
-import io.rowshard.segment.format.GroupFormat;
-import io.rowshard.segment.format.ReplicaName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -13,6 +11,8 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.segment.SegmentService.ReplayFilter;
 import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.segment.format.GroupFormat;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.nio.ByteBuffer;

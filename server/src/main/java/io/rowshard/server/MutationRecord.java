@@ -1,11 +1,11 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RetainedOutcome;
-import io.rowshard.server.session.SessionId;
-import io.rowshard.server.session.RangeSessions;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.segment.LogRecords;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RangeSessions;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.server.session.RangeSessions;
 import io.rowshard.storage.RangeStore;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RangeSessions;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.LogManifest;
@@ -8,6 +7,7 @@ import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
+import io.rowshard.server.session.RangeSessions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RangeSessions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.SegmentService;
+import io.rowshard.server.session.RangeSessions;
 import io.rowshard.storage.RangeStore;
 import java.io.IOException;
 import java.math.RoundingMode;

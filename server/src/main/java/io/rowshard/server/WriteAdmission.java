@@ -1,7 +1,7 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.SessionId;
 import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.session.SessionId;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a batch early when a queue is full or the storage behind it has fallen behind. */

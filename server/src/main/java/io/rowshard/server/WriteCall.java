@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.SessionId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.session.SessionId;
 import org.jspecify.annotations.Nullable;
 
 /** One write request, and its response as the request's batches are decided. */

@@ -1,7 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RetainedOutcome;
-import io.rowshard.server.session.RangeSessions;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +14,8 @@ import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
 import io.rowshard.storage.RangeStore;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;

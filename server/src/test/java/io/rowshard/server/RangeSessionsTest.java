@@ -1,8 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.session.RetainedOutcome;
-import io.rowshard.server.session.SessionId;
-import io.rowshard.server.session.RangeSessions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;

@@ -1,8 +1,8 @@
 package io.rowshard.segment.context;
 
-import io.rowshard.segment.SegmentConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.SegmentConfig;
 
 /** The services that every part of this module uses. */
 public record SegmentContext(

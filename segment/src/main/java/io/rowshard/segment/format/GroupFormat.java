@@ -1,7 +1,7 @@
 package io.rowshard.segment.format;
 
-import io.rowshard.segment.LogRecords;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.segment.LogRecords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -46,7 +46,8 @@ public final class GroupFormat {
    *
    * @throws IOException if it is an intact header of another format version
    */
-  public static @Nullable Header readHeader(ByteBuffer source, ReplicaName name) throws IOException {
+  public static @Nullable Header readHeader(ByteBuffer source, ReplicaName name)
+      throws IOException {
     if (source.remaining() < HEADER_BYTES) {
       return null;
     }

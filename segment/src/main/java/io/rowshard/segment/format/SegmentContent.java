@@ -1,9 +1,9 @@
 package io.rowshard.segment.format;
 
-import io.rowshard.segment.LogRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.Disk;
+import io.rowshard.segment.LogRecords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

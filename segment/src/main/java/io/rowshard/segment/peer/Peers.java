@@ -1,6 +1,5 @@
 package io.rowshard.segment.peer;
 
-import io.rowshard.segment.context.SegmentContext;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCountUtil;
@@ -14,6 +13,7 @@ import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -38,7 +38,7 @@ public final class Peers {
   }
 
   /** Serves one method. It borrows the request's buffer, and gives up the response's. */
-  interface Handler<Q, R> {
+  public interface Handler<Q, R> {
     CompletableFuture<R> handle(Q request) throws IOException;
   }
 

@@ -1,12 +1,12 @@
 package io.rowshard.segment.peer;
 
-import io.rowshard.segment.context.SegmentContext;
 import static java.util.Comparator.comparingInt;
 
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
+import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

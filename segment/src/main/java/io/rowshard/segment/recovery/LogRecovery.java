@@ -1,11 +1,5 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.format.ReplayPage;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.LogRecords;
-import io.rowshard.segment.SegmentService;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Comparator.comparingLong;
 
@@ -15,9 +9,14 @@ import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.LogRecords;
+import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.recovery.SegmentRecovery.Result;
 import io.rowshard.segment.recovery.SegmentRecovery.Selection;
-import io.rowshard.segment.SegmentService.ReplayFilter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

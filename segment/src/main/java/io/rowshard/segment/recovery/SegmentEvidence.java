@@ -1,8 +1,8 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.peer.Placement;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FenceResponse.State;
+import io.rowshard.segment.peer.Placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,5 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.format.ReplayPage;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.peer.SegmentMethods;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -17,7 +12,12 @@ import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,14 +1,13 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.SegmentService;
-import io.rowshard.segment.format.AlignedBufferPool;
-import io.rowshard.segment.format.ReplicaName;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.SegmentService.DiskStatus;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.ReplicaName;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

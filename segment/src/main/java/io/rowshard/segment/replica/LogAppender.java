@@ -1,17 +1,17 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.peer.AppendRequest;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.format.GroupPayload;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.AlignedBufferPool;
-import io.rowshard.segment.format.GroupFormat;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.GroupFormat;
+import io.rowshard.segment.format.GroupPayload;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.AppendRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,10 +1,5 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.peer.AppendRequest;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.format.ReplayPage;
-import io.rowshard.segment.format.SegmentContent;
-import io.rowshard.segment.context.SegmentContext;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -17,7 +12,12 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
+import io.rowshard.segment.format.SegmentContent;
+import io.rowshard.segment.peer.AppendRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.io.IOException;

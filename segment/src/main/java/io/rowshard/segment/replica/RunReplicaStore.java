@@ -1,13 +1,8 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.peer.WriteRunRequest;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.RunFormat;
-import io.rowshard.segment.format.AlignedBufferPool;
-import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
+import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
@@ -17,7 +12,12 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
+import io.rowshard.segment.format.RunFormat;
+import io.rowshard.segment.peer.WriteRunRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,10 +1,10 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.ReplicaName;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
 import java.util.ArrayDeque;
 
 /**

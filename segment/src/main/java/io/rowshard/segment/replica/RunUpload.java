@@ -1,8 +1,5 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.peer.WriteRunRequest;
-import io.rowshard.segment.format.RunFormat;
-import io.rowshard.segment.format.ReplicaName;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +8,10 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
+import io.rowshard.segment.format.RunFormat;
+import io.rowshard.segment.peer.WriteRunRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.format.SegmentContent;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.ReplicaName;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.SegmentContent;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.ReplicatedLog;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.format.GroupPayload;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -14,6 +10,10 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.GroupPayload;
+import io.rowshard.segment.format.ReplicaName;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -164,7 +164,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   /** Leaves segments that have lost a replica, and keeps a current segment and enough spares. */
-  public void maintainSegments() {
+  void maintainSegments() {
     if (closed) {
       return;
     }

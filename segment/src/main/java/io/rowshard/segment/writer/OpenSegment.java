@@ -1,17 +1,17 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.AppendRequest;
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.format.GroupPayload;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.GroupFormat;
-import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.Method;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.GroupFormat;
+import io.rowshard.segment.format.GroupPayload;
+import io.rowshard.segment.peer.AppendRequest;
+import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.RunFiles;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.SegmentService;
-import io.rowshard.segment.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.segment.context.SegmentContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   }
 
   @Override
-  public LogWriter getLog() {
+  public ReplicatedLog getLog() {
     return log;
   }
 
@@ -54,6 +54,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     closed = true;
     log.close();
     runWriters.forEach(ReplicatedFileWriter::abortRun);
+  }
+
+  /** Reacts to a change of the live servers. */
+  public void maintainSegments() {
+    log.maintainSegments();
   }
 
   public boolean isClosed() {

@@ -1,14 +1,14 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.peer.Placement;
-import io.rowshard.segment.peer.SegmentMethods;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunIdList;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

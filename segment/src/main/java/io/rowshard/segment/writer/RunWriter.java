@@ -1,12 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.WriteRunRequest;
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.format.ReplicaName;
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.RunFormat;
-import io.rowshard.segment.RunFiles;
-import io.rowshard.segment.peer.SegmentMethods;
 import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
@@ -16,7 +9,13 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.RunFormat;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.peer.WriteRunRequest;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayDeque;

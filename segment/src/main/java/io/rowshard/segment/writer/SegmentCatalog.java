@@ -1,12 +1,12 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.ReplicatedLog;
-import io.rowshard.segment.peer.Placement;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.Placement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.concurrent.CompletableFuture;

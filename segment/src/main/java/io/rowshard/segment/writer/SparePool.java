@@ -1,9 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.peer.Placement;
-import io.rowshard.segment.peer.SegmentMethods;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,7 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.protocol.proto.CreateSegmentRequest;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;

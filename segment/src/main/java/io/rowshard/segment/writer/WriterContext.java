@@ -1,11 +1,11 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.SegmentMethods;
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.peer.Placement;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.segment.peer.SegmentMethods;
 import java.util.List;
 
 /** What a log and its run writers need to create files. */

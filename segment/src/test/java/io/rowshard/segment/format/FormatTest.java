@@ -1,6 +1,5 @@
 package io.rowshard.segment.format;
 
-import io.rowshard.segment.LogRecords;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.runtime.Disk;
+import io.rowshard.segment.LogRecords;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,5 @@
 package io.rowshard.segment.peer;
 
-import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.context.SegmentMetrics;
-import io.rowshard.segment.SegmentConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -13,6 +10,9 @@ import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -9,7 +9,8 @@ import io.rowshard.protocol.WriteOutcome;
  *
  * <p>Its encoding is {@code sequence:u64 deadlineMillis:u64 rejected:u8 payloadLength:u32 payload}.
  */
-@SuppressWarnings("ArrayRecordComponent") public // The payload is never modified or compared.
+@SuppressWarnings("ArrayRecordComponent")
+public // The payload is never modified or compared.
 record RetainedOutcome(long sequence, long deadlineMillis, boolean rejected, byte[] payload) {
   public static RetainedOutcome read(ByteBuf source) {
     long sequence = source.readLong();

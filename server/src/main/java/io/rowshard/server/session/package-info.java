@@ -1,4 +1,7 @@
-/** Each range's client sessions, which detect duplicates and retain the outcomes of increments and appends. */
+/**
+ * Each range's client sessions, which detect duplicates and retain the outcomes of increments and
+ * appends.
+ */
 @NullMarked
 package io.rowshard.server.session;
 

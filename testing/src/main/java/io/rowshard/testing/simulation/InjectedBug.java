@@ -38,7 +38,8 @@ enum InjectedBug {
               "DIRECT_SYNC",
               "$_ = io.rowshard.runtime.Disk.Mode.DIRECT;");
       case NO_RUN_SYNC -> replaceUses("segment.replica.RunUpload", "publish", "sync", "");
-      case NO_DIRECTORY_SYNC -> replaceUses("segment.replica.RunUpload", "publish", "syncDirectory", "");
+      case NO_DIRECTORY_SYNC ->
+          replaceUses("segment.replica.RunUpload", "publish", "syncDirectory", "");
       case COMMIT_AFTER_TWO_REPLICAS ->
           replaceUses(
               "segment.writer.OpenSegment",
@@ -69,7 +70,8 @@ enum InjectedBug {
               "server.MutationRecord",
               "replay",
               "$2 = new io.rowshard.server.session.RangeSessions(new byte[0], $3);");
-      case NO_EXPIRY_FLOOR -> replaceBody("server.session.RangeSessions", "isExpired", "return false;");
+      case NO_EXPIRY_FLOOR ->
+          replaceBody("server.session.RangeSessions", "isExpired", "return false;");
       case NO_PREFIX_RULE ->
           replaceUses(
               "client.internal.WriteSender",
@@ -92,7 +94,8 @@ enum InjectedBug {
           replaceUses("server.RangeOpener", "readLog", "getFlushedLsn", "$_ = 0L;");
       case LOG_RELEASED_EARLY ->
           replaceBody("server.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
-      case NO_RUN_CHECKSUM -> replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
+      case NO_RUN_CHECKSUM ->
+          replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");
