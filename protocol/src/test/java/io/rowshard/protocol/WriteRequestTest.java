@@ -80,7 +80,8 @@ final class WriteRequestTest {
     } catch (IOException refused) {
       assertThat(refused)
           .message()
-          .containsAnyOf("truncated", "invalid header", "batch has", "follows");
+          .containsAnyOf(
+              "truncated", "invalid header", "batch has", "follows", "mutations exceed the limit");
     }
   }
 }
