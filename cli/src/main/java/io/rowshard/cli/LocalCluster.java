@@ -91,7 +91,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ConfigException(
           "--dir=" + directory + " holds no cluster; run 'cluster start' first");
     }
-    return builder(directory).resolve();
+    return builder(directory).resolveLayout();
   }
 
   private LocalNode createNode(NodeRole role, int index) {
@@ -309,7 +309,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Validates and saves the definition, and starts nothing. */
     public LocalCluster build() throws IOException {
-      LocalCluster cluster = resolve();
+      LocalCluster cluster = resolveLayout();
       for (LocalNode node : cluster.getNodes()) {
         if (node.findProcess().isEmpty()) {
           node.checkPortsFree();
@@ -327,7 +327,7 @@ public final class LocalCluster implements AutoCloseable {
       return cluster;
     }
 
-    private LocalCluster resolve() throws IOException {
+    private LocalCluster resolveLayout() throws IOException {
       Path root = directory.toFile().getCanonicalFile().toPath();
       Map<String, String> layout = readIfPresent(root.resolve(LAYOUT_FILE));
       int savedCount = Integer.parseInt(layout.getOrDefault("servers", "0"));
@@ -373,9 +373,9 @@ public final class LocalCluster implements AutoCloseable {
               tlsDirectory.resolve("authority"), CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
       Instant expiry = Instant.now().plus(CertificateAuthority.DEFAULT_VALIDITY);
       List<String> hosts = List.of(LOOPBACK, "localhost", host);
-      authority.issue(
+      authority.issueCertificate(
           new PeerIdentity(Role.NODE, "node"), hosts, expiry, tlsDirectory.resolve("node"));
-      authority.issue(
+      authority.issueCertificate(
           new PeerIdentity(Role.ADMIN, "admin"), List.of(), expiry, tlsDirectory.resolve("admin"));
     }
   }

@@ -274,7 +274,7 @@ final class SecuredClusterTest {
       CertificateAuthority authority, Role role, String name, Duration validity)
       throws IOException {
     Path directory = tlsDirectory.resolve(name);
-    authority.issue(
+    authority.issueCertificate(
         new PeerIdentity(role, name), List.of(), Instant.now().plus(validity), directory);
     identities.put(name, TlsCredentials.load(directory));
   }

@@ -19,7 +19,7 @@ final class AdminService {
   /** A command that waits for servers. */
   private interface Operation {
     /** Advances the command, and returns what it still waits for, or null if it is complete. */
-    @Nullable String advance() throws RpcException;
+    @Nullable String advanceCommand() throws RpcException;
 
     /** Runs if the command stops waiting before it is complete. */
     default void cancel() {}
@@ -88,7 +88,7 @@ final class AdminService {
 
   private boolean advanceCommand(PendingCommand command) {
     try {
-      String obstacle = command.operation().advance();
+      String obstacle = command.operation().advanceCommand();
       if (obstacle == null) {
         respond(command.responder(), AdminResponse.newBuilder());
       } else if (loop.getMonotonicNanos() >= command.deadlineNanos()) {
@@ -167,7 +167,7 @@ final class AdminService {
     }
     return new Operation() {
       @Override
-      public @Nullable String advance() {
+      public @Nullable String advanceCommand() {
         if (metadata.getRange(rangeId) == null) {
           return null;
         }

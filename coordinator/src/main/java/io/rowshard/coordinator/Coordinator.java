@@ -119,14 +119,14 @@ public final class Coordinator {
     }
     loop.observe(
         store.acquireTerm(),
-        this::activate,
+        this::startTerm,
         failure -> {
           LOG.warn("Cannot become the active coordinator: {}", failure.getMessage());
           loop.schedule(ACQUIRE_RETRY_DELAY_NANOS, this::acquireTerm);
         });
   }
 
-  private void activate(MetadataStore.Activation activation) {
+  private void startTerm(MetadataStore.Activation activation) {
     if (closed) {
       activation.term().close();
       return;

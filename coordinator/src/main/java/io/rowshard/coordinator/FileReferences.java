@@ -33,7 +33,7 @@ final class FileReferences {
   }
 
   /** Replaces one manifest's references. A file in both lists stays referenced throughout. */
-  void replace(List<FileInfo> oldFiles, List<FileInfo> newFiles) {
+  void replaceFiles(List<FileInfo> oldFiles, List<FileInfo> newFiles) {
     for (FileInfo file : newFiles) {
       if (countsByFile.addTo(file.getFileId(), 1) == 0) {
         countReplicas(file, 1);

@@ -68,11 +68,11 @@ final class Metadata {
     } else {
       storedCluster = MetadataCodec.decodeCluster(clusterValue);
       cluster = storedCluster.toBuilder();
-      load(entries);
+      loadEntries(entries);
     }
   }
 
-  private void load(Map<String, ByteString> entries) {
+  private void loadEntries(Map<String, ByteString> entries) {
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.SERVER)) {
       indexServer(MetadataCodec.decode(ServerInfo.parser(), value));
     }
@@ -136,7 +136,7 @@ final class Metadata {
 
   Server putServer(ServerInfo.Builder builder) {
     ServerInfo info = builder.setMapVersion(allocateMapVersion()).build();
-    write(MetadataKeys.SERVER + info.getServerId(), info.toByteString());
+    writeEntry(MetadataKeys.SERVER + info.getServerId(), info.toByteString());
     return indexServer(info);
   }
 
@@ -174,7 +174,7 @@ final class Metadata {
             .setToken(registrationToken)
             .setLogId(logId)
             .build();
-    write(MetadataKeys.REGISTRATION + server.id, server.registration.toByteString());
+    writeEntry(MetadataKeys.REGISTRATION + server.id, server.registration.toByteString());
     return putLog(LogRecord.newBuilder().setLogId(logId).setServerId(server.id).build());
   }
 
@@ -187,7 +187,7 @@ final class Metadata {
   }
 
   Log putLog(LogRecord record) {
-    write(MetadataKeys.LOG + record.getLogId(), record.toByteString());
+    writeEntry(MetadataKeys.LOG + record.getLogId(), record.toByteString());
     return indexLog(record);
   }
 
@@ -201,7 +201,7 @@ final class Metadata {
       oldFiles = FileReferences.listFiles(log.record.getManifest());
       log.record = record;
     }
-    files.replace(oldFiles, FileReferences.listFiles(record.getManifest()));
+    files.replaceFiles(oldFiles, FileReferences.listFiles(record.getManifest()));
     if (!record.getClosed()) {
       log.server.log = log;
     }
@@ -211,8 +211,8 @@ final class Metadata {
   private void deleteIfUnused(Log log) {
     if (log.isClosed() && log.ranges.isEmpty() && log.dependentRangeCount == 0) {
       logs.remove(log.id);
-      files.replace(FileReferences.listFiles(log.record.getManifest()), List.of());
-      write(MetadataKeys.LOG + log.id, null);
+      files.replaceFiles(FileReferences.listFiles(log.record.getManifest()), List.of());
+      writeEntry(MetadataKeys.LOG + log.id, null);
     }
   }
 
@@ -242,7 +242,7 @@ final class Metadata {
             .setTable(info.setMapVersion(allocateMapVersion()))
             .setCreationToken(creationToken)
             .build();
-    write(MetadataKeys.TABLE + info.getTableId(), record.toByteString());
+    writeEntry(MetadataKeys.TABLE + info.getTableId(), record.toByteString());
     return indexTable(record);
   }
 
@@ -300,7 +300,7 @@ final class Metadata {
     RangeRecord oldRecord = range.decodeRecord();
     Log oldOwner = range.getOwner();
     range.setRecord(record, writeRange(record), logs.get(record.getOwnerLogId()));
-    files.replace(
+    files.replaceFiles(
         FileReferences.listFiles(oldRecord.getManifest()),
         FileReferences.listFiles(record.getManifest()));
     if (record.getEpoch() != oldRecord.getEpoch()) {
@@ -319,9 +319,9 @@ final class Metadata {
     ranges.remove(range.id);
     range.table.ranges.remove(range);
     range.getOwner().ranges.remove(range);
-    files.replace(FileReferences.listFiles(record.getManifest()), List.of());
+    files.replaceFiles(FileReferences.listFiles(record.getManifest()), List.of());
     countRange(range.table, record, -1);
-    write(MetadataKeys.RANGE + range.id, null);
+    writeEntry(MetadataKeys.RANGE + range.id, null);
   }
 
   private Range addRange(RangeRecord record, ByteString encodedRecord) {
@@ -333,7 +333,7 @@ final class Metadata {
             logs.get(record.getOwnerLogId()));
     ranges.put(range.id, range);
     range.table.ranges.add(range);
-    files.replace(List.of(), FileReferences.listFiles(record.getManifest()));
+    files.replaceFiles(List.of(), FileReferences.listFiles(record.getManifest()));
     publishAssignment(range, record);
     countRange(range.table, record, 1);
     return range;
@@ -379,7 +379,7 @@ final class Metadata {
 
   private ByteString writeRange(RangeRecord record) {
     ByteString value = record.toByteString();
-    write(MetadataKeys.RANGE + record.getRangeId(), value);
+    writeEntry(MetadataKeys.RANGE + record.getRangeId(), value);
     return value;
   }
 
@@ -389,13 +389,13 @@ final class Metadata {
     return cluster.setMapVersion(cluster.getMapVersion() + 1).getMapVersion();
   }
 
-  private void write(String key, @Nullable ByteString value) {
+  private void writeEntry(String key, @Nullable ByteString value) {
     pendingWrites.put(key, new Write(key, value));
   }
 
   /** Makes the next batch non-empty, so that its commit proves this term to be the latest. */
   void forceWrite() {
-    write(MetadataKeys.CLUSTER, cluster.build().toByteString());
+    writeEntry(MetadataKeys.CLUSTER, cluster.build().toByteString());
   }
 
   /** Notes that a log's assignment list has changed, or that the log has closed. */
@@ -428,7 +428,7 @@ final class Metadata {
     ClusterRecord currentCluster = cluster.build();
     if (!currentCluster.equals(storedCluster)) {
       storedCluster = currentCluster;
-      write(MetadataKeys.CLUSTER, currentCluster.toByteString());
+      writeEntry(MetadataKeys.CLUSTER, currentCluster.toByteString());
     }
     List<Write> writes = List.copyOf(pendingWrites.values());
     pendingWrites = new LinkedHashMap<>();

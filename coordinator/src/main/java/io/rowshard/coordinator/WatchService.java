@@ -149,17 +149,17 @@ final class WatchService {
       return;
     }
     watches.remove(log);
-    respond(watch, response, page);
+    sendResponse(watch, response, page);
   }
 
   private void respondClosed(Watch watch) {
-    respond(
+    sendResponse(
         watch,
         WatchResponse.newBuilder().setLogClosed(true),
         MapPages.createEmptyPage(watch.request().getMapVersion()));
   }
 
-  private void respond(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
+  private void sendResponse(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
     response.setReferenceClockMillis(clock.readMillis());
     // An unknown field is written verbatim, so the page is copied and not encoded again.
     response.setUnknownFields(

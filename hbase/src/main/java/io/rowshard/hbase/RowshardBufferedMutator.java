@@ -76,7 +76,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
     checkState(!closed, "the mutator of table=%s is closed", getName());
     for (Mutation mutation : mutations) {
       try {
-        track(mutation, client.write(Mutations.convert(getName(), mutation, schemas)));
+        trackWrite(mutation, client.write(Mutations.convert(getName(), mutation, schemas)));
       } catch (IOException e) {
         unreportedFailures.add(new Failure(mutation, e));
       }
@@ -120,7 +120,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   }
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
-  private void track(Mutation mutation, CompletableFuture<?> write) {
+  private void trackWrite(Mutation mutation, CompletableFuture<?> write) {
     CompletableFuture<?> recorded =
         write.exceptionally(
             failure -> {

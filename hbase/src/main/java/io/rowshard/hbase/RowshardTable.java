@@ -76,7 +76,7 @@ final class RowshardTable implements Table {
 
   @Override
   public Result get(Get get) throws IOException {
-    return execute(get);
+    return executeAction(get);
   }
 
   @Override
@@ -86,7 +86,7 @@ final class RowshardTable implements Table {
 
   @Override
   public boolean exists(Get get) throws IOException {
-    return execute(new Get(get).setCheckExistenceOnly(true)).getExists();
+    return executeAction(new Get(get).setCheckExistenceOnly(true)).getExists();
   }
 
   @Override
@@ -119,7 +119,7 @@ final class RowshardTable implements Table {
 
   @Override
   public void put(Put put) throws IOException {
-    execute(put);
+    executeAction(put);
   }
 
   @Override
@@ -129,7 +129,7 @@ final class RowshardTable implements Table {
 
   @Override
   public void delete(Delete delete) throws IOException {
-    execute(delete);
+    executeAction(delete);
   }
 
   /** As in HBase, removes the deletes that succeed from {@code deletes}. */
@@ -149,7 +149,7 @@ final class RowshardTable implements Table {
 
   @Override
   public Result increment(Increment increment) throws IOException {
-    return execute(increment);
+    return executeAction(increment);
   }
 
   @Override
@@ -168,7 +168,7 @@ final class RowshardTable implements Table {
 
   @Override
   public Result append(Append append) throws IOException {
-    return execute(append);
+    return executeAction(append);
   }
 
   @Override
@@ -203,8 +203,8 @@ final class RowshardTable implements Table {
   @Override
   public void close() {}
 
-  private Result execute(Row action) throws IOException {
-    return Failures.await(prepare(action).start());
+  private Result executeAction(Row action) throws IOException {
+    return Failures.await(prepareAction(action).start());
   }
 
   private Object[] executeAll(List<? extends Row> actions) throws IOException {
@@ -215,17 +215,17 @@ final class RowshardTable implements Table {
 
   private PreparedAction prepareOrFail(Row action) {
     try {
-      return prepare(action);
+      return prepareAction(action);
     } catch (IOException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
   }
 
-  private PreparedAction prepare(Row action) throws IOException {
+  private PreparedAction prepareAction(Row action) throws IOException {
     if (action instanceof Get get) {
       Unsupported.rejectOptions(get);
       schemas.checkAccess(name, get.familySet());
-      return () -> read(get);
+      return () -> readRow(get);
     }
     if (action instanceof Mutation mutation) {
       var converted = Mutations.convert(name, mutation, schemas);
@@ -240,7 +240,7 @@ final class RowshardTable implements Table {
     }
     if (mutation instanceof Append append && append.isReturnResults()) {
       // Rowshard does not return the appended cells, so they are read afterwards.
-      return read(Mutations.toGet(append))
+      return readRow(Mutations.toGet(append))
           .exceptionallyCompose(
               failure ->
                   CompletableFuture.failedFuture(
@@ -250,7 +250,7 @@ final class RowshardTable implements Table {
     return CompletableFuture.completedFuture(Result.create(List.of()));
   }
 
-  private CompletableFuture<Result> read(Get get) {
+  private CompletableFuture<Result> readRow(Get get) {
     return client
         .getAsync(name.getNameAsString(), get.getRow())
         .thenApply(

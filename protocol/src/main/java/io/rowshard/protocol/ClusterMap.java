@@ -60,18 +60,18 @@ public final class ClusterMap {
   public void apply(MapUpdate update) {
     for (ServerInfo server : update.getServersList()) {
       ServerInfo previous = servers.put(server.getServerId(), server);
-      reindex(previous == null ? 0 : previous.getMapVersion(), server.getMapVersion(), server);
+      reindexEntry(previous == null ? 0 : previous.getMapVersion(), server.getMapVersion(), server);
     }
     for (RangeRoute route : update.getRoutesList()) {
       RangeRoute previous =
           routes
               .computeIfAbsent(route.getTableId(), tableId -> new HashMap<>())
               .put(route.getStartKey(), route);
-      reindex(previous == null ? 0 : previous.getMapVersion(), route.getMapVersion(), route);
+      reindexEntry(previous == null ? 0 : previous.getMapVersion(), route.getMapVersion(), route);
     }
     for (TableInfo table : update.getTablesList()) {
       TableInfo previous = tables.put(table.getTableId(), table);
-      reindex(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);
+      reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);
       if (table.getDropped() && routes.containsKey(table.getTableId())) {
         for (RangeRoute route : routes.remove(table.getTableId()).values()) {
           entriesByVersion.remove(route.getMapVersion());
@@ -81,7 +81,7 @@ public final class ClusterMap {
     version = Math.max(version, update.getVersion());
   }
 
-  private void reindex(long previousVersion, long newVersion, MessageLite entry) {
+  private void reindexEntry(long previousVersion, long newVersion, MessageLite entry) {
     entriesByVersion.remove(previousVersion);
     entriesByVersion.put(newVersion, entry);
   }

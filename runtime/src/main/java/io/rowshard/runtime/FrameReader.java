@@ -80,7 +80,7 @@ final class FrameReader {
         prefixByteCount = 0;
         sink.deliver(input.readSlice(frameBytes));
       } else if (input.isReadable()) {
-        accumulate(input);
+        appendToPartialFrame(input);
       } else {
         return;
       }
@@ -95,7 +95,7 @@ final class FrameReader {
     return prefixByteCount == Connection.LENGTH_BYTES;
   }
 
-  private void accumulate(ByteBuf input) {
+  private void appendToPartialFrame(ByteBuf input) {
     int oldCapacity = partialFrame == null ? 0 : partialFrame.capacity();
     int oldSize = partialFrame == null ? 0 : partialFrame.writerIndex();
     int newSize = (int) Math.min(frameBytes, (long) oldSize + input.readableBytes());

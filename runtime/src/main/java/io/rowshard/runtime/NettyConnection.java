@@ -72,7 +72,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     this.acceptor = acceptor;
   }
 
-  void attach(Channel newChannel) {
+  void attachChannel(Channel newChannel) {
     channel = newChannel;
     newChannel.pipeline().addLast(this);
   }

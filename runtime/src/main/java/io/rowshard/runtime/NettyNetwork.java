@@ -92,7 +92,7 @@ final class NettyNetwork implements Network {
     if (credentials != null) {
       channel.pipeline().addLast(credentials.createClientHandler(ALLOCATOR));
     }
-    register(channel, connection);
+    registerChannel(channel, connection);
     if (!connection.isClosed()) {
       channel
           .connect(target)
@@ -126,7 +126,7 @@ final class NettyNetwork implements Network {
       Consumer<SocketChannel> relayAcceptor =
           new NettyNetwork(relay.getLoop(), credentials)
               .createSocketAcceptor(
-                  maxFrameBytes, socket -> relay.relay(socket, maxDelayNanos, acceptor));
+                  maxFrameBytes, socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
     }
     Iterator<Consumer<SocketChannel>> rotation = Iterators.cycle(relayAcceptors);
@@ -140,12 +140,13 @@ final class NettyNetwork implements Network {
       if (credentials != null) {
         channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
       }
-      register(channel, new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor));
+      registerChannel(
+          channel, new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor));
     };
   }
 
-  private void register(SocketChannel channel, NettyConnection connection) {
-    connection.attach(channel);
+  private void registerChannel(SocketChannel channel, NettyConnection connection) {
+    connection.attachChannel(channel);
     try {
       channel
           .config()

@@ -68,7 +68,7 @@ final class SocketRelay {
   /**
    * Returns the relay-side handler of {@code socket}, whose owner-side one comes from the acceptor.
    */
-  Connection.Handler relay(
+  Connection.Handler relayConnection(
       Connection socket,
       ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor) {
@@ -89,7 +89,7 @@ final class SocketRelay {
         deferrableShare += (Long.signum(delayNanos) - deferrableShare) * SHARE_SMOOTHING;
         if (delayNanos > 0) {
           heldReleaseCount = releaseCount;
-          hold(delivery, delayNanos);
+          holdDelivery(delivery, delayNanos);
         } else {
           forwardInOrder(delivery);
         }
@@ -122,7 +122,7 @@ final class SocketRelay {
     };
   }
 
-  private void hold(Runnable delivery, long delayNanos) {
+  private void holdDelivery(Runnable delivery, long delayNanos) {
     heldDeliveries.add(delivery);
     long nowNanos = relayLoop.getMonotonicNanos();
     if (nextPollNanos <= nowNanos) {

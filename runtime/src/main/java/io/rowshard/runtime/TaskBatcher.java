@@ -17,12 +17,12 @@ final class TaskBatcher {
   /** Adds a task. Call this on the source loop. */
   void add(Runnable task) {
     if (tasks.isEmpty()) {
-      source.execute(this::transfer);
+      source.execute(this::transferBatch);
     }
     tasks.add(task);
   }
 
-  private void transfer() {
+  private void transferBatch() {
     List<Runnable> batch = tasks;
     tasks = new ArrayList<>(batch.size());
     target.execute(() -> batch.forEach(Runnable::run));

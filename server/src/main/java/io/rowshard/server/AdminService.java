@@ -126,7 +126,7 @@ final class AdminService {
             CompletableFuture.allOf(calls), unused -> respond.run(), unreachable -> respond.run());
   }
 
-  void ping(Empty unused, Responder<PingResponse> responder) {
+  void handlePing(Empty unused, Responder<PingResponse> responder) {
     responder.respond(
         PingResponse.newBuilder()
             .setIncarnation(incarnation)
@@ -135,7 +135,7 @@ final class AdminService {
   }
 
   /** Pings another server, as the second witness of its silence. */
-  void probe(ProbeRequest request, Responder<ProbeResponse> responder) {
+  void handleProbe(ProbeRequest request, Responder<ProbeResponse> responder) {
     RpcChannel channel;
     try {
       channel = new RpcChannel(context.loop(), network, Address.parse(request.getPeerAddress()));

@@ -53,7 +53,7 @@ final class MapService {
       timeout.cancel();
       polls.remove(this);
       pollBytes -= sizeBytes;
-      respond(request, responder);
+      sendResponse(request, responder);
     }
   }
 
@@ -67,7 +67,7 @@ final class MapService {
     if (version == 0) {
       responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
     } else if (version > request.getVersion() || request.getWaitMillis() <= 0) {
-      respond(request, responder);
+      sendResponse(request, responder);
     } else if (pollBytes >= MAX_POLL_BYTES) {
       responder.fail(Code.UNAVAILABLE, "the server holds " + polls.size() + " map requests");
     } else {
@@ -86,7 +86,7 @@ final class MapService {
     }
   }
 
-  private void respond(GetMapRequest request, Responder<GetMapResponse> responder) {
+  private void sendResponse(GetMapRequest request, Responder<GetMapResponse> responder) {
     PeerIdentity caller = responder.getCaller();
     GetMapResponse.Builder response =
         GetMapResponse.newBuilder().setWallClockMillis(context.loop().getWallClockMillis());

@@ -68,7 +68,7 @@ final class Membership {
                   response.getMetadataVersion(),
                   () -> {
                     registration = new Registration(response.getServerId(), response.getLogId());
-                    registration.watch();
+                    registration.watchCoordinator();
                   });
             });
   }
@@ -89,7 +89,7 @@ final class Membership {
       return registration == this;
     }
 
-    void watch() {
+    void watchCoordinator() {
       // A coordinator below highest_metadata_version does not answer, so responses never go back in
       // time, and pages from different coordinators may be merged.
       WatchRequest request =
@@ -111,10 +111,11 @@ final class Membership {
               response ->
                   context
                       .identity()
-                      .storeVersion(response.getMetadataVersion(), () -> apply(response)));
+                      .storeVersion(
+                          response.getMetadataVersion(), () -> applyWatchResponse(response)));
     }
 
-    private void apply(WatchResponse response) {
+    private void applyWatchResponse(WatchResponse response) {
       if (!isCurrent()) {
         return;
       }
@@ -127,14 +128,14 @@ final class Membership {
         mapPages.clear();
       }
       if (response.getLogClosed()) {
-        end();
+        handleLogClosed();
         return;
       }
       if (response.getMap().getComplete()) {
         RangeHost current = host;
         if (current == null) {
           LOG.info("Serving as server {} with log {}", serverId, logId);
-          current = new RangeHost(context, serverId, logId, this::end);
+          current = new RangeHost(context, serverId, logId, this::handleLogClosed);
           host = current;
         }
         if (response.hasAssignments()) {
@@ -142,7 +143,7 @@ final class Membership {
           current.applyAssignments(response.getAssignments());
         }
       }
-      watch();
+      watchCoordinator();
     }
 
     private void applyMap(MapUpdate update) {
@@ -155,7 +156,7 @@ final class Membership {
       }
     }
 
-    private void end() {
+    private void handleLogClosed() {
       if (!isCurrent()) {
         return;
       }

@@ -62,14 +62,14 @@ final class MutationRecord {
             records.readerIndex() + LogRecords.getLength(records, records.readerIndex());
         records.skipBytes(LogRecords.HEADER_BYTES);
         SessionId session = SessionId.read(records);
-        sessions.advance(session, records.readLong(), records.readLong(), now);
-        sessions.acknowledge(session, records.readLong(), LongArrays.EMPTY_ARRAY);
+        sessions.advanceSession(session, records.readLong(), records.readLong(), now);
+        sessions.acknowledgeOutcomes(session, records.readLong(), LongArrays.EMPTY_ARRAY);
         ByteBuf redo = records.readSlice(records.readInt());
         if (redo.isReadable()) {
           redos.add(redo);
         }
         if (records.readerIndex() < endOffset) {
-          sessions.retain(session, RetainedOutcome.read(records));
+          sessions.retainOutcome(session, RetainedOutcome.read(records));
         }
       }
     }

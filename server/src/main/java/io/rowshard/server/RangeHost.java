@@ -63,7 +63,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     garbageCollector = new GarbageCollector(context);
     heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);
     windowStartNanos = context.loop().getMonotonicNanos();
-    context.loop().execute(this::tick);
+    context.loop().execute(this::runTick);
   }
 
   WriteProcessor getWrites() {
@@ -97,7 +97,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
         .forEach(assignment -> epochs.put(assignment.getRangeId(), assignment.getEpoch()));
     for (Range range : ranges.getAll()) {
       if (epochs.getOrDefault(range.getId(), -1) != range.getEpoch()) {
-        drop(range);
+        dropRange(range);
       }
     }
     Map<Integer, List<Range>> newRangesByDataLog = new LinkedHashMap<>();
@@ -131,19 +131,19 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     for (Assignment directive : directives) {
       Range range = ranges.find(directive.getRangeId(), directive.getEpoch());
       if (range != null && directive.getSplit()) {
-        releaser.split(range, directive.getSplitKey().toByteArray());
+        releaser.splitRange(range, directive.getSplitKey().toByteArray());
       }
       if (range != null && directive.getRelease()) {
-        releaser.release(range);
+        releaser.releaseRange(range);
       }
     }
   }
 
-  private void tick() {
+  private void runTick() {
     if (closed) {
       return;
     }
-    context.loop().schedule(context.config().tickNanos(), this::tick);
+    context.loop().schedule(context.config().tickNanos(), this::runTick);
     List<Range> openRanges =
         ranges.getAll().stream().filter(range -> range.getState() == Range.State.OPEN).toList();
     int phase = (int) (++tickCount % WINDOW_TICK_COUNT);
@@ -152,7 +152,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
       endLoadWindow(openRanges);
       committer.commitFileIdFloor();
     }
-    admission.update(files.getRunFiles().isClusterFull(), sessionBytes);
+    admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes);
     followDirectives();
     flusher.poll();
     unflushedLogBytes = flusher.getUnflushedLogBytes();
@@ -165,7 +165,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     long totalBytes = 0;
     for (Range range : openRanges) {
       if (range.getId() % WINDOW_TICK_COUNT == phase) {
-        context.metrics().expiredSessions.increment(range.getSessions().expire(now));
+        context.metrics().expiredSessions.increment(range.getSessions().expireSessions(now));
       }
       totalBytes += range.getSessions().getMemoryBytes();
     }
@@ -180,9 +180,9 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
       byte[] loadSplitKey =
           range.getLoad().endWindow(windowSeconds, context.config().splitRowsPerSecond());
       if (loadSplitKey != null) {
-        releaser.split(range, loadSplitKey);
+        releaser.splitRange(range, loadSplitKey);
       } else if (range.getStore().getStoredBytes() >= context.config().splitBytes()) {
-        releaser.split(range, new byte[0]);
+        releaser.splitRange(range, new byte[0]);
       }
     }
   }
@@ -200,9 +200,9 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
               ? context.metrics().releasedRanges
               : context.metrics().splitRanges)
           .increment();
-      drop(range);
+      dropRange(range);
     } else if (stale) {
-      drop(range);
+      dropRange(range);
     } else if (range.getState() == Range.State.OPENING) {
       context.metrics().openedRanges.increment();
       range.enterState(Range.State.OPEN);
@@ -233,12 +233,12 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     closed = true;
     committer.close();
     writes.close();
-    ranges.getAll().forEach(this::drop);
+    ranges.getAll().forEach(this::dropRange);
     files.close();
     groups.close();
   }
 
-  private void drop(Range range) {
+  private void dropRange(Range range) {
     ranges.drop(range);
     flusher.remove(range);
     releaser.remove(range);

@@ -103,7 +103,7 @@ final class RangeOpener {
               }
             },
             failure ->
-                retry(
+                scheduleRetry(
                     ranges,
                     "cannot be recovered from log " + closedLog.getLogId(),
                     failure,
@@ -117,7 +117,7 @@ final class RangeOpener {
     }
     Consumer<IOException> onFailure =
         failure ->
-            retry(
+            scheduleRetry(
                 List.of(range),
                 "cannot be opened",
                 failure,
@@ -142,7 +142,7 @@ final class RangeOpener {
               context
                   .loop()
                   .observe(
-                      replay(range, store, records),
+                      replayRecords(range, store, records),
                       sessions -> finishRecovery(range, sessions),
                       failure -> {
                         range.closeStore();
@@ -155,7 +155,7 @@ final class RangeOpener {
   private record Replay(RangeSessions sessions, List<ByteBuf> redos) {}
 
   /** Restores the sessions, applies {@code records} to them and to the store, and flushes both. */
-  private CompletableFuture<RangeSessions> replay(
+  private CompletableFuture<RangeSessions> replayRecords(
       Range range, RangeStore store, List<ByteBuf> records) {
     byte[] checkpoint = store.takeCheckpoint();
     RangeSessions.Now now = RangeSessions.Now.read(context.loop());
@@ -197,7 +197,7 @@ final class RangeOpener {
     queue.release(range);
   }
 
-  private void retry(
+  private void scheduleRetry(
       List<Range> ranges,
       String problem,
       IOException failure,

@@ -28,19 +28,19 @@ final class RangeReleaser {
   }
 
   /** Starts a release, unless one has started or the open is being committed. */
-  void release(Range range) {
+  void releaseRange(Range range) {
     if (range.getState() == Range.State.RECOVERING) {
       commitRelease(range);
     } else {
-      prepare(range, () -> close(range, ByteString.EMPTY));
+      prepareRelease(range, () -> close(range, ByteString.EMPTY));
     }
   }
 
   /**
    * Starts to split an open range at {@code key} or, if that is empty, in the middle of its data.
    */
-  void split(Range range, byte[] key) {
-    prepare(
+  void splitRange(Range range, byte[] key) {
+    prepareRelease(
         range,
         () -> {
           if (key.length > 0) {
@@ -64,7 +64,7 @@ final class RangeReleaser {
     preparingRanges.remove(range);
   }
 
-  private void prepare(Range range, Runnable next) {
+  private void prepareRelease(Range range, Runnable next) {
     if (range.getState() == Range.State.OPEN && preparingRanges.add(range)) {
       flusher.flush(range, next);
     }

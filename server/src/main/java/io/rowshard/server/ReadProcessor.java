@@ -38,10 +38,10 @@ final class ReadProcessor {
 
   void handleGet(GetRequest request, Responder<ByteBuf> responder) {
     byte[] key = request.getRowKey().toByteArray();
-    Range range = admit(request.getRangeId(), request.getEpoch(), key, responder);
+    Range range = admitRead(request.getRangeId(), request.getEpoch(), key, responder);
     if (range != null) {
       long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-      new Read(responder, GET_COST_BYTES, range.getStore().get(key)).hold(range, rowMask);
+      new Read(responder, GET_COST_BYTES, range.getStore().get(key)).holdResponse(range, rowMask);
     }
   }
 
@@ -54,7 +54,7 @@ final class ReadProcessor {
       return;
     }
     byte[] startKey = request.getStartKey().toByteArray();
-    Range range = admit(request.getRangeId(), request.getEpoch(), startKey, responder);
+    Range range = admitRead(request.getRangeId(), request.getEpoch(), startKey, responder);
     if (range != null) {
       int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
       int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
@@ -62,12 +62,13 @@ final class ReadProcessor {
           range
               .getStore()
               .scan(startKey, request.getEndKey().toByteArray(), request.getRowLimit(), byteLimit);
-      new Read(responder, costBytes, page).hold(range, ALL_ROWS);
+      new Read(responder, costBytes, page).holdResponse(range, ALL_ROWS);
     }
   }
 
   /** Returns the range to read, or answers with a failure and returns null. */
-  private @Nullable Range admit(long rangeId, int epoch, byte[] key, Responder<ByteBuf> responder) {
+  private @Nullable Range admitRead(
+      long rangeId, int epoch, byte[] key, Responder<ByteBuf> responder) {
     context.metrics().reads.increment();
     Range range = ranges.find(rangeId, epoch);
     if (range == null) {
@@ -116,7 +117,7 @@ final class ReadProcessor {
       return CompletableFuture.completedFuture(body);
     }
 
-    void hold(Range range, long rowMask) {
+    void holdResponse(Range range, long rowMask) {
       if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
         groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
       } else {
@@ -126,15 +127,15 @@ final class ReadProcessor {
 
     @Override
     public void onCommit() {
-      finish(this::respond);
+      awaitResult(this::sendResponse);
     }
 
     @Override
     public void onAbort() {
-      finish(body -> responder.fail(Code.WRONG_OWNER, "the server's log was closed"));
+      awaitResult(body -> responder.fail(Code.WRONG_OWNER, "the server's log was closed"));
     }
 
-    private void respond(ByteBuf body) {
+    private void sendResponse(ByteBuf body) {
       if (body.readableBytes() > Limits.MAX_ROW_BYTES + MAX_PAGE_BYTES) {
         responder.fail(
             Code.INVALID_ARGUMENT,
@@ -144,7 +145,7 @@ final class ReadProcessor {
       }
     }
 
-    private void finish(Consumer<ByteBuf> onResult) {
+    private void awaitResult(Consumer<ByteBuf> onResult) {
       context
           .loop()
           .observe(

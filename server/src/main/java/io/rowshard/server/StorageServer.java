@@ -63,19 +63,19 @@ public final class StorageServer {
     clientRpc.register(
         Methods.GET,
         (request, responder) ->
-            server.read(responder, reads -> reads.handleGet(request, responder)));
+            server.dispatchRead(responder, reads -> reads.handleGet(request, responder)));
     clientRpc.register(
         Methods.SCAN,
         (request, responder) ->
-            server.read(responder, reads -> reads.handleScan(request, responder)));
+            server.dispatchRead(responder, reads -> reads.handleScan(request, responder)));
     clientRpc.register(Methods.GET_MAP, mapService::handleRequest);
     clientRpc.register(
         Methods.FLUSH_RANGES,
         (request, responder) -> admin.flushRanges(membership.getHost(), request, responder));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
-    peerRpc.register(Methods.PING, admin::ping);
-    peerRpc.register(Methods.PROBE, admin::probe);
+    peerRpc.register(Methods.PING, admin::handlePing);
+    peerRpc.register(Methods.PROBE, admin::handleProbe);
     context
         .metrics()
         .registerGauge(
@@ -116,7 +116,7 @@ public final class StorageServer {
     }
   }
 
-  private void read(Responder<ByteBuf> responder, Consumer<ReadProcessor> read) {
+  private void dispatchRead(Responder<ByteBuf> responder, Consumer<ReadProcessor> read) {
     RangeHost host = membership.getHost();
     if (host == null) {
       responder.fail(Code.WRONG_OWNER, "the server owns no range");

@@ -35,7 +35,7 @@ final class WriteAdmission {
     return Refusal.retryAfter(OVERLOAD_RETRY_MILLIS, "the server is overloaded: " + cause);
   }
 
-  void update(boolean clusterFull, long sessionBytes) {
+  void updateSamples(boolean clusterFull, long sessionBytes) {
     this.clusterFull = clusterFull;
     this.sessionBytes = sessionBytes;
     compactionPressure = context.engine().getCompactionPressure();

@@ -83,7 +83,7 @@ final class WriteCall implements GroupCommitter.Waiter {
       return;
     }
     if (!revealsState) {
-      respond();
+      sendResponse();
     } else if (groups == null) {
       onAbort();
     } else {
@@ -93,7 +93,7 @@ final class WriteCall implements GroupCommitter.Waiter {
 
   @Override
   public void onCommit() {
-    respond();
+    sendResponse();
     context.metrics().recordWriteLatency(context.loop().getMonotonicNanos() - startNanos);
   }
 
@@ -102,7 +102,7 @@ final class WriteCall implements GroupCommitter.Waiter {
     responder.fail(Code.UNAVAILABLE, "the server's log was closed before the write committed");
   }
 
-  private void respond() {
+  private void sendResponse() {
     response.setLong(0, context.map().getVersion());
     response.setLong(8, context.loop().getWallClockMillis());
     responder.respond(response.setInt(16, retryAfterMillis));

@@ -89,7 +89,7 @@ final class WriteProcessor {
   private void startBatch(WriteCall call, Range range, WriteBatch batch) {
     long firstSequence = batch.peek(mutation).getSequence();
     long[] unknownSequences = batch.getUnknownSequences();
-    range.getSessions().acknowledge(call.getSessionId(), firstSequence, unknownSequences);
+    range.getSessions().acknowledgeOutcomes(call.getSessionId(), firstSequence, unknownSequences);
     long acknowledgedBelow =
         unknownSequences.length == 0 ? firstSequence : Math.min(firstSequence, unknownSequences[0]);
     if (processBatch(call, range, batch, acknowledgedBelow)) {
@@ -216,9 +216,9 @@ final class WriteProcessor {
       }
     }
     MutationRecord.end(group, recordOffset, retained);
-    range.getSessions().advance(call.getSessionId(), sequence, deadlineMillis, now);
+    range.getSessions().advanceSession(call.getSessionId(), sequence, deadlineMillis, now);
     if (retained != null) {
-      range.getSessions().retain(call.getSessionId(), retained);
+      range.getSessions().retainOutcome(call.getSessionId(), retained);
     }
     range.getLoad().addWrite(mutation);
     flusher.addRecord(
@@ -276,16 +276,17 @@ final class WriteProcessor {
       sizeBytes = batch.getRemainingBytes();
       parkedBytes += sizeBytes;
       context.metrics().parkedBatches.increment();
-      timeout = context.loop().schedule(PARK_TIMEOUT_NANOS, () -> refuse("a run read is slow"));
+      timeout =
+          context.loop().schedule(PARK_TIMEOUT_NANOS, () -> refuseRemainder("a run read is slow"));
     }
 
     void start() {
-      load();
-      prefetch();
+      loadCurrentRow();
+      prefetchRows();
     }
 
     /** Starts the reads of the later mutations, so that a batch waits for about one read. */
-    private void prefetch() {
+    private void prefetchRows() {
       if (finished) {
         return;
       }
@@ -300,39 +301,40 @@ final class WriteProcessor {
       }
     }
 
-    private void load() {
+    private void loadCurrentRow() {
       CompletableFuture<Void> load = range.getStore().load(batch.peek(mutation));
-      Runnable resume = load.isDone() ? () -> context.loop().execute(this::resume) : this::resume;
+      Runnable resume =
+          load.isDone() ? () -> context.loop().execute(this::resumeBatch) : this::resumeBatch;
       context
           .loop()
           .observe(
               load,
               loaded -> resume.run(),
-              failure -> refuse("a run read failed: " + failure.getMessage()));
+              failure -> refuseRemainder("a run read failed: " + failure.getMessage()));
     }
 
-    private void resume() {
+    private void resumeBatch() {
       if (finished) {
         return;
       }
       if (range.getState() != Range.State.OPEN) {
-        refuse(range.describeUnavailability());
+        refuseRemainder(range.describeUnavailability());
       } else if (processBatch(call, range, batch, acknowledgedBelow)) {
-        finish();
+        finishBatch();
       } else {
-        load();
+        loadCurrentRow();
       }
     }
 
-    private void refuse(String reason) {
+    private void refuseRemainder(String reason) {
       if (!finished) {
         call.refuseRemainder(
             batch, new MutationView(), Refusal.retryAfter(LOAD_RETRY_MILLIS, reason));
-        finish();
+        finishBatch();
       }
     }
 
-    private void finish() {
+    private void finishBatch() {
       finished = true;
       timeout.cancel();
       parkedBytes -= sizeBytes;

@@ -33,10 +33,10 @@ final class RangeSessionsTest {
 
   private static RangeSessions createSessions(long... outcomeSequences) throws IOException {
     RangeSessions sessions = new RangeSessions(new byte[0], START);
-    sessions.advance(CLIENT, 1, DEADLINE, START);
+    sessions.advanceSession(CLIENT, 1, DEADLINE, START);
     for (long sequence : outcomeSequences) {
-      sessions.advance(CLIENT, sequence, DEADLINE, START);
-      sessions.retain(
+      sessions.advanceSession(CLIENT, sequence, DEADLINE, START);
+      sessions.retainOutcome(
           CLIENT, new RetainedOutcome(sequence, DEADLINE, false, Longs.toByteArray(10 * sequence)));
     }
     return sessions;
@@ -45,11 +45,11 @@ final class RangeSessionsTest {
   @Test
   void dropsSessionOnlyWhenBothClocksPassItsDeadline() throws IOException {
     RangeSessions sessions = createSessions();
-    assertThat(sessions.expire(after(3_600_000, 1_000))).isZero();
-    assertThat(sessions.expire(after(1_000, 3_600_000))).isZero();
+    assertThat(sessions.expireSessions(after(3_600_000, 1_000))).isZero();
+    assertThat(sessions.expireSessions(after(1_000, 3_600_000))).isZero();
     assertThat(sessions.isExpired(DEADLINE)).isFalse();
 
-    assertThat(sessions.expire(after(30_001, 30_001))).isOne();
+    assertThat(sessions.expireSessions(after(30_001, 30_001))).isOne();
     assertThat(sessions.isExpired(DEADLINE)).isTrue();
     assertThat(sessions.isExpired(DEADLINE + 1)).isFalse();
     assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
@@ -58,7 +58,7 @@ final class RangeSessionsTest {
   @Test
   void acknowledgementKeepsUnknownAndLaterOutcomes() throws IOException {
     RangeSessions sessions = createSessions(2, 3, 4, 5);
-    sessions.acknowledge(CLIENT, 5, new long[] {3});
+    sessions.acknowledgeOutcomes(CLIENT, 5, new long[] {3});
     assertThat(
             LongStream.rangeClosed(1, 6)
                 .filter(sequence -> sessions.findOutcome(CLIENT, sequence) != null))
@@ -69,10 +69,10 @@ final class RangeSessionsTest {
   @Test
   void unacknowledgedOutcomeLastsTenMinutesAndThenRaisesFloor() throws IOException {
     RangeSessions sessions = createSessions(2);
-    sessions.expire(after(630_000, 630_000));
+    sessions.expireSessions(after(630_000, 630_000));
     assertThat(sessions.findOutcome(CLIENT, 2)).isNotNull();
 
-    sessions.expire(after(630_001, 630_001));
+    sessions.expireSessions(after(630_001, 630_001));
     RangeSessions restored = new RangeSessions(sessions.createCheckpoint(), START);
     assertThat(restored.getHighestSequence(CLIENT)).isZero();
     assertThat(restored.hasAllOutcomes(DEADLINE)).isFalse();
@@ -83,11 +83,12 @@ final class RangeSessionsTest {
   void hundredThousandShortLivedClientsLeaveNoState() throws IOException {
     RangeSessions sessions = new RangeSessions(new byte[0], START);
     for (int i = 0; i < 100_000; i++) {
-      sessions.advance(new SessionId(i, i), 1, DEADLINE, START);
-      sessions.retain(new SessionId(i, i), new RetainedOutcome(1, DEADLINE, false, new byte[8]));
+      sessions.advanceSession(new SessionId(i, i), 1, DEADLINE, START);
+      sessions.retainOutcome(
+          new SessionId(i, i), new RetainedOutcome(1, DEADLINE, false, new byte[8]));
     }
     assertThat(sessions.getMemoryBytes()).isLessThan(24L << 20);
-    assertThat(sessions.expire(after(700_000, 700_000))).isEqualTo(100_000);
+    assertThat(sessions.expireSessions(after(700_000, 700_000))).isEqualTo(100_000);
     assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
     assertThat(sessions.createCheckpoint()).hasSize(17);
   }
@@ -104,9 +105,9 @@ final class RangeSessionsTest {
         long deadlineMillis =
             expectedDeadlines.merge(
                 id, now.wallMillis() + 5_000 + random.nextInt(20_000), Math::max);
-        sessions.advance(id, deadlineMillis, deadlineMillis, now);
+        sessions.advanceSession(id, deadlineMillis, deadlineMillis, now);
       }
-      sessions.expire(now);
+      sessions.expireSessions(now);
       expectedDeadlines.forEach(
           (id, deadlineMillis) ->
               assertThat(sessions.getHighestSequence(id))

@@ -91,12 +91,12 @@ final class ColumnLookup {
 
   /** Takes a version of the active memtable, and returns whether older ones are irrelevant. */
   boolean offerActive(Slice version) {
-    return offer(version, true);
+    return offerVersion(version, true);
   }
 
   /** As {@link #offerActive}, for a version from elsewhere. An empty array is no version. */
   boolean offerStored(byte[] version) {
-    return version.length > 0 && offer(view.wrap(version, 0, version.length), false);
+    return version.length > 0 && offerVersion(view.wrap(version, 0, version.length), false);
   }
 
   /** Returns a value that is equal for lookups of the same columns, and is never empty. */
@@ -132,7 +132,7 @@ final class ColumnLookup {
     return selected.toByteArray();
   }
 
-  private boolean offer(Slice version, boolean isActive) {
+  private boolean offerVersion(Slice version, boolean isActive) {
     hasLiveVersion |= Version.getTimestampMillis(version) >= cutoffMillis;
     cell.wrap(version);
     boolean hasCell = cell.next();

@@ -57,13 +57,13 @@ final class CompactionScheduler {
 
   private void scheduleMaintenance() {
     if (timer == null && !ranges.isEmpty()) {
-      timer = loop.schedule(config.maintenanceIntervalNanos(), this::maintain);
+      timer = loop.schedule(config.maintenanceIntervalNanos(), this::maintainRanges);
     }
   }
 
-  private void maintain() {
+  private void maintainRanges() {
     timer = null;
-    List.copyOf(ranges).forEach(RangeCompactor::maintain); // A callback may close a range.
+    List.copyOf(ranges).forEach(RangeCompactor::maintainRuns); // A callback may close a range.
     startDueJobs();
     scheduleMaintenance();
   }

@@ -182,7 +182,7 @@ final class LsmRangeStore implements RangeStore {
     if (flush != null) {
       flush.cancel();
     }
-    state.getRuns().forEach(Run::evict);
+    state.getRuns().forEach(Run::evictPartitions);
     scheduler.remove(compactor);
     compactor.close();
   }

@@ -40,18 +40,18 @@ final class MutationEvaluator {
       case PUT -> {
         record.beginEntry(Namespace.ROW, mutation, 0, state.clock.readMillis());
         record.appendCells(mutation);
-        yield commit(state, redo, APPLIED);
+        yield commitRecord(state, redo, APPLIED);
       }
       case DELETE -> {
         encodeDelete(mutation, state.clock.readMillis());
-        yield commit(state, redo, APPLIED);
+        yield commitRecord(state, redo, APPLIED);
       }
-      case INCREMENT, APPEND -> evaluate(state, reader, mutation, redo);
+      case INCREMENT, APPEND -> evaluateMutation(state, reader, mutation, redo);
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE does not change a row");
     };
   }
 
-  private Result commit(RangeState state, ByteBuf redo, Result result) {
+  private Result commitRecord(RangeState state, ByteBuf redo, Result result) {
     record.endEntry();
     record.writeTo(redo);
     record.applyTo(state.active, workspace);
@@ -67,7 +67,8 @@ final class MutationEvaluator {
     }
   }
 
-  private Result evaluate(RangeState state, RowReader reader, MutationView mutation, ByteBuf redo) {
+  private Result evaluateMutation(
+      RangeState state, RowReader reader, MutationView mutation, ByteBuf redo) {
     Cutoffs cutoffs = state.clock.readCutoffs();
     boolean isIncrement = mutation.getType() == MutationType.INCREMENT;
     boolean hasIdempotencyKey = mutation.getIdempotencyKeyLength() > 0;
@@ -96,7 +97,7 @@ final class MutationEvaluator {
       encodeIdempotencyKey(mutation, isIncrement, cutoffs.nowMillis());
     }
     record.beginEntry(Namespace.ROW, mutation, Version.EVALUATED, cutoffs.nowMillis());
-    return commit(state, redo, isIncrement ? encodeIncrement() : encodeAppend());
+    return commitRecord(state, redo, isIncrement ? encodeIncrement() : encodeAppend());
   }
 
   private @Nullable String findIncrementViolation() {
@@ -104,12 +105,12 @@ final class MutationEvaluator {
       Column column = row.getColumn(index);
       if (column.exists && column.valueLength != Long.BYTES) {
         return "%s is not numeric: its cell has %d bytes, expected 8"
-            .formatted(describe(column), column.valueLength);
+            .formatted(describeColumn(column), column.valueLength);
       }
       long delta = getDelta(column);
       if (LongMath.saturatedAdd(column.counterValue, delta) != column.counterValue + delta) {
         return "%s would overflow: its value is %d and the delta is %d"
-            .formatted(describe(column), column.counterValue, delta);
+            .formatted(describeColumn(column), column.counterValue, delta);
       }
     }
     return null;
@@ -122,7 +123,7 @@ final class MutationEvaluator {
       int valueLength = column.valueLength + column.operand.getLength();
       if (valueLength > Limits.MAX_CELL_BYTES) {
         return MutationView.describeExcess(
-            "after the append, " + describe(column) + "'s cell",
+            "after the append, " + describeColumn(column) + "'s cell",
             valueLength,
             Limits.MAX_CELL_BYTES);
       }
@@ -195,7 +196,7 @@ final class MutationEvaluator {
     return Bytes.getLong(column.operand.getArray(), column.operand.getOffset());
   }
 
-  private static String describe(Column column) {
+  private static String describeColumn(Column column) {
     return "column \"" + new String(column.name.toByteArray(), UTF_8) + "\"";
   }
 }

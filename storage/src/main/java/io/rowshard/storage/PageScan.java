@@ -80,7 +80,7 @@ final class PageScan {
             Math.max(1, rowLimit),
             Ints.constrainToRange(byteLimit, 1, MAX_PAGE_BYTES));
     long heldBytes = scan.copiedBytes + scan.page.capacity();
-    scan.fetch();
+    scan.fetchBlocks();
     return scan.limiter.trackMemory(heldBytes, scan.result);
   }
 
@@ -107,7 +107,7 @@ final class PageScan {
     for (Memtable memtable : state.getMemtables()) {
       MemtableSource source = new MemtableSource(memtable, start, end, state.engine.workspace());
       long shareBytes = (long) (2 * fraction * memtable.getMemoryBytes()) + config.blockBytes();
-      end = source.snapshot(rowLimit, (int) Math.min(byteLimit, shareBytes), end);
+      end = source.takeSnapshot(rowLimit, (int) Math.min(byteLimit, shareBytes), end);
       copiedBytes += source.getCopiedBytes();
       sources.add(source);
     }
@@ -143,23 +143,23 @@ final class PageScan {
     return rawBytes;
   }
 
-  private void fetch() {
+  private void fetchBlocks() {
     if (isLargeRead || !cursor.isReadingLargeRow()) {
-      loop.observe(cursor.fetch(), unused -> merge(), this::fail);
+      loop.observe(cursor.fetch(), unused -> mergeRows(), this::fail);
       return;
     }
     isLargeRead = true;
     loop.observe(
         limiter.submitLargeRead(
             () -> {
-              fetch();
+              fetchBlocks();
               return result;
             }),
         unused -> {},
         this::fail);
   }
 
-  private void merge() {
+  private void mergeRows() {
     loop.observe(
         isInline
             ? Futures.callNow(this::fillPage)
@@ -169,7 +169,7 @@ final class PageScan {
             result.complete(page);
           } else {
             loop.execute(
-                this::fetch); // Not a direct call, which cached blocks would make recursive.
+                this::fetchBlocks); // Not a direct call, which cached blocks would make recursive.
           }
         },
         this::fail);

@@ -58,7 +58,7 @@ final class RangeCompactor {
   }
 
   /** Does the periodic checks, which depend on time or on other servers. */
-  void maintain() {
+  void maintainRuns() {
     dropExpiredRuns();
     if (isClosed) {
       return;
@@ -307,16 +307,16 @@ final class RangeCompactor {
               EventLoop.Pool.COMPACTION,
               includesOldest ? VersionMerger.Mode.COMPLETE : VersionMerger.Mode.PARTIAL,
               counters,
-              this::install,
+              this::installOutput,
               this::handleFailure);
     }
 
-    private void install(Run output) {
+    private void installOutput(Run output) {
       state.replaceRuns(inputs, List.of(output));
       running.remove(this);
       dueInputs = List.of();
       onRunsChanged.run();
-      end();
+      finishCompaction();
     }
 
     private void handleFailure(IOException failure) {
@@ -325,10 +325,10 @@ final class RangeCompactor {
         inputs.forEach(RangeCompactor.this::recordFailure);
       }
       running.remove(this);
-      end();
+      finishCompaction();
     }
 
-    private void end() {
+    private void finishCompaction() {
       updateDueInputs();
       onEnd.run();
     }

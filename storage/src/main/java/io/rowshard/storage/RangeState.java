@@ -97,7 +97,7 @@ final class RangeState {
             .build();
     for (Run input : inputs) {
       inheritedBytes.remove(input);
-      input.evict();
+      input.evictPartitions();
     }
   }
 

@@ -39,7 +39,7 @@ final class ReadLimiter {
   /** Runs a get or scan of a large row after the earlier reads, or fails if too many wait. */
   <T> CompletableFuture<T> submitLargeRead(Supplier<CompletableFuture<T>> read) {
     if (queuedReadCount == MAX_QUEUED_READ_COUNT) {
-      return refuse(queuedReadCount);
+      return refuseRead(queuedReadCount);
     }
     queuedReadCount++;
     return enqueue(read).whenComplete((value, failure) -> queuedReadCount--);
@@ -50,7 +50,7 @@ final class ReadLimiter {
    */
   <T> CompletableFuture<T> submitLargeLoad(Supplier<CompletableFuture<T>> load) {
     if (loadCount == MAX_LOAD_COUNT) {
-      return refuse(loadCount);
+      return refuseRead(loadCount);
     }
     loadCount++;
     return enqueue(load).whenComplete((value, failure) -> loadCount--);
@@ -63,7 +63,7 @@ final class ReadLimiter {
     return result;
   }
 
-  private static <T> CompletableFuture<T> refuse(int readCount) {
+  private static <T> CompletableFuture<T> refuseRead(int readCount) {
     return CompletableFuture.failedFuture(
         new IOException("the server is overloaded: " + readCount + " large rows are being read"));
   }

@@ -146,7 +146,7 @@ final class RunWriteJob {
       if (isLargeRow && largeRowTurn == null) {
         loop.schedule(plan.getDelayNanos(takeUndelayedBytes()), this::awaitLargeRowTurn);
       } else {
-        fetch();
+        fetchInput();
       }
       return;
     }
@@ -158,11 +158,11 @@ final class RunWriteJob {
     if (step == Step.CHUNK_FULL) {
       continueWith(writer.append(chunk), unused -> submitStepAfterDelay(byteCount));
     } else {
-      continueWith(writer.finish(chunk), this::succeed);
+      continueWith(writer.finish(chunk), this::completeWithFile);
     }
   }
 
-  private void fetch() {
+  private void fetchInput() {
     continueWith(requireNonNull(cursor).fetch(), this::submitStepAfterDelay);
   }
 
@@ -176,7 +176,7 @@ final class RunWriteJob {
             .reads()
             .enqueue(
                 () -> {
-                  fetch();
+                  fetchInput();
                   return turn;
                 }),
         ended -> {});
@@ -248,7 +248,7 @@ final class RunWriteJob {
     }
   }
 
-  private void succeed(FileInfo file) {
+  private void completeWithFile(FileInfo file) {
     Run run;
     try {
       run = builder.open(file, state.rangeId, cutoffs);

@@ -24,21 +24,21 @@ final class StorageMetrics {
     flush = registerJob("flush");
     compaction = registerJob("compaction");
     repair = registerJob("repair");
-    expiredRuns = register("expired.runs", "Runs dropped whole because they had expired");
-    loads = register("loads", "Increments and appends that waited for a read of runs");
-    replayedRecords = register("replayed.records", "Redo records repeated in recovery");
-    reads = register("run.reads", "Reads of run files");
-    readBytes = register("run.read.bytes", "Bytes read from run files");
+    expiredRuns = registerCounter("expired.runs", "Runs dropped whole because they had expired");
+    loads = registerCounter("loads", "Increments and appends that waited for a read of runs");
+    replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");
+    reads = registerCounter("run.reads", "Reads of run files");
+    readBytes = registerCounter("run.read.bytes", "Bytes read from run files");
   }
 
   private JobCounters registerJob(String job) {
     return new JobCounters(
-        register(job + ".runs", "Runs written by " + job),
-        register(job + ".failures", "Failed attempts of " + job),
-        register(job + ".bytes", "Bytes of runs written by " + job));
+        registerCounter(job + ".runs", "Runs written by " + job),
+        registerCounter(job + ".failures", "Failed attempts of " + job),
+        registerCounter(job + ".bytes", "Bytes of runs written by " + job));
   }
 
-  private Counter register(String name, String description) {
+  private Counter registerCounter(String name, String description) {
     return Counter.builder("rowshard.storage." + name).description(description).register(registry);
   }
 }

@@ -116,7 +116,7 @@ public final class RowshardDb extends DB {
   public Status insert(String table, String key, Map<String, ByteIterator> values) {
     Put put = new Put(table, key.getBytes(UTF_8));
     values.forEach((field, value) -> put.add(field, value.toArray()));
-    return write(put);
+    return writeMutation(put);
   }
 
   @Override
@@ -126,7 +126,7 @@ public final class RowshardDb extends DB {
 
   @Override
   public Status delete(String table, String key) {
-    return write(new Delete(table, key.getBytes(UTF_8)));
+    return writeMutation(new Delete(table, key.getBytes(UTF_8)));
   }
 
   private RowshardClient getClient() {
@@ -147,7 +147,7 @@ public final class RowshardDb extends DB {
     }
   }
 
-  private Status write(Mutation mutation) {
+  private Status writeMutation(Mutation mutation) {
     try {
       getClient().write(mutation).join();
       return Status.OK;

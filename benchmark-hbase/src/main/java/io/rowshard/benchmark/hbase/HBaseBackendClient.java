@@ -68,7 +68,7 @@ final class HBaseBackendClient implements BackendClient {
       put.addColumn(FAMILY, columns[index], values[index]);
       valueBytes += values[index].length;
     }
-    write(table, put, valueBytes, callback);
+    bufferMutation(table, put, valueBytes, callback);
   }
 
   @Override
@@ -80,7 +80,8 @@ final class HBaseBackendClient implements BackendClient {
       byte @Nullable [] idempotencyKey,
       WriteCallback callback) {
     checkArgument(idempotencyKey == null, "HBase has no idempotency keys");
-    write(table, new Increment(key).addColumn(FAMILY, column, delta), Long.BYTES, callback);
+    bufferMutation(
+        table, new Increment(key).addColumn(FAMILY, column, delta), Long.BYTES, callback);
   }
 
   @Override
@@ -92,7 +93,7 @@ final class HBaseBackendClient implements BackendClient {
       byte @Nullable [] idempotencyKey,
       WriteCallback callback) {
     checkArgument(idempotencyKey == null, "HBase has no idempotency keys");
-    write(
+    bufferMutation(
         table,
         new Append(key).addColumn(FAMILY, column, suffix).setReturnResults(false),
         suffix.length,
@@ -122,7 +123,8 @@ final class HBaseBackendClient implements BackendClient {
     }
   }
 
-  private void write(String table, Mutation mutation, int valueBytes, WriteCallback callback) {
+  private void bufferMutation(
+      String table, Mutation mutation, int valueBytes, WriteCallback callback) {
     buffer.add(
         serverFinder.apply(table, mutation.getRow()),
         connection.getTable(table),

@@ -80,7 +80,7 @@ public final class HBaseDb extends DB {
     Get get = new Get(Bytes.toBytes(key));
     requireNonNullElse(fields, Set.<String>of())
         .forEach(field -> get.addColumn(FAMILY, Bytes.toBytes(field)));
-    return execute(
+    return executeOperation(
         name,
         table -> {
           Result row = table.get(get);
@@ -104,7 +104,7 @@ public final class HBaseDb extends DB {
             .setReadType(Scan.ReadType.PREAD);
     requireNonNullElse(fields, Set.<String>of())
         .forEach(field -> scan.addColumn(FAMILY, Bytes.toBytes(field)));
-    return execute(
+    return executeOperation(
         name,
         table -> {
           try (ResultScanner scanner = table.getScanner(scan)) {
@@ -122,7 +122,7 @@ public final class HBaseDb extends DB {
   public Status insert(String name, String key, Map<String, ByteIterator> values) {
     Put put = new Put(Bytes.toBytes(key));
     values.forEach((field, value) -> put.addColumn(FAMILY, Bytes.toBytes(field), value.toArray()));
-    return execute(
+    return executeOperation(
         name,
         table -> {
           table.put(put);
@@ -137,7 +137,7 @@ public final class HBaseDb extends DB {
 
   @Override
   public Status delete(String name, String key) {
-    return execute(
+    return executeOperation(
         name,
         table -> {
           table.delete(new Delete(Bytes.toBytes(key)));
@@ -145,7 +145,7 @@ public final class HBaseDb extends DB {
         });
   }
 
-  private Status execute(String name, Operation operation) {
+  private Status executeOperation(String name, Operation operation) {
     try (Table table = requireNonNull(connection).getTable(TableName.valueOf(name))) {
       return operation.run(table);
     } catch (IOException e) {

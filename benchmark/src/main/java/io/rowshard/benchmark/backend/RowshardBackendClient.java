@@ -54,7 +54,7 @@ final class RowshardBackendClient implements BackendClient {
     for (int index = 0; index < values.length; index++) {
       put.add(columns[index], values[index]);
     }
-    write(put, null, callback);
+    writeMutation(put, null, callback);
   }
 
   @Override
@@ -66,7 +66,7 @@ final class RowshardBackendClient implements BackendClient {
       byte @Nullable [] idempotencyKey,
       WriteCallback callback) {
     Increment increment = new Increment(table, key).add(column, delta);
-    write(
+    writeMutation(
         idempotencyKey == null ? increment : increment.idempotencyKey(idempotencyKey),
         column,
         callback);
@@ -81,7 +81,8 @@ final class RowshardBackendClient implements BackendClient {
       byte @Nullable [] idempotencyKey,
       WriteCallback callback) {
     Append append = new Append(table, key).add(column, suffix);
-    write(idempotencyKey == null ? append : append.idempotencyKey(idempotencyKey), null, callback);
+    writeMutation(
+        idempotencyKey == null ? append : append.idempotencyKey(idempotencyKey), null, callback);
   }
 
   @Override
@@ -97,7 +98,8 @@ final class RowshardBackendClient implements BackendClient {
     }
   }
 
-  private void write(Mutation mutation, byte @Nullable [] counterColumn, WriteCallback callback) {
+  private void writeMutation(
+      Mutation mutation, byte @Nullable [] counterColumn, WriteCallback callback) {
     // A callback that throws leaves its write without an outcome, which the run reports.
     var unused =
         client

@@ -106,7 +106,7 @@ public final class LoadGenerator {
                 new Driver(workload, clock, firstClientIndex, part, writes, reads).run());
           });
       CompletableFuture.allOf(sampler, refresher).join();
-      drain(writes, reads);
+      awaitPendingRequests(writes, reads);
       writes.resolveUnknownWrites(Duration.ofSeconds(workload.client().deliveryTimeoutSeconds()));
       return recorder.copyMeasurements();
     } finally {
@@ -123,7 +123,7 @@ public final class LoadGenerator {
     return Math.min(clients.length, (int) Math.ceil(rate / ROWS_PER_SECOND_PER_DRIVER));
   }
 
-  private void drain(WriteIssuer writes, ReadIssuer reads) {
+  private void awaitPendingRequests(WriteIssuer writes, ReadIssuer reads) {
     long timeoutSeconds = (long) workload.client().deliveryTimeoutSeconds() + DRAIN_MARGIN_SECONDS;
     long deadlineNanos = System.nanoTime() + SECONDS.toNanos(timeoutSeconds);
     while ((writes.getPendingCount() > 0 || reads.hasPendingReads())

@@ -61,7 +61,7 @@ final class ReadIssuer implements AutoCloseable {
   void issueReads(BackendClient client, SplittableRandom random, long scheduledNanos) {
     if (random.nextDouble() < workload.traffic().getsPerWrite()) {
       CompletedPut put = random.nextDouble() < COUNTER_GET_FRACTION ? null : chooseTarget();
-      track(
+      trackRead(
           put == null ? getCounter(client, random.nextLong()) : getPut(client, put),
           Measurements::getGetLatency,
           scheduledNanos);
@@ -69,7 +69,7 @@ final class ReadIssuer implements AutoCloseable {
     if (random.nextDouble() < workload.traffic().scansPerWrite()) {
       CompletedPut put = chooseTarget();
       if (put != null) {
-        track(scanFrom(client, put), Measurements::getScanLatency, scheduledNanos);
+        trackRead(scanFrom(client, put), Measurements::getScanLatency, scheduledNanos);
       }
     }
   }
@@ -116,7 +116,7 @@ final class ReadIssuer implements AutoCloseable {
     }
   }
 
-  private void track(
+  private void trackRead(
       CompletableFuture<?> read,
       Function<Measurements, LatencyHistogram> histogram,
       long scheduledNanos) {

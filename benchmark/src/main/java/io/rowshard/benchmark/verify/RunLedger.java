@@ -53,17 +53,17 @@ public final class RunLedger {
   /** Stores the workload of a new run. */
   public void publishWorkload(Workload workload) {
     checkState(
-        read(runId + "/workload").isEmpty(),
+        readValue(runId + "/workload").isEmpty(),
         "run_id=%s already exists in table=%s; choose another --run-id",
         runId,
         table);
     byte[] json = Json.format(workload).getBytes(UTF_8);
-    write(runId + "/workload", json);
-    write(LATEST_RUN_ID + "/workload", json);
+    writeValue(runId + "/workload", json);
+    writeValue(LATEST_RUN_ID + "/workload", json);
   }
 
   public Workload awaitWorkload() {
-    byte[] json = poll("find the workload", () -> read(runId + "/workload"));
+    byte[] json = pollForValue("find the workload", () -> readValue(runId + "/workload"));
     return Json.parse(new String(json, UTF_8), Workload.class);
   }
 
@@ -89,20 +89,20 @@ public final class RunLedger {
   }
 
   public void publishMeasurementEnd() {
-    write(runId + "/measured", new byte[1]);
+    writeValue(runId + "/measured", new byte[1]);
   }
 
   public void awaitMeasurementEnd() {
-    poll("find the end of the final flush", () -> read(runId + "/measured"));
+    pollForValue("find the end of the final flush", () -> readValue(runId + "/measured"));
   }
 
   private void writePart(String topic, Slice clientSlice, byte[] value) {
-    write(runId + "/" + topic + "/" + clientSlice.start() + "/" + clientSlice.end(), value);
+    writeValue(runId + "/" + topic + "/" + clientSlice.start() + "/" + clientSlice.end(), value);
   }
 
   private Map<Slice, byte[]> awaitParts(String topic, int clientCount) {
     String prefix = runId + "/" + topic;
-    return poll(
+    return pollForValue(
         "find the " + topic + " rows of all " + clientCount + " clients",
         () -> {
           Map<Slice, byte[]> parts = new HashMap<>();
@@ -123,12 +123,12 @@ public final class RunLedger {
         });
   }
 
-  private Optional<byte[]> read(String key) {
+  private Optional<byte[]> readValue(String key) {
     return client.get(table, key.getBytes(UTF_8)).join().map(row -> row.getValue(COLUMN));
   }
 
-  private void write(String key, byte[] value) {
-    poll(
+  private void writeValue(String key, byte[] value) {
+    pollForValue(
         "write row " + key,
         () -> {
           CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -152,7 +152,7 @@ public final class RunLedger {
         });
   }
 
-  private <T> T poll(String description, Supplier<Optional<T>> attempt) {
+  private <T> T pollForValue(String description, Supplier<Optional<T>> attempt) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       RuntimeException failure = null;

@@ -28,8 +28,10 @@ public final class RangeCommand {
     for (RangeLocation range : options.query(admin -> admin.listRanges(table))) {
       rows.add(
           List.of(
-              range.startKey().length == 0 ? "(first)" : encoding.display(range.startKey()),
-              range.endKey().length == 0 ? "(last)" : encoding.display(range.endKey()),
+              range.startKey().length == 0
+                  ? "(first)"
+                  : encoding.formatForDisplay(range.startKey()),
+              range.endKey().length == 0 ? "(last)" : encoding.formatForDisplay(range.endKey()),
               Objects.requireNonNullElse(range.serverAddress(), "(unassigned)")));
       json.add(
           Output.createObject(

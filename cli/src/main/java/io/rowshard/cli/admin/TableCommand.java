@@ -48,7 +48,7 @@ public final class TableCommand {
         description = "How long an idempotency key suppresses repeats. Default: 24h.")
     private @Nullable Duration retention;
 
-    TableOptions override(TableOptions base) {
+    TableOptions overrideOptions(TableOptions base) {
       return new TableOptions(
           timeToLive == null ? base.timeToLive() : timeToLive,
           retention == null ? base.idempotencyKeyRetention() : retention);
@@ -84,7 +84,7 @@ public final class TableCommand {
             : LongStream.range(1, rangeCount)
                 .mapToObj(index -> Ints.toByteArray((int) ((index << Integer.SIZE) / rangeCount)))
                 .toList();
-    TableOptions tableOptions = flags.override(TableOptions.DEFAULT);
+    TableOptions tableOptions = flags.overrideOptions(TableOptions.DEFAULT);
     options.apply(
         admin -> admin.createTable(table, splitKeys, tableOptions), "created table " + table);
   }
@@ -138,7 +138,7 @@ public final class TableCommand {
                           new RowshardException(
                               ErrorCode.TABLE_NOT_FOUND, "table '" + table + "' does not exist"))
                   .options();
-          admin.alterTable(table, flags.override(current));
+          admin.alterTable(table, flags.overrideOptions(current));
         },
         "altered table " + table);
   }

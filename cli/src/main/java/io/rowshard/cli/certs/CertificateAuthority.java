@@ -91,7 +91,8 @@ public final class CertificateAuthority {
    *
    * @param hosts the names and addresses under which HTTPS callers reach a node
    */
-  public void issue(PeerIdentity identity, List<String> hosts, Instant expiry, Path outputDirectory)
+  public void issueCertificate(
+      PeerIdentity identity, List<String> hosts, Instant expiry, Path outputDirectory)
       throws IOException {
     checkArgument(
         identity.name().matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"),

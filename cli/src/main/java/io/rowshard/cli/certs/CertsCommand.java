@@ -87,7 +87,7 @@ public final class CertsCommand {
       throws IOException {
     Instant expiry = Instant.now().plus(convertDays(dayCount)).truncatedTo(ChronoUnit.SECONDS);
     CertificateAuthority.open(authorityDirectory)
-        .issue(
+        .issueCertificate(
             new PeerIdentity(role, name),
             requireNonNullElse(hosts, List.of()),
             expiry,

@@ -55,7 +55,7 @@ public enum ByteEncoding {
   }
 
   /** Formats {@code bytes} on one line that is safe for a terminal, escaping as {@code \xNN}. */
-  public String display(byte[] bytes) {
+  public String formatForDisplay(byte[] bytes) {
     String text = format(bytes);
     if (text != null && text.chars().noneMatch(Character::isISOControl)) {
       return text;

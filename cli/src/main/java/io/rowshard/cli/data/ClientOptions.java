@@ -40,10 +40,10 @@ public final class ClientOptions {
   }
 
   public RowshardClient connect(Duration defaultTimeout) {
-    return RowshardClient.connect(configure(defaultTimeout).build());
+    return RowshardClient.connect(createConfig(defaultTimeout).build());
   }
 
-  ClientConfig.Builder configure(Duration defaultTimeout) {
+  ClientConfig.Builder createConfig(Duration defaultTimeout) {
     Duration deliveryTimeout = timeout == null ? defaultTimeout : timeout;
     checkArgument(
         deliveryTimeout.toMillis() >= 100 && deliveryTimeout.compareTo(Duration.ofHours(1)) <= 0,

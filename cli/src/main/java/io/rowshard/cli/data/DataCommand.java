@@ -31,9 +31,9 @@ abstract class DataCommand implements Callable<Integer> {
   final String formatRow(Row row) {
     Map<String, Object> values = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
-    String key = keys.getEncoding().display(row.getKey());
+    String key = keys.getEncoding().formatForDisplay(row.getKey());
     for (byte[] name : row.getColumns()) {
-      String column = cells.columnEncoding.display(name);
+      String column = cells.columnEncoding.formatForDisplay(name);
       byte[] value = requireNonNull(row.getValue(name));
       Long counter = cells.findCounter(column, value);
       if (output.isJson()) {
@@ -44,7 +44,7 @@ abstract class DataCommand implements Callable<Integer> {
                 + "\t"
                 + column
                 + "\t"
-                + (counter != null ? counter : cells.valueEncoding.display(value)));
+                + (counter != null ? counter : cells.valueEncoding.formatForDisplay(value)));
       }
     }
     return output.isJson()

@@ -116,18 +116,18 @@ final class Importer implements Closeable {
           && failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw new IOException(reason, cause);
       }
-      reject(pending.record(), reason);
+      rejectRecord(pending.record(), reason);
     }
   }
 
-  private void reject(InputRecord record, String reason) throws IOException {
+  private void rejectRecord(InputRecord record, String reason) throws IOException {
     if (rejects == null) {
       rejects = Files.newBufferedWriter(rejectsFile);
       rejects.write(reader.formatRejectionHeader());
     }
     rejects.write(record.formatRejection(reason));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
-      errors.println("rejected " + ByteEncoding.TEXT.display(reason.getBytes(UTF_8)));
+      errors.println("rejected " + ByteEncoding.TEXT.formatForDisplay(reason.getBytes(UTF_8)));
     }
   }
 }

@@ -28,7 +28,8 @@ public final class ReadCommands {
         if (row.isEmpty()) {
           output
               .getErrorWriter()
-              .println("table " + table + " has no row " + keys.getEncoding().display(rowKey));
+              .println(
+                  "table " + table + " has no row " + keys.getEncoding().formatForDisplay(rowKey));
           return EXIT_ROW_NOT_FOUND;
         }
         output.getWriter().println(formatRow(row.get()));

@@ -39,11 +39,11 @@ public final class NodeConfig {
   public static NodeConfig resolve(
       NodeRole role, Map<String, String> fileEntries, String fileName, Map<String, String> flags) {
     NodeConfig config = new NodeConfig(role, new SettingValues(role, fileEntries, fileName, flags));
-    config.validate();
+    config.validateSettings();
     return config;
   }
 
-  private void validate() {
+  private void validateSettings() {
     values.get(Settings.DATA_DIR);
     List<Integer> ports = getPorts();
     if (ports.stream().distinct().count() < ports.size()

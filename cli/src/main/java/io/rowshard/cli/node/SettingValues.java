@@ -18,7 +18,7 @@ final class SettingValues {
     fileEntries.forEach(
         (key, text) -> {
           NodeRole prefix = findPrefix(key);
-          Setting<?> setting = validate(key, prefix, text, fileName);
+          Setting<?> setting = validateEntry(key, prefix, text, fileName);
           if (prefix == null) {
             texts.put(setting, text);
           } else if (prefix == role) {
@@ -26,7 +26,8 @@ final class SettingValues {
           }
         });
     texts.putAll(prefixedTexts);
-    flags.forEach((name, text) -> texts.put(validate(name, null, text, "the command line"), text));
+    flags.forEach(
+        (name, text) -> texts.put(validateEntry(name, null, text, "the command line"), text));
   }
 
   private static @Nullable NodeRole findPrefix(String key) {
@@ -38,7 +39,7 @@ final class SettingValues {
     return null;
   }
 
-  private static Setting<?> validate(
+  private static Setting<?> validateEntry(
       String key, @Nullable NodeRole prefix, String text, String source) {
     String name = prefix == null ? key : key.substring(key.indexOf('.') + 1);
     Setting<?> setting =

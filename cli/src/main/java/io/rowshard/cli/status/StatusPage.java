@@ -48,7 +48,7 @@ public final class StatusPage implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
       if (!exchange.getRequestMethod().equals("GET")) {
-        respond(exchange, HttpURLConnection.HTTP_BAD_METHOD, "text/plain", "use GET\n");
+        sendResponse(exchange, HttpURLConnection.HTTP_BAD_METHOD, "text/plain", "use GET\n");
         return;
       }
       switch (exchange.getRequestURI().getPath()) {
@@ -57,7 +57,8 @@ public final class StatusPage implements HttpHandler {
         case PATH + ".js" -> respondWithResource(exchange, "text/javascript", "status.js");
         case PATH + ".json" -> respondWithStatus(exchange);
         default ->
-            respond(exchange, HttpURLConnection.HTTP_NOT_FOUND, "text/plain", "see " + PATH + "\n");
+            sendResponse(
+                exchange, HttpURLConnection.HTTP_NOT_FOUND, "text/plain", "see " + PATH + "\n");
       }
     }
   }
@@ -69,14 +70,14 @@ public final class StatusPage implements HttpHandler {
     try {
       status = result.orTimeout(LOOP_TIMEOUT_SECONDS, SECONDS).join();
     } catch (CompletionException e) {
-      respond(
+      sendResponse(
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,
           "text/plain",
           "no active coordinator answers this node\n");
       return;
     }
-    respond(
+    sendResponse(
         exchange,
         HttpURLConnection.HTTP_OK,
         "application/json",
@@ -101,14 +102,14 @@ public final class StatusPage implements HttpHandler {
 
   private static void respondWithResource(HttpExchange exchange, String type, String name)
       throws IOException {
-    respond(
+    sendResponse(
         exchange,
         HttpURLConnection.HTTP_OK,
         type,
         Resources.toString(Resources.getResource(StatusPage.class, name), UTF_8));
   }
 
-  private static void respond(HttpExchange exchange, int status, String type, String text)
+  private static void sendResponse(HttpExchange exchange, int status, String type, String text)
       throws IOException {
     byte[] body = text.getBytes(UTF_8);
     Headers headers = exchange.getResponseHeaders();

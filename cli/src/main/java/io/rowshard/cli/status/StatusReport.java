@@ -89,7 +89,8 @@ public record StatusReport(
                 range ->
                     new Range(
                         tableNames.getOrDefault(range.getRoute().getTableId(), "(dropped)"),
-                        ByteEncoding.TEXT.display(range.getRoute().getStartKey().toByteArray()),
+                        ByteEncoding.TEXT.formatForDisplay(
+                            range.getRoute().getStartKey().toByteArray()),
                         addresses.getOrDefault(range.getRoute().getServerId(), "(unassigned)"),
                         Math.round(range.getRowsPerSecond()),
                         range.getStoredBytes()))

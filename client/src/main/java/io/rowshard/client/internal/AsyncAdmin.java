@@ -75,7 +75,7 @@ public final class AsyncAdmin {
         .getOptionsBuilder()
         .setTimeToLiveMillis(options.timeToLive().toMillis())
         .setIdempotencyKeyRetentionMillis(options.idempotencyKeyRetention().toMillis());
-    return run(
+    return runOperation(
         "createTable of table=" + table,
         operation -> {
           if (command.getToken() == 0) {
@@ -217,7 +217,7 @@ public final class AsyncAdmin {
   public CompletableFuture<ClusterStatus> getClusterStatus() {
     AdminRequest request =
         AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()).build();
-    return run(
+    return runOperation(
         "getClusterStatus",
         operation ->
             operation.await(
@@ -230,14 +230,15 @@ public final class AsyncAdmin {
     return runOnFreshMap("getNodeMetrics", null, serverCalls::collectMetrics);
   }
 
-  private <T> CompletableFuture<T> run(String description, Consumer<Operation<T>> attempt) {
+  private <T> CompletableFuture<T> runOperation(
+      String description, Consumer<Operation<T>> attempt) {
     long deadlineNanos = operations.computeDeadlineNanos();
     return operations.submit(() -> operations.start(() -> description, deadlineNanos, attempt));
   }
 
   private <T> CompletableFuture<T> runOnFreshMap(
       String description, @Nullable String table, Consumer<Operation<T>> attempt) {
-    return run(
+    return runOperation(
         description, operation -> operation.refreshMap(table, () -> attempt.accept(operation)));
   }
 

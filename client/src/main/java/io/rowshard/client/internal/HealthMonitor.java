@@ -118,7 +118,7 @@ final class HealthMonitor {
   void recordRefusal(RangeQueue queue, boolean isMapStale, long nowNanos) {
     long stallNanos = nowNanos - queue.firstRefusalNanos;
     if (isMapStale || stallNanos >= context.tuning().unhealthyNanos()) {
-      locator.watch();
+      locator.watchMap();
     }
     if (queue.getShare() != refusingRanges
         && (stallNanos >= OVERLOAD_FACTOR * context.tuning().unhealthyNanos()
@@ -136,7 +136,7 @@ final class HealthMonitor {
   }
 
   /** Finds late requests, reassesses the suspects, and sheds what exceeds their shares. */
-  void check(long nowNanos) {
+  void checkServers(long nowNanos) {
     for (WriteCall call; (call = recentCalls.peek()) != null; recentCalls.remove()) {
       if (!call.isFinished) {
         if (nowNanos - call.sendNanos < lateNanos) {
@@ -156,7 +156,7 @@ final class HealthMonitor {
     }
   }
 
-  /** Returns when {@link #check} has work next, or {@link Long#MAX_VALUE}. */
+  /** Returns when {@link #checkServers} has work next, or {@link Long#MAX_VALUE}. */
   long getNextCheckNanos() {
     return Math.min(
         suspects.isEmpty() ? Long.MAX_VALUE : nextSuspectCheckNanos,
@@ -172,10 +172,10 @@ final class HealthMonitor {
       server.clearFailures();
     } else if (server.failureCount > 0 || stallNanos >= lateNanos) {
       if (server.channel != null) {
-        locator.avoid(server.channel.getAddress());
+        locator.avoidServer(server.channel.getAddress());
       }
       if (hasWrites) {
-        locator.watch();
+        locator.watchMap();
       }
       setUnhealthy(
           server,

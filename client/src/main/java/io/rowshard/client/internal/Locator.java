@@ -93,7 +93,7 @@ final class Locator {
     this.changeListener = changeListener;
   }
 
-  /** Returns the cached routes of {@code table}, or null if it needs a {@link #refresh}. */
+  /** Returns the cached routes of {@code table}, or null if it needs a {@link #refreshMap}. */
   @Nullable TableRoutes getRoutes(String table) {
     return isClockKnown() ? cache.getRoutes(table) : null;
   }
@@ -103,7 +103,7 @@ final class Locator {
    * {@link Code#NOT_FOUND} or {@link Code#PERMISSION_DENIED}, or with {@link Code#TIMEOUT} some
    * time after {@code deadlineNanos}.
    */
-  CompletableFuture<Void> refresh(@Nullable String table, long deadlineNanos) {
+  CompletableFuture<Void> refreshMap(@Nullable String table, long deadlineNanos) {
     Waiter waiter =
         new Waiter(table, context.getNowNanos(), deadlineNanos, new CompletableFuture<>());
     waiters.add(waiter);
@@ -120,9 +120,9 @@ final class Locator {
   }
 
   /** Waits once for a map change, with a long poll. Callers repeat this while they are stalled. */
-  void watch() {
+  void watchMap() {
     if (fetch != null && isOverdue(fetch)) {
-      channels.avoid(fetch.channel().getAddress());
+      channels.avoidServer(fetch.channel().getAddress());
       overdueCount++;
       fetch = null;
     }
@@ -133,8 +133,8 @@ final class Locator {
   }
 
   /** Stops relying on a server that failed or is late. */
-  void avoid(Address address) {
-    channels.avoid(address);
+  void avoidServer(Address address) {
+    channels.avoidServer(address);
     if (fetch != null && fetch.isLongPoll() && fetch.channel().getAddress().equals(address)) {
       boolean hasAlternative = !channels.chooseChannel(address).getAddress().equals(address);
       if (hasAlternative
@@ -339,7 +339,7 @@ final class Locator {
   private void handleFailure(Fetch current, IOException failure) {
     fetch = null;
     lastFailure = String.valueOf(failure.getMessage());
-    channels.avoid(current.channel().getAddress());
+    channels.avoidServer(current.channel().getAddress());
     Code code = RpcException.getCode(failure);
     if (code == Code.TIMEOUT) {
       timeoutCount++;

@@ -111,7 +111,7 @@ final class Operation<T> {
 
   /** Continues this attempt once the map, and the routes of {@code table} if given, are fresh. */
   void refreshMap(@Nullable String table, Runnable continuation) {
-    await(locator.refresh(table, deadlineNanos), unused -> continuation.run());
+    await(locator.refreshMap(table, deadlineNanos), unused -> continuation.run());
   }
 
   void complete(@Nullable T value) {
@@ -139,9 +139,9 @@ final class Operation<T> {
     boolean isOpening = code == Code.UNAVAILABLE && owner != null;
     if (hasMoved != null && (!isOpening || stallNanos >= context.tuning().unhealthyNanos())) {
       if (owner != null && code != Code.WRONG_OWNER) {
-        locator.avoid(owner);
+        locator.avoidServer(owner);
       }
-      locator.watch();
+      locator.watchMap();
     }
     setTimer(
         Backoff.computeAfterRefusal(context.loop().getRandom(), attemptCount, stallNanos),
@@ -150,8 +150,8 @@ final class Operation<T> {
 
   private void handleLateAttempt() {
     if (owner != null) {
-      locator.avoid(owner);
-      locator.watch();
+      locator.avoidServer(owner);
+      locator.watchMap();
     }
     setTimer(context.tuning().lateNanos() / 4, this::handleLateAttempt);
   }

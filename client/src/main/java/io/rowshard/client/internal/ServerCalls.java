@@ -48,7 +48,7 @@ final class ServerCalls {
         .whenComplete(
             (response, failure) -> {
               if (failure != null && !channel.isOpen()) {
-                channels.avoid(channel.getAddress());
+                channels.avoidServer(channel.getAddress());
               }
             });
   }
@@ -120,7 +120,7 @@ final class ServerCalls {
                     if (failure == null) {
                       addNodes.accept(response);
                     } else {
-                      channels.avoid(address);
+                      channels.avoidServer(address);
                     }
                   })
               .exceptionally(failure -> GetMetricsResponse.getDefaultInstance()));

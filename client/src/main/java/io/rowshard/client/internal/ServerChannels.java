@@ -36,7 +36,7 @@ final class ServerChannels {
   }
 
   /** Makes {@link #chooseChannel} pass over a server that failed or is late, for a while. */
-  void avoid(Address address) {
+  void avoidServer(Address address) {
     avoidedUntilNanos.put(address, loop.getMonotonicNanos() + AVOID_NANOS);
   }
 

@@ -100,7 +100,7 @@ final class TableRoutes {
       }
     }
     if (!added.isEmpty()) {
-      insert(sortDistinct(added));
+      insertRoutes(sortDistinct(added));
     }
   }
 
@@ -117,7 +117,7 @@ final class TableRoutes {
     return distinct;
   }
 
-  private void insert(List<RangeRoute> added) {
+  private void insertRoutes(List<RangeRoute> added) {
     int rangeCount = getRangeCount() + added.size();
     TableRoutes merged = new TableRoutes(tableId);
     merged.keys =

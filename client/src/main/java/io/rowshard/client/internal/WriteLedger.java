@@ -73,7 +73,7 @@ final class WriteLedger {
   }
 
   /** Finishes a write that a server reported as saved. */
-  void save(PendingWrite write, WriteResult result) {
+  void completeAsSaved(PendingWrite write, WriteResult result) {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.SAVED);
     } else {
@@ -84,7 +84,7 @@ final class WriteLedger {
   }
 
   /** Finishes a write that a server has barred from ever being applied. */
-  void reject(PendingWrite write, String reason) {
+  void completeAsRejected(PendingWrite write, String reason) {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.NOT_APPLIED);
     } else {
@@ -116,7 +116,7 @@ final class WriteLedger {
     while (!unknownWrites.isEmpty()
         && (unknownWrites.element().expiryNanos <= nowNanos
             || unknownWrites.size() > context.tuning().maxUnknownWrites())) {
-      unlist(unknownWrites.remove());
+      removeFromQueue(unknownWrites.remove());
     }
   }
 
@@ -156,14 +156,14 @@ final class WriteLedger {
     if (answer == WriteStatus.SAVED
         || (answer == WriteStatus.NOT_APPLIED && target.queue != null)) {
       target.status = answer;
-      unlist(target);
+      removeFromQueue(target);
     }
     CompletableFuture<WriteStatus> resolution = requireNonNull(target.resolution);
     target.resolution = null;
     resolution.complete(target.status);
   }
 
-  private void unlist(UnknownWrite unknown) {
+  private void removeFromQueue(UnknownWrite unknown) {
     RangeQueue queue = unknown.queue;
     if (queue != null) {
       queue.removeUnknownWrite(unknown);

@@ -53,7 +53,7 @@ final class WritePipeline {
   void flush(Runnable listener) {
     long sequence = buffer.getLastSequence();
     ledger.addFlush(sequence, listener);
-    sender.expedite(sequence);
+    sender.endLingerThrough(sequence);
     poll();
   }
 
@@ -67,7 +67,7 @@ final class WritePipeline {
     }
     CompletableFuture<WriteStatus> resolution = new CompletableFuture<>();
     unknown.resolution = resolution;
-    sender.expedite(resolve.sequence);
+    sender.endLingerThrough(resolve.sequence);
     poll();
     return resolution;
   }
@@ -98,7 +98,7 @@ final class WritePipeline {
       return;
     }
     try {
-      advance();
+      advanceStages();
     } catch (RuntimeException | Error e) {
       // The state can no longer be trusted, but every write still gets a truthful outcome.
       buffer.close();
@@ -107,18 +107,18 @@ final class WritePipeline {
     }
   }
 
-  private void advance() {
+  private void advanceStages() {
     for (PendingWrite write = addBufferedWrites(), next; write != null; write = next) {
       next = write.next;
-      router.route(write);
+      router.routeWrite(write);
     }
     long nowNanos = context.getNowNanos();
     expireWrites(nowNanos);
-    health.check(nowNanos);
+    health.checkServers(nowNanos);
     PendingWrite newest = ledger.getNewest();
     if (buffer.release(ledger.takeReleasedBytes()) && newest != null) {
       health.recordBackpressure(nowNanos);
-      sender.expedite(newest.sequence);
+      sender.endLingerThrough(newest.sequence);
     }
     sender.sendDueRequests(nowNanos);
     ledger.finishFlushes();

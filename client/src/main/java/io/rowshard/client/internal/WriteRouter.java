@@ -44,7 +44,7 @@ final class WriteRouter {
   }
 
   /** Queues {@code write}. Writes must be routed in sequence order. */
-  void route(PendingWrite write) {
+  void routeWrite(PendingWrite write) {
     String table = write.getMutation().getTable();
     RangeQueue unlocated = unlocatedByTable.get(table);
     TableRoutes routes = unlocated == null ? locator.getRoutes(table) : null;
@@ -93,7 +93,7 @@ final class WriteRouter {
       removeWrites(queue, displaced);
     }
     displaced.sort(Comparator.comparingLong(write -> write.sequence));
-    displaced.forEach(this::route);
+    displaced.forEach(this::routeWrite);
   }
 
   private boolean isCurrent(RangeQueue queue, TableRoutes routes) {
@@ -143,7 +143,7 @@ final class WriteRouter {
     context
         .loop()
         .observe(
-            locator.refresh(table, startNanos + context.deliveryTimeoutNanos()),
+            locator.refreshMap(table, startNanos + context.deliveryTimeoutNanos()),
             unused -> finishLookup(unlocated, startNanos, null),
             failure -> finishLookup(unlocated, startNanos, failure));
     return unlocated;
@@ -159,7 +159,7 @@ final class WriteRouter {
       if (failure != null && code != null && write.enqueueNanos <= startNanos) {
         ledger.fail(write, code, String.valueOf(failure.getMessage()));
       } else {
-        route(write);
+        routeWrite(write);
       }
     }
     pollTask.run();

@@ -99,7 +99,7 @@ final class WriteSender {
   }
 
   /** Ends the linger of all writes up to {@code sequence}. */
-  void expedite(long sequence) {
+  void endLingerThrough(long sequence) {
     if (sequence > urgentSequence) {
       urgentSequence = sequence;
       lingeringServers.forEach(this::markChanged);
@@ -315,8 +315,8 @@ final class WriteSender {
         continue;
       }
       switch (outcome) {
-        case SAVED -> ledger.save(write, reply.getResult(index));
-        case REJECTED -> ledger.reject(write, reply.getMessage(index));
+        case SAVED -> ledger.completeAsSaved(write, reply.getResult(index));
+        case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
         case UNKNOWN -> ledger.fail(write, ErrorCode.REFUSED, "the outcome has expired");
         case REFUSED -> {
           ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
@@ -351,7 +351,7 @@ final class WriteSender {
       Runnable allowNext =
           () -> loop.schedule(context.tuning().lateNanos(), () -> isClockRefreshing = false);
       loop.observe(
-          locator.refresh(null, context.getNowNanos()),
+          locator.refreshMap(null, context.getNowNanos()),
           unused -> allowNext.run(),
           failure -> allowNext.run());
     }

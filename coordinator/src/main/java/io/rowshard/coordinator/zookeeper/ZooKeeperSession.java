@@ -88,7 +88,7 @@ final class ZooKeeperSession {
       applyStagedChunks();
     } else {
       for (String chunkName : database.getChildren(STAGED, null, null)) {
-        execute(List.of(Op.delete(STAGED + "/" + chunkName, ANY_VERSION)));
+        executeTransaction(List.of(Op.delete(STAGED + "/" + chunkName, ANY_VERSION)));
       }
     }
   }
@@ -103,7 +103,7 @@ final class ZooKeeperSession {
   /** Returns every entry, after checking that no later term has changed one during the read. */
   Map<String, ByteString> readAllEntries() throws KeeperException, InterruptedException {
     Map<String, ByteString> entries = readEntries(database, "");
-    execute(List.of());
+    executeTransaction(List.of());
     return entries;
   }
 
@@ -114,7 +114,7 @@ final class ZooKeeperSession {
       return executeVersioned(toOperations(writes));
     }
     for (int index = 0; index < chunks.size(); index++) {
-      execute(List.of(createNode(STAGED + "/" + index, encodeChunk(chunks.get(index)))));
+      executeTransaction(List.of(createNode(STAGED + "/" + index, encodeChunk(chunks.get(index)))));
     }
     long version = executeVersioned(List.of(createNode(STAGED_MARKER, NO_DATA)));
     applyStagedChunks();
@@ -127,20 +127,21 @@ final class ZooKeeperSession {
       String path = STAGED + "/" + chunkName;
       List<Op> operations = toOperations(decodeChunk(database.getData(path, new Stat(), null)));
       operations.add(Op.delete(path, ANY_VERSION));
-      execute(operations);
+      executeTransaction(operations);
     }
-    execute(List.of(Op.delete(STAGED_MARKER, ANY_VERSION)));
+    executeTransaction(List.of(Op.delete(STAGED_MARKER, ANY_VERSION)));
   }
 
   private long executeVersioned(List<Op> operations) throws KeeperException, InterruptedException {
     List<Op> versioned = new ArrayList<>(operations);
     versioned.add(Op.setData(VERSION, NO_DATA, ANY_VERSION));
-    List<OpResult> results = execute(versioned);
+    List<OpResult> results = executeTransaction(versioned);
     return ((OpResult.SetDataResult) results.get(results.size() - 1)).getStat().getMzxid();
   }
 
   /** Runs one transaction that fails unless this term is the latest. */
-  private List<OpResult> execute(List<Op> operations) throws KeeperException, InterruptedException {
+  private List<OpResult> executeTransaction(List<Op> operations)
+      throws KeeperException, InterruptedException {
     List<Op> guarded = new ArrayList<>(operations.size() + 1);
     guarded.add(Op.check(TERM, termNumber));
     guarded.addAll(operations);

@@ -120,7 +120,7 @@ public final class RpcChannel {
     calls.clear();
     for (Call<?> call : failedCalls) {
       call.completeExceptionally(
-          new RpcException(code, describe(call) + " failed: " + cause.getMessage(), cause));
+          new RpcException(code, describeCall(call) + " failed: " + cause.getMessage(), cause));
     }
   }
 
@@ -160,11 +160,11 @@ public final class RpcChannel {
       if (call.receivedFrameCountAtSend == receivedFrameCount) {
         disconnect(new IOException("the peer is silent"));
       }
-      call.completeExceptionally(new RpcException(code, describe(call) + " timed out"));
+      call.completeExceptionally(new RpcException(code, describeCall(call) + " timed out"));
     }
   }
 
-  private String describe(Call<?> call) {
+  private String describeCall(Call<?> call) {
     return call.method.name() + " to " + address;
   }
 
@@ -181,14 +181,14 @@ public final class RpcChannel {
         int tag = Frames.readTag(frame);
         Call<?> call = calls.get(frame.readInt());
         if (call != null) {
-          complete(call, tag, frame);
+          completeCall(call, tag, frame);
         }
       } catch (IOException | IndexOutOfBoundsException e) {
         disconnect(new IOException("malformed response: " + e.getMessage(), e));
       }
     }
 
-    private <R> void complete(Call<R> call, int tag, ByteBuf body) throws IOException {
+    private <R> void completeCall(Call<R> call, int tag, ByteBuf body) throws IOException {
       if (tag == Frames.OK) {
         R response = call.method.responseCodec().decode(body);
         calls.remove(call.callId);

@@ -85,18 +85,18 @@ public final class RpcServer {
         methodId = Frames.readTag(frame);
         callId = frame.readInt();
       } catch (IOException | IndexOutOfBoundsException e) {
-        reject("malformed header: " + e.getMessage());
+        closeWithWarning("malformed header: " + e.getMessage());
         return;
       }
       Binding<?, ?> binding = bindings[methodId];
       if (binding == null) {
-        reject("unknown method id " + methodId);
+        closeWithWarning("unknown method id " + methodId);
       } else {
-        dispatch(binding, callId, frame);
+        dispatchRequest(binding, callId, frame);
       }
     }
 
-    private <Q, R> void dispatch(Binding<Q, R> binding, int callId, ByteBuf body) {
+    private <Q, R> void dispatchRequest(Binding<Q, R> binding, int callId, ByteBuf body) {
       Method<Q, R> method = binding.method();
       Responder<R> responder = new Responder<>(this, method.responseCodec(), callId);
       PeerIdentity caller = getIdentity();
@@ -118,7 +118,7 @@ public final class RpcServer {
       try {
         request = method.requestCodec().decode(body);
       } catch (IOException | IndexOutOfBoundsException e) {
-        reject("malformed " + method.name() + " request: " + e.getMessage());
+        closeWithWarning("malformed " + method.name() + " request: " + e.getMessage());
         return;
       }
       binding.handler().handle(request, responder);
@@ -130,7 +130,7 @@ public final class RpcServer {
       }
       long pendingBytes = connection.getPendingBytes();
       if (pendingBytes - exemptBytes > maxPendingBytes) {
-        reject("the peer has not read " + pendingBytes + " bytes of responses");
+        closeWithWarning("the peer has not read " + pendingBytes + " bytes of responses");
         return;
       }
       ByteBuf frame = Frames.encode(network.getAllocator(), tag, callId, codec, body);
@@ -153,7 +153,7 @@ public final class RpcServer {
       return connected ? connection.getPendingBytes() : 0;
     }
 
-    private void reject(String reason) {
+    private void closeWithWarning(String reason) {
       LOG.warn("Closing a connection of '{}': {}", getIdentity().name(), reason);
       close();
     }

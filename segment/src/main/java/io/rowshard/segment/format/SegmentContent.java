@@ -22,7 +22,7 @@ public final class SegmentContent {
    * records, and these arrays spare it a cache miss for each record that it skips.
    */
   record Group(ByteBuf records, LongList rangeIds, IntList offsets) {
-    static Group index(ByteBuf records) {
+    static Group indexRecords(ByteBuf records) {
       Group group = new Group(records, new LongArrayList(), new IntArrayList());
       for (int offset = 0;
           offset < records.writerIndex();
@@ -104,7 +104,7 @@ public final class SegmentContent {
       if (groups.isEmpty()) {
         firstLsn = header.lsn();
       }
-      groups.add(Group.index(records));
+      groups.add(Group.indexRecords(records));
       byteCount += records.readableBytes();
     }
   }

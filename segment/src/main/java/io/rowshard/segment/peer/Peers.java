@@ -73,7 +73,7 @@ public final class Peers {
         method,
         (request, responder) ->
             loop.observe(
-                invoke(handler, request),
+                invokeHandler(handler, request),
                 response -> {
                   responder.respond(response);
                   ReferenceCountUtil.release(response);
@@ -105,7 +105,8 @@ public final class Peers {
     } else if (server.getIncarnation() == incarnation) {
       @SuppressWarnings("unchecked") // register stored it with the same method.
       Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
-      new LocalCall<>(method, timeoutNanos, onResponse, onFailure).await(invoke(handler, request));
+      new LocalCall<>(method, timeoutNanos, onResponse, onFailure)
+          .await(invokeHandler(handler, request));
     } else {
       loop.observe(
           getChannel(server, traffic).call(method, request, timeoutNanos), onResponse, onFailure);
@@ -144,7 +145,7 @@ public final class Peers {
     return channel;
   }
 
-  private static <Q, R> CompletableFuture<R> invoke(Handler<Q, R> handler, Q request) {
+  private static <Q, R> CompletableFuture<R> invokeHandler(Handler<Q, R> handler, Q request) {
     try {
       return handler.handle(request);
     } catch (IOException e) {

@@ -83,13 +83,13 @@ public final class Placement {
 
   /** Returns the replicas of a new segment, or an empty list if three machines are not left. */
   public List<SegmentReplica> chooseLogReplicas(int rotation, IntCollection excludedIds) {
-    return choose(rotation, server -> !excludedIds.contains(server.getServerId()));
+    return chooseEligibleServers(rotation, server -> !excludedIds.contains(server.getServerId()));
   }
 
   /** As {@link #chooseLogReplicas}, but on a full disk only if the cluster is full. */
   public List<SegmentReplica> chooseRunReplicas(int rotation, IntCollection excludedIds) {
     boolean useReserve = isClusterFull();
-    return choose(
+    return chooseEligibleServers(
         rotation,
         server ->
             (useReserve || !server.getDiskFull()) && !excludedIds.contains(server.getServerId()));
@@ -149,7 +149,7 @@ public final class Placement {
   }
 
   /** Relaxes its preferences step by step: first distinct racks, and only then healthy servers. */
-  private List<SegmentReplica> choose(int rotation, Predicate<ServerInfo> eligible) {
+  private List<SegmentReplica> chooseEligibleServers(int rotation, Predicate<ServerInfo> eligible) {
     Topology current = getTopology();
     List<ServerInfo> ring = current.successors;
     int start =

@@ -21,7 +21,7 @@ public final class SegmentMethods {
 
   /** Creates an empty log replica, durably. It is never repeated for one file ID. */
   public static final Method<CreateSegmentRequest, Empty> CREATE_SEGMENT =
-      define(64, "CreateSegment", CreateSegmentRequest.parser(), EMPTY);
+      defineMethod(64, "CreateSegment", CreateSegmentRequest.parser(), EMPTY);
 
   /** Succeeds once the group and every earlier group of the replica are synced. */
   public static final Method<AppendRequest, Empty> APPEND =
@@ -29,14 +29,14 @@ public final class SegmentMethods {
 
   /** Succeeds if the replica would accept an append now. */
   public static final Method<FileRequest, Empty> BARRIER =
-      define(66, "Barrier", FileRequest.parser(), EMPTY);
+      defineMethod(66, "Barrier", FileRequest.parser(), EMPTY);
 
   public static final Method<FenceRequest, FenceResponse> FENCE =
-      define(67, "Fence", FenceRequest.parser(), Codec.of(FenceResponse.parser()));
+      defineMethod(67, "Fence", FenceRequest.parser(), Codec.of(FenceResponse.parser()));
 
   /** The response is a {@link ReplayPage}. */
   public static final Method<ReadSegmentRequest, ByteBuf> READ_SEGMENT =
-      define(68, "ReadSegment", ReadSegmentRequest.parser(), Codec.RAW);
+      defineMethod(68, "ReadSegment", ReadSegmentRequest.parser(), Codec.RAW);
 
   /** The last request of a file succeeds once the file and its name are synced. */
   public static final Method<WriteRunRequest, Empty> WRITE_RUN =
@@ -44,18 +44,18 @@ public final class SegmentMethods {
 
   /** The response is the verified content. */
   public static final Method<ReadRunRequest, ByteBuf> READ_RUN =
-      define(70, "ReadRun", ReadRunRequest.parser(), Codec.RAW);
+      defineMethod(70, "ReadRun", ReadRunRequest.parser(), Codec.RAW);
 
   public static final Method<RunIdList, RunIdList> CHECK_RUNS =
-      define(71, "CheckRuns", RunIdList.parser(), Codec.of(RunIdList.parser()));
+      defineMethod(71, "CheckRuns", RunIdList.parser(), Codec.of(RunIdList.parser()));
 
   /** Deletes a file that its creator has abandoned without introducing it to metadata. */
   public static final Method<FileRequest, Empty> DISCARD =
-      define(72, "Discard", FileRequest.parser(), EMPTY);
+      defineMethod(72, "Discard", FileRequest.parser(), EMPTY);
 
   private SegmentMethods() {}
 
-  private static <Q extends MessageLite, R> Method<Q, R> define(
+  private static <Q extends MessageLite, R> Method<Q, R> defineMethod(
       int id, String name, Parser<Q> requestParser, Codec<R> responseCodec) {
     return new Method<>(id, name, Role.NODE, Codec.of(requestParser), responseCodec);
   }

@@ -68,12 +68,12 @@ public final class LogRecovery {
         .thenCompose(
             recovered -> {
               List<Result> results = segments.stream().map(CompletableFuture::join).toList();
-              return context.loop().submit(Pool.FLUSH, () -> merge(results));
+              return context.loop().submit(Pool.FLUSH, () -> mergeSegments(results));
             });
   }
 
   /** Consumes the groups of {@code segments}, so that little is in memory twice. */
-  private List<List<ByteBuf>> merge(List<Result> segments) throws IOException {
+  private List<List<ByteBuf>> mergeSegments(List<Result> segments) throws IOException {
     long endLsn = selection.baseLsn();
     for (Result segment : segments.stream().sorted(comparingLong(Result::firstLsn)).toList()) {
       if (segment.firstLsn() > endLsn + 1) {

@@ -24,7 +24,7 @@ final class SegmentEvidence {
    * @param responses at most one from each replica; a failed call is not a response
    * @param waited whether the third replica has had its time to respond
    */
-  static Optional<FenceResponse> decide(List<FenceResponse> responses, boolean waited) {
+  static Optional<FenceResponse> decideLength(List<FenceResponse> responses, boolean waited) {
     Optional<FenceResponse> authoritative =
         responses.stream().filter(each -> each.getState() == State.AUTHORITATIVE).min(BY_LENGTH);
     if (authoritative.isPresent()) {

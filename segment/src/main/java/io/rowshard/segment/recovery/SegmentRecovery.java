@@ -100,12 +100,12 @@ final class SegmentRecovery {
   static CompletableFuture<Result> recover(
       SegmentContext context, Peers peers, SegmentInfo segment, Selection selection) {
     SegmentRecovery recovery = new SegmentRecovery(context, peers, segment, selection);
-    recovery.holders.forEach(recovery::fence);
+    recovery.holders.forEach(recovery::fenceReplica);
     context.loop().schedule(POLL_NANOS, recovery::poll);
     return recovery.result;
   }
 
-  private void fence(Holder holder) {
+  private void fenceReplica(Holder holder) {
     if (result.isDone()) {
       return;
     }
@@ -123,7 +123,7 @@ final class SegmentRecovery {
           holder.response = response;
           holder.failure = null;
           lastResponseNanos = context.getNowNanos();
-          advance();
+          advanceRecovery();
         },
         failure -> {
           holder.failure = failure;
@@ -131,20 +131,20 @@ final class SegmentRecovery {
             // The replica is fenced and has lost groups, so waiting for it adds no evidence.
             holder.response = FenceResponse.newBuilder().setState(State.MISSING).build();
           } else {
-            context.loop().schedule(FENCE_RETRY_NANOS, () -> fence(holder));
+            context.loop().schedule(FENCE_RETRY_NANOS, () -> fenceReplica(holder));
           }
-          advance();
+          advanceRecovery();
         });
   }
 
   private void poll() {
-    advance();
+    advanceRecovery();
     if (!result.isDone()) {
       context.loop().schedule(POLL_NANOS, this::poll);
     }
   }
 
-  private void advance() {
+  private void advanceRecovery() {
     if (result.isDone()) {
       return;
     }
@@ -186,7 +186,7 @@ final class SegmentRecovery {
               .setLastLsn(segment.getLastLsn())
               .build());
     }
-    return SegmentEvidence.decide(
+    return SegmentEvidence.decideLength(
         holders.stream().map(holder -> holder.response).filter(Objects::nonNull).toList(),
         nowNanos - startNanos >= context.config().quorumWaitNanos());
   }
@@ -256,7 +256,7 @@ final class SegmentRecovery {
     context.metrics().failedReads.increment();
     holder.failure = failure;
     activeReadCount--;
-    advance();
+    advanceRecovery();
   }
 
   private void complete(FenceResponse extent, List<ReplayPage.Group> groups) {

@@ -118,7 +118,7 @@ final class LogAppender {
    * Extends the file with zeros, unless it is busy. A later write over them changes no file system
    * metadata, so its sync is several times faster.
    */
-  void prewrite(Runnable onComplete) {
+  void prewriteFile(Runnable onComplete) {
     if (writing) {
       onComplete.run();
       return;
@@ -130,7 +130,7 @@ final class LogAppender {
         () -> {
           ByteBuffer zeros = disk.buffers.acquire(byteCount);
           AlignedBufferPool.fillZeros(zeros, byteCount);
-          write(offset, List.of(zeros));
+          writeBuffers(offset, List.of(zeros));
         };
     context
         .loop()
@@ -142,7 +142,7 @@ final class LogAppender {
               onComplete.run();
             },
             failure -> {
-              refuse(failure);
+              refuseAppends(failure);
               finishOperation();
               onComplete.run();
             });
@@ -150,7 +150,7 @@ final class LogAppender {
 
   /** Closes the file, and runs {@code callback} when no write can reach it any more. */
   void close(Runnable callback) {
-    refuse(new RpcException(Code.NOT_FOUND, name + " is deleted"));
+    refuseAppends(new RpcException(Code.NOT_FOUND, name + " is deleted"));
     onClosed = callback;
     startNextOperation();
   }
@@ -234,7 +234,7 @@ final class LogAppender {
   private void writeBatch(Batch batch) {
     if (refusal != null) {
       batch.buffers.forEach(disk.buffers::release);
-      acknowledge(batch);
+      acknowledgeBatch(batch);
       return;
     }
     writing = true;
@@ -246,16 +246,16 @@ final class LogAppender {
     context
         .loop()
         .observe(
-            disk.submit(Pool.LOG, () -> write(offset, batch.buffers)),
-            written -> acknowledge(batch),
+            disk.submit(Pool.LOG, () -> writeBuffers(offset, batch.buffers)),
+            written -> acknowledgeBatch(batch),
             failure -> {
-              refuse(failure);
-              acknowledge(batch);
+              refuseAppends(failure);
+              acknowledgeBatch(batch);
             });
   }
 
   /** Writes and releases {@code buffers}. Blocks. */
-  private void write(long offset, List<ByteBuffer> buffers) throws IOException {
+  private void writeBuffers(long offset, List<ByteBuffer> buffers) throws IOException {
     try {
       long nextOffset = offset;
       for (ByteBuffer buffer : buffers) {
@@ -268,7 +268,7 @@ final class LogAppender {
     }
   }
 
-  private void acknowledge(Batch batch) {
+  private void acknowledgeBatch(Batch batch) {
     IOException failure = refusal;
     if (failure == null) {
       lastAcknowledgedLsn = batch.lastLsn;
@@ -284,7 +284,7 @@ final class LogAppender {
   }
 
   /** The file's content after a failed write is unknown, so nothing may be appended behind it. */
-  private void refuse(IOException cause) {
+  private void refuseAppends(IOException cause) {
     if (refusal == null) {
       refusal = cause;
     }

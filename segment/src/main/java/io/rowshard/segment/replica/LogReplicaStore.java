@@ -167,11 +167,11 @@ public final class LogReplicaStore {
     }
     LogAppender appender = replica.appender;
     if (appender == null) {
-      recycle(replica.name);
+      recycleFile(replica.name);
     } else if (appender.getFileBytes() > 2L * context.config().segmentBytes()) {
       appender.close(() -> disk.deleteFile(replica.name));
     } else {
-      appender.close(() -> recycle(replica.name));
+      appender.close(() -> recycleFile(replica.name));
     }
   }
 
@@ -207,14 +207,14 @@ public final class LogReplicaStore {
     for (Replica replica : replicas.values()) {
       if (replica.appender != null && replica.appender.needsPrewrite()) {
         prewriting = true;
-        replica.appender.prewrite(
+        replica.appender.prewriteFile(
             () -> context.loop().schedule(PREWRITE_INTERVAL_NANOS, this::prewriteNextFile));
         return;
       }
     }
   }
 
-  private void recycle(ReplicaName name) {
+  private void recycleFile(ReplicaName name) {
     if (freeFiles.size() >= MAX_FREE_FILE_COUNT || disk.isFull()) {
       disk.deleteFile(name);
       return;

@@ -77,7 +77,7 @@ public final class RunReplicaStore {
   public CompletableFuture<Empty> write(WriteRunRequest request) throws IOException {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
-    RunUpload upload = admit(request);
+    RunUpload upload = admitWrite(request);
     queuedBytes += byteCount;
     context.metrics().runBytes.increment(byteCount);
     return upload
@@ -114,7 +114,7 @@ public final class RunReplicaStore {
   }
 
   /** Verifies the checksums of some blocks, and remembers a mismatch for {@link #findDamaged}. */
-  CompletableFuture<Void> verify(ReplicaName name, long firstBlockIndex, int blockCount) {
+  CompletableFuture<Void> verifyBlocks(ReplicaName name, long firstBlockIndex, int blockCount) {
     LocalDisk.Task task = () -> disk.buffers.release(readBlocks(name, firstBlockIndex, blockCount));
     return recordCorruption(name, disk.submit(Pool.COMPACTION, task));
   }
@@ -155,7 +155,7 @@ public final class RunReplicaStore {
   }
 
   /** Returns the upload that the request starts or continues. */
-  private RunUpload admit(WriteRunRequest request) throws RpcException {
+  private RunUpload admitWrite(WriteRunRequest request) throws RpcException {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
     RunUpload existing = uploads.get(fileId);

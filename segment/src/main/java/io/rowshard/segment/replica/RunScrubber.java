@@ -50,7 +50,7 @@ public final class RunScrubber {
     context
         .loop()
         .observe(
-            store.verify(run, blockIndex, blockCount),
+            store.verifyBlocks(run, blockIndex, blockCount),
             verified -> {
               context.metrics().scrubbedBytes.increment(byteCount);
               context

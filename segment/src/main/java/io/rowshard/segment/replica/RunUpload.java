@@ -61,7 +61,7 @@ final class RunUpload {
         () -> {
           writeBlocks(blocks, firstBlockIndex);
           if (finalName != null) {
-            publish(finalName);
+            publishFile(finalName);
           }
         };
     lastOperation =
@@ -99,7 +99,7 @@ final class RunUpload {
     }
   }
 
-  private void publish(ReplicaName finalName) throws IOException {
+  private void publishFile(ReplicaName finalName) throws IOException {
     requireNonNull(file).sync();
     closeFile();
     disk.files.rename(partialName.toString(), finalName.toString());

@@ -66,14 +66,14 @@ final class SegmentCache {
     context.metrics().loadedSegments.increment();
     cachedBytes += content.getByteCount();
     while (cachedBytes > context.config().recoveryCacheBytes() && !contents.isEmpty()) {
-      evict(contents.firstLongKey(), contents.get(contents.firstLongKey()));
+      evictSegment(contents.firstLongKey(), contents.get(contents.firstLongKey()));
     }
     contents.put(fileId, content);
-    context.loop().schedule(RETENTION_NANOS, () -> evict(fileId, content));
+    context.loop().schedule(RETENTION_NANOS, () -> evictSegment(fileId, content));
     loads.remove(fileId).forEach(waiter -> waiter.complete(content));
   }
 
-  private void evict(long fileId, SegmentContent content) {
+  private void evictSegment(long fileId, SegmentContent content) {
     if (contents.remove(fileId, content)) {
       cachedBytes -= content.getByteCount();
       content.release();

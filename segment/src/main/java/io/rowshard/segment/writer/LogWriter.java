@@ -215,7 +215,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
           failure.getMessage());
       context.metrics().failureSwitches.increment();
       writer.placement().reportFailure(serverId);
-      spares.pause();
+      spares.pauseCreation();
       abandonSegments();
     }
     if (segment.getDurableLsn() < segment.getFirstLsn()) {
@@ -245,7 +245,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private void replenishSpares() {
-    spares.replenish(current == null ? List.of() : current.getReplicas());
+    spares.replenishSpares(current == null ? List.of() : current.getReplicas());
   }
 
   private void onEncoded(long lsn, GroupPayload group) {
@@ -324,7 +324,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       boolean awaited = !segment.isAbandoned() && segment.hasBarrierInFlight();
       if (segment != current && !awaited && segment.getLastLsn() <= committedLsn) {
         unsealedSegments.remove(i);
-        catalog.seal(segment.getFileId(), segment.getFirstLsn(), segment.getDurableLsn());
+        catalog.sealSegment(segment.getFileId(), segment.getFirstLsn(), segment.getDurableLsn());
       }
     }
   }
@@ -365,18 +365,18 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private boolean tryRoll(IntList excludedIds) {
-    SegmentInfo spare = spares.take(excludedIds);
+    SegmentInfo spare = spares.takeSpare(excludedIds);
     if (spare != null) {
-      activate(spare);
+      activateSpare(spare);
     }
     return spare != null;
   }
 
   private boolean trySwitch(IntList excludedIds) {
-    SegmentInfo spare = spares.take(excludedIds);
+    SegmentInfo spare = spares.takeSpare(excludedIds);
     if (spare != null) {
       abandonSegments();
-      activate(spare);
+      activateSpare(spare);
     }
     return spare != null;
   }
@@ -391,7 +391,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     }
   }
 
-  private void activate(SegmentInfo spare) {
+  private void activateSpare(SegmentInfo spare) {
     current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, latenessPolicy, this);
     unsealedSegments.add(current);
     sealSegments();

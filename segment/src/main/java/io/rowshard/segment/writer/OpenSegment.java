@@ -125,7 +125,7 @@ final class OpenSegment {
     long lsn = ++lastLsn;
     ReplicatedCall call = new ReplicatedCall(getReplicas(), context.getNowNanos(), backlogBytes);
     appends.addLast(new Append(lsn, frameBytes, call));
-    broadcast(
+    callReplicas(
         SegmentMethods.APPEND,
         new AppendRequest(getFileId(), lsn, group.checksum(), group.bytes()),
         call,
@@ -142,7 +142,7 @@ final class OpenSegment {
 
   void sendBarrier(long sequence) {
     barrier = new ReplicatedCall(getReplicas(), context.getNowNanos(), backlogBytes);
-    broadcast(
+    callReplicas(
         SegmentMethods.BARRIER,
         FileRequest.newBuilder().setFileId(getFileId()).build(),
         barrier,
@@ -158,7 +158,7 @@ final class OpenSegment {
         group.getRecordBytes() / MAX_COMPRESSION_RATIO);
   }
 
-  private <Q> void broadcast(
+  private <Q> void callReplicas(
       Method<Q, Empty> method, Q request, ReplicatedCall call, Runnable onComplete) {
     // The local replica is listed first and has the shortest path, so it is called last.
     for (int i = info.getReplicasCount() - 1; i >= 0; i--) {

@@ -40,7 +40,7 @@ final class SegmentCatalog {
   /** Adds a spare. It may be used once the future completes. */
   CompletableFuture<Void> add(SegmentInfo spare, boolean urgent) {
     entries.put(spare.getFileId(), new Entry(spare));
-    return register(urgent);
+    return registerManifest(urgent);
   }
 
   /** Removes a segment through which no group has committed or ever will. */
@@ -50,7 +50,7 @@ final class SegmentCatalog {
   }
 
   /** Records the committed groups of a segment that takes no more appends. */
-  void seal(long fileId, long firstLsn, long lastLsn) {
+  void sealSegment(long fileId, long firstLsn, long lastLsn) {
     if (lastLsn < firstLsn || lastLsn <= releasedLsn) {
       remove(fileId);
       return;
@@ -114,10 +114,10 @@ final class SegmentCatalog {
   }
 
   private void registerLater() {
-    context.loop().observe(register(false), registered -> {});
+    context.loop().observe(registerManifest(false), registered -> {});
   }
 
-  private CompletableFuture<Void> register(boolean urgent) {
+  private CompletableFuture<Void> registerManifest(boolean urgent) {
     LogManifest.Builder manifest = LogManifest.newBuilder().setReleasedLsn(releasedLsn);
     entries.values().forEach(entry -> manifest.addSegments(entry.info));
     return listener.registerManifest(manifest.build(), urgent);

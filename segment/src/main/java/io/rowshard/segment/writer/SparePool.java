@@ -86,7 +86,7 @@ final class SparePool {
   }
 
   /** Removes and returns the best ready spare without {@code excludedIds}, or null. */
-  @Nullable SegmentInfo take(IntCollection excludedIds) {
+  @Nullable SegmentInfo takeSpare(IntCollection excludedIds) {
     Optional<Spare> best =
         spares.stream()
             .filter(spare -> spare.state == State.READY && spare.excludes(excludedIds))
@@ -102,13 +102,13 @@ final class SparePool {
   void removeLostSpares() {
     for (Spare spare : List.copyOf(spares)) {
       if (placement.hasLostReplica(spare.info.getReplicasList())) {
-        abandon(spare);
+        abandonSpare(spare);
       }
     }
   }
 
   /** Creates spares until there are enough, and until one excludes each of the given replicas. */
-  void replenish(List<SegmentReplica> currentReplicas) {
+  void replenishSpares(List<SegmentReplica> currentReplicas) {
     if (paused || closed) {
       return;
     }
@@ -121,7 +121,7 @@ final class SparePool {
   }
 
   /** Suspends creation briefly, so that a failure that repeats cannot cause a busy loop. */
-  void pause() {
+  void pauseCreation() {
     if (!paused) {
       paused = true;
       context
@@ -164,7 +164,7 @@ final class SparePool {
         return;
       }
       rotation++;
-      create(replicas);
+      createSpare(replicas);
     }
   }
 
@@ -173,7 +173,7 @@ final class SparePool {
         spares.stream()
             .filter(spare -> getPenalty(spare) > penalty + 1)
             .max(comparingInt(this::getPenalty));
-    worst.ifPresent(this::abandon);
+    worst.ifPresent(this::abandonSpare);
     return worst.isPresent();
   }
 
@@ -181,7 +181,7 @@ final class SparePool {
     return placement.getPenalty(spare.info.getReplicasList());
   }
 
-  private void create(List<SegmentReplica> replicas) {
+  private void createSpare(List<SegmentReplica> replicas) {
     long fileId = writer.fileIds().allocate();
     Spare spare =
         new Spare(SegmentInfo.newBuilder().setFileId(fileId).addAllReplicas(replicas).build());
@@ -231,12 +231,12 @@ final class SparePool {
     placement.reportFailure(serverId);
     if (!closed && spare.state == State.CREATING) {
       LOG.debug("Cannot create a spare segment on server {}: {}", serverId, failure.toString());
-      abandon(spare);
-      pause();
+      abandonSpare(spare);
+      pauseCreation();
     }
   }
 
-  private void abandon(Spare spare) {
+  private void abandonSpare(Spare spare) {
     long fileId = spare.info.getFileId();
     State previousState = spare.state;
     spare.state = State.ABANDONED;

@@ -78,9 +78,9 @@ public final class RangeSessions {
     outcomeFloorMillis = source.readLong();
     while (source.isReadable()) {
       SessionId id = SessionId.read(source);
-      advance(id, source.readLong(), source.readLong(), now);
+      advanceSession(id, source.readLong(), source.readLong(), now);
       for (int remaining = source.readInt(); remaining > 0; remaining--) {
-        retain(id, RetainedOutcome.read(source));
+        retainOutcome(id, RetainedOutcome.read(source));
       }
     }
   }
@@ -124,7 +124,7 @@ public final class RangeSessions {
   }
 
   /** Records that a session's mutation, which is above its highest sequence, has been decided. */
-  public void advance(SessionId id, long sequence, long deadlineMillis, Now now) {
+  public void advanceSession(SessionId id, long sequence, long deadlineMillis, Now now) {
     int slot = table.add(id, sequence);
     long latestMillis = Math.max(table.get(slot, Field.DEADLINE_MILLIS), deadlineMillis);
     long remainingMillis = Math.max(latestMillis - now.wallMillis(), MIN_RETENTION_MILLIS);
@@ -133,7 +133,7 @@ public final class RangeSessions {
   }
 
   /** Keeps the outcome of the mutation that the session has just advanced to. */
-  public void retain(SessionId id, RetainedOutcome outcome) {
+  public void retainOutcome(SessionId id, RetainedOutcome outcome) {
     List<RetainedOutcome> retained = outcomes.computeIfAbsent(id, unused -> new ArrayList<>(1));
     retained.add(outcome);
     table.set(table.find(id), Field.OUTCOME_COUNT, retained.size());
@@ -141,7 +141,7 @@ public final class RangeSessions {
   }
 
   /** Drops the outcomes below {@code sequence}, except the ascending {@code unknownSequences}. */
-  public void acknowledge(SessionId id, long sequence, long[] unknownSequences) {
+  public void acknowledgeOutcomes(SessionId id, long sequence, long[] unknownSequences) {
     int slot = table.find(id);
     List<RetainedOutcome> retained = slot == SessionTable.ABSENT ? List.of() : getOutcomes(slot);
     if (!retained.isEmpty() && retained.get(0).sequence() < sequence) {
@@ -154,7 +154,7 @@ public final class RangeSessions {
   }
 
   /** Drops the outcomes and sessions that have expired, and returns the number of sessions. */
-  public int expire(Now now) {
+  public int expireSessions(Now now) {
     int previousCount = table.getSessionCount();
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       while (table.isUsed(slot) && expireOutcomes(slot, now)) {

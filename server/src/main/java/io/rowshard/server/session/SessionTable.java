@@ -33,7 +33,7 @@ final class SessionTable {
   private int sessionCount;
 
   int find(SessionId id) {
-    int slot = probe(id.high(), id.low());
+    int slot = probeForSlot(id.high(), id.low());
     return isUsed(slot) ? slot : ABSENT;
   }
 
@@ -44,7 +44,7 @@ final class SessionTable {
     if (4 * sessionCount >= 3 * getSlotCount()) {
       resize(2 * getSlotCount());
     }
-    int slot = probe(id.high(), id.low());
+    int slot = probeForSlot(id.high(), id.low());
     if (!isUsed(slot)) {
       sessionCount++;
       set(slot, Field.ID_HIGH, id.high());
@@ -106,7 +106,7 @@ final class SessionTable {
   }
 
   /** Returns the session's slot, or the free slot where it belongs. */
-  private int probe(long idHigh, long idLow) {
+  private int probeForSlot(long idHigh, long idLow) {
     int slot = getHomeSlot(idHigh, idLow);
     while (isUsed(slot)
         && (get(slot, Field.ID_LOW) != idLow || get(slot, Field.ID_HIGH) != idHigh)) {
@@ -126,7 +126,7 @@ final class SessionTable {
     slotMask = slotCount - 1;
     for (int offset = 0; offset < oldFields.length; offset += FIELD_COUNT) {
       if (oldFields[offset] != 0) {
-        int slot = probe(oldFields[offset + 1], oldFields[offset + 2]);
+        int slot = probeForSlot(oldFields[offset + 1], oldFields[offset + 2]);
         System.arraycopy(oldFields, offset, fields, slot * FIELD_COUNT, FIELD_COUNT);
       }
     }

@@ -16,7 +16,7 @@ public final class MemtableSource implements EntrySource {
   private int nextIndex;
   private int endIndex;
 
-  /** Sorts the memtable's new keys. Until a {@link #snapshot}, the memtable must not change. */
+  /** Sorts the memtable's new keys. Until a {@link #takeSnapshot}, the memtable must not change. */
   public MemtableSource(
       Memtable memtable, byte[] startKey, byte[] endKey, Memtable.Workspace workspace) {
     this.memtable = memtable;
@@ -33,7 +33,7 @@ public final class MemtableSource implements EntrySource {
    *
    * @return the first key that was left out, or {@code endKey} if that is less or there is none
    */
-  public byte[] snapshot(int entryLimit, int byteLimit, byte[] endKey) {
+  public byte[] takeSnapshot(int entryLimit, int byteLimit, byte[] endKey) {
     copyBatch(entryLimit, byteLimit);
     boolean isCut =
         nextIndex < endIndex

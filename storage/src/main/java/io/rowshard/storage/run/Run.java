@@ -227,7 +227,7 @@ public final class Run {
   }
 
   /** Frees the run's share of the cache. Reads in progress are unaffected. */
-  public void evict() {
+  public void evictPartitions() {
     reader.evictPartitions();
   }
 }

@@ -63,7 +63,7 @@ final class Sections {
   }
 
   /** Verifies a section, and returns the length of its contents. */
-  static int verify(byte[] array, int offset, int length) throws IOException {
+  static int verifyChecksum(byte[] array, int offset, int length) throws IOException {
     if (length < HEADER_BYTES
         || Bytes.getInt(array, offset) != computeChecksum(array, offset, length)) {
       throw new IOException("section of " + length + " bytes has a wrong checksum");
@@ -110,7 +110,7 @@ final class Sections {
 
   /** Verifies a section and returns its contents. */
   static byte[] decode(byte[] section, int length) throws IOException {
-    byte[] raw = new byte[verify(section, 0, length)];
+    byte[] raw = new byte[verifyChecksum(section, 0, length)];
     decode(section, 0, length, raw);
     return raw;
   }

@@ -37,13 +37,13 @@ enum InjectedBug {
               "createFile",
               "DIRECT_SYNC",
               "$_ = io.rowshard.runtime.Disk.Mode.DIRECT;");
-      case NO_RUN_SYNC -> replaceUses("segment.replica.RunUpload", "publish", "sync", "");
+      case NO_RUN_SYNC -> replaceUses("segment.replica.RunUpload", "publishFile", "sync", "");
       case NO_DIRECTORY_SYNC ->
-          replaceUses("segment.replica.RunUpload", "publish", "syncDirectory", "");
+          replaceUses("segment.replica.RunUpload", "publishFile", "syncDirectory", "");
       case COMMIT_AFTER_TWO_REPLICAS ->
           replaceUses(
               "segment.writer.OpenSegment",
-              "broadcast",
+              "callReplicas",
               "isComplete",
               "$_ = $0.getAcknowledgedCount() == 2;");
       case REPLY_BEFORE_COMMIT ->
@@ -58,7 +58,7 @@ enum InjectedBug {
       case NO_READ_BARRIER ->
           replaceUses(
               "server.ReadProcessor$Read",
-              "hold",
+              "holdResponse",
               "holdForAppendedGroups",
               "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
