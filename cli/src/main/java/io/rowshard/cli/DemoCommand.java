@@ -91,7 +91,7 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private Summary runLoad(LocalCluster cluster) throws IOException {
-    LocalNode victim = cluster.getServers().get(1);
+    LocalNode target = cluster.getServers().get(1);
     Path reportFile = cluster.getDirectory().resolve("report.json");
     printStep(
         "Writing %,d puts, increments and appends per second from %d clients"
@@ -108,7 +108,7 @@ final class DemoCommand implements Callable<Integer> {
                     "--warm-up=0",
                     "--duration=" + LOAD_SECONDS,
                     "--ranges-per-server=20",
-                    "--watch=" + victim.getAddress(),
+                    "--watch=" + target.getAddress(),
                     "--json=" + reportFile));
     boolean killed;
     try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
@@ -119,8 +119,8 @@ final class DemoCommand implements Callable<Integer> {
               && !benchExitCode.isDone();
     }
     if (killed) {
-      printStep("Killing " + victim + " (" + victim.getAddress() + ") with SIGKILL");
-      victim.kill();
+      printStep("Killing " + target + " (" + target.getAddress() + ") with SIGKILL");
+      target.kill();
     }
     String logHint = "; the logs are in " + cluster.getDirectory();
     if (benchExitCode.join() != ExitCode.OK || !killed) {

@@ -91,7 +91,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ConfigException(
           "--dir=" + directory + " holds no cluster; run 'cluster start' first");
     }
-    return builder(directory).resolveLayout();
+    return builder(directory).createCluster();
   }
 
   private LocalNode createNode(NodeRole role, int index) {
@@ -309,7 +309,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Validates and saves the definition, and starts nothing. */
     public LocalCluster build() throws IOException {
-      LocalCluster cluster = resolveLayout();
+      LocalCluster cluster = createCluster();
       for (LocalNode node : cluster.getNodes()) {
         if (node.findProcess().isEmpty()) {
           node.checkPortsFree();
@@ -327,7 +327,7 @@ public final class LocalCluster implements AutoCloseable {
       return cluster;
     }
 
-    private LocalCluster resolveLayout() throws IOException {
+    private LocalCluster createCluster() throws IOException {
       Path root = directory.toFile().getCanonicalFile().toPath();
       Map<String, String> layout = readIfPresent(root.resolve(LAYOUT_FILE));
       int savedCount = Integer.parseInt(layout.getOrDefault("servers", "0"));

@@ -123,10 +123,10 @@ class FailureDetectionTest {
   @Test
   void rangesOfOneServerGoToAtMost32AndPreferRunHolders() {
     ControlPlane cluster = new ControlPlane(50, 5000);
-    ModelServer victim = cluster.servers.get(0);
+    ModelServer target = cluster.servers.get(0);
     ModelServer holder = cluster.servers.get(49);
     long rangeId = cluster.getFirstRangeId(0);
-    victim.addRun(rangeId, List.of(victim.getServerId(), holder.getServerId()));
+    target.addRun(rangeId, List.of(target.getServerId(), holder.getServerId()));
     cluster.runForSeconds(1);
 
     cluster.getServerProcess(0).kill();

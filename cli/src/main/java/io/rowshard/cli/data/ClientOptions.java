@@ -40,10 +40,10 @@ public final class ClientOptions {
   }
 
   public RowshardClient connect(Duration defaultTimeout) {
-    return RowshardClient.connect(createConfig(defaultTimeout).build());
+    return RowshardClient.connect(createConfigBuilder(defaultTimeout).build());
   }
 
-  ClientConfig.Builder createConfig(Duration defaultTimeout) {
+  ClientConfig.Builder createConfigBuilder(Duration defaultTimeout) {
     Duration deliveryTimeout = timeout == null ? defaultTimeout : timeout;
     checkArgument(
         deliveryTimeout.toMillis() >= 100 && deliveryTimeout.compareTo(Duration.ofHours(1)) <= 0,

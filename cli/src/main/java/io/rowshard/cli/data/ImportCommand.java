@@ -85,7 +85,10 @@ public final class ImportCommand extends FileCommand {
     unseenCounters.addAll(cells.counters);
     RowshardClient client =
         RowshardClient.connect(
-            clientOptions.createConfig(DEFAULT_TIMEOUT).bufferBytes(Importer.BUFFER_BYTES).build());
+            clientOptions
+                .createConfigBuilder(DEFAULT_TIMEOUT)
+                .bufferBytes(Importer.BUFFER_BYTES)
+                .build());
     try (Importer importer =
         new Importer(client, reader, this::createPut, rejects, output.getErrorWriter())) {
       importer.importRecords();

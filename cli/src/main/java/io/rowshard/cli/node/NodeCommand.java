@@ -92,7 +92,7 @@ abstract class NodeCommand implements Callable<Integer> {
     NettyRuntime runtime = NettyRuntime.create(role.toString(), NettyRuntime::halt);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Supplier<NodeState> state = startNode(config, disk, runtime, credentials, registry);
-    new ProcessMetrics(registry).createRegistry(config, credentials, state);
+    new ProcessMetrics(registry).registerMeters(config, credentials, state);
     new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
         .listen(
             config.getHttpAddress(),

@@ -39,7 +39,7 @@ final class ProcessMetrics {
     this.registry = registry;
   }
 
-  void createRegistry(
+  void registerMeters(
       NodeConfig config, @Nullable TlsCredentials credentials, Supplier<NodeState> state) {
     FunctionCounter.builder(
             "process.cpu.seconds", SYSTEM, system -> system.getProcessCpuTime() / 1e9)

@@ -99,29 +99,29 @@ final class CoordinatorFaults {
     TestCluster cluster = run.getCluster();
     List<LocalNode> shuffled = new ArrayList<>(cluster.getCoordinators());
     Collections.shuffle(shuffled, run.getRandom());
-    List<LocalNode> victims = shuffled.subList(0, run.getRandom().nextInt(1, 4));
-    LocalNode damaged = victims.get(0);
+    List<LocalNode> targets = shuffled.subList(0, run.getRandom().nextInt(1, 4));
+    LocalNode damaged = targets.get(0);
     switch (run.getRandom().nextInt(4)) {
       case 0 -> {
-        victims.forEach(cluster::pause);
+        targets.forEach(cluster::pause);
         run.holdFault(500, 5_000);
-        victims.forEach(cluster::resume);
+        targets.forEach(cluster::resume);
         return;
       }
-      case 1 -> cluster.kill(victims);
+      case 1 -> cluster.kill(targets);
       case 2 -> {
-        cluster.kill(victims);
+        cluster.kill(targets);
         cluster.eraseDisk(damaged);
       }
       default -> {
         Path copy = cluster.copyDisk(damaged);
         run.holdFault(500, 2_000);
-        cluster.kill(victims);
+        cluster.kill(targets);
         cluster.restoreDisk(damaged, copy);
       }
     }
-    for (LocalNode victim : victims) {
-      cluster.launch(List.of(victim));
+    for (LocalNode target : targets) {
+      cluster.launch(List.of(target));
       run.holdFault(0, 2_000);
     }
   }

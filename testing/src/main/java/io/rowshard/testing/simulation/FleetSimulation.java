@@ -156,15 +156,15 @@ final class FleetSimulation {
     node.getMachine().cutPower();
   }
 
-  /** Injects a fault, and keeps up the load until the victims have lost their ranges. */
-  private void measureFault(String name, List<Node> victims, Consumer<Node> fault) {
+  /** Injects a fault, and keeps up the load until the targets have lost their ranges. */
+  private void measureFault(String name, List<Node> targets, Consumer<Node> fault) {
     simulation.runFor(LOAD_PERIOD);
     Set<String> hosts = new HashSet<>();
-    victims.forEach(victim -> hosts.add(victim.getMachine().getHost()));
+    targets.forEach(target -> hosts.add(target.getMachine().getHost()));
     measurePhase(
         name,
         () -> {
-          victims.forEach(fault);
+          targets.forEach(fault);
           long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
           do {
             issueLoad(hosts, LOAD_PERIOD, ROWS_PER_CLIENT_AND_PERIOD);

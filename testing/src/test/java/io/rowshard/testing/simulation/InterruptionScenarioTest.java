@@ -29,13 +29,13 @@ class InterruptionScenarioTest {
     RECOVERY
   }
 
-  enum Victim {
+  enum Target {
     OWNER,
     NEW_OWNER,
     COORDINATOR
   }
 
-  /** A step is one disk operation of the victim, or one frame that it sends or receives. */
+  /** A step is one disk operation of the target, or one frame that it sends or receives. */
   @ParameterizedTest
   @CsvSource({
     "FLUSH, OWNER",
@@ -47,13 +47,13 @@ class InterruptionScenarioTest {
     "RECOVERY, NEW_OWNER",
     "RECOVERY, COORDINATOR"
   })
-  void survivesPowerLossAtEachStep(Procedure procedure, Victim victim) {
-    // Runs are deterministic, so one without a fault tells the victim and its number of steps.
+  void survivesPowerLossAtEachStep(Procedure procedure, Target target) {
+    // Runs are deterministic, so one without a fault tells the target and its number of steps.
     Run probe = new Run();
     Node owner = probe.scenario.getOwner();
     probe.runProcedure(procedure);
     String host =
-        (switch (victim) {
+        (switch (target) {
               case OWNER -> owner;
               case NEW_OWNER -> probe.scenario.getOwner();
               case COORDINATOR -> probe.scenario.cluster.findActiveCoordinator();
@@ -131,19 +131,19 @@ class InterruptionScenarioTest {
     }
 
     void cutPowerAtStep(String host, int stepIndex) {
-      Node victim = scenario.cluster.findNode(host);
-      SimulatedMachine machine = victim.getMachine();
+      Node target = scenario.cluster.findNode(host);
+      SimulatedMachine machine = target.getMachine();
       remainingStepCount = stepIndex;
       scenario.cluster.setDiskListener(
           (source, operation) -> {
             if (source == machine) {
-              countStep(victim);
+              countStep(target);
             }
           });
       scenario.network.setFrameFilter(
-          (source, target, content) -> {
-            if (source == machine || target == machine) {
-              simulation.schedule(Duration.ZERO, () -> countStep(victim));
+          (source, destination, content) -> {
+            if (source == machine || destination == machine) {
+              simulation.schedule(Duration.ZERO, () -> countStep(target));
             }
             return Verdict.DELIVER;
           });
@@ -182,10 +182,10 @@ class InterruptionScenarioTest {
       assertThat(scenario.getCount("coordinator.commits.invalid")).as(description).isZero();
     }
 
-    private void countStep(Node victim) {
+    private void countStep(Node target) {
       if (remainingStepCount-- == 0) {
-        victim.getMachine().cutPower();
-        simulation.schedule(Duration.ofSeconds(3), victim::start);
+        target.getMachine().cutPower();
+        simulation.schedule(Duration.ofSeconds(3), target::start);
       }
     }
   }
