@@ -49,7 +49,8 @@ final class Heartbeater {
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setWallClockMillis(context.loop().getWallClockMillis())
-            .setLogStallMillis(toMillis(log.getStallNanos()))
+            .setLogStallMillis(
+                toMillis(Math.max(log.getStallNanos(), context.identity().getStallNanos())))
             .setMaxWriteLatencyMillis(toMillis(context.metrics().takeMaxWriteLatencyNanos()))
             .addAllLateServerIds(context.segments().getLateServerIds())
             .setDiskTotalBytes(disk.totalBytes())
@@ -79,6 +80,13 @@ final class Heartbeater {
                   response.getGarbageFileIdsList(), response.getMetadataVersion());
             },
             failure -> outstanding = false);
+  }
+
+  /** Makes an idle log that cannot reach its followers report a stall, so that it gets no range. */
+  void probeLog() {
+    if (log.getStallNanos() == 0) {
+      log.confirmOwnership(() -> {});
+    }
   }
 
   private static RangeLoad describeLoad(Range range) {

@@ -40,6 +40,7 @@ final class IdentityFile {
   private long durableVersion;
   private int nextSlot;
   private boolean writing;
+  private long writeStartNanos;
 
   /** Opens or creates the file. A file with no valid block is equivalent to a new disk. */
   IdentityFile(EventLoop loop, Disk disk) throws IOException {
@@ -86,8 +87,14 @@ final class IdentityFile {
     waiters.add(new Waiter(version, action));
     if (!writing) {
       writing = true;
+      writeStartNanos = loop.getMonotonicNanos();
       startWrite();
     }
+  }
+
+  /** Returns the age of the write in progress, or 0. Meanwhile no range can open or move. */
+  long getStallNanos() {
+    return writing ? loop.getMonotonicNanos() - writeStartNanos : 0;
   }
 
   private void startWrite() {

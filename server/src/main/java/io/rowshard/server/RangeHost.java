@@ -151,6 +151,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     if (phase == 0) {
       endLoadWindow(openRanges);
       committer.commitFileIdFloor();
+      heartbeater.probeLog();
     }
     admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes);
     followDirectives();

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine's disk as a test sees it: its content and its faults. It outlives each process. */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
   /** A call of the {@link io.rowshard.runtime.Disk} interface. */
   public enum Operation {
     CREATE,
@@ -53,7 +55,7 @@ public final class SimulatedDisk {
   private Directory directory = new Directory(new TreeMap<>());
   private @Nullable Interceptor interceptor;
   private double errorProbability;
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long extraLatencyNanos;
   private boolean isTearing = true;
 

@@ -10,12 +10,14 @@ import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;
 import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import io.rowshard.testing.simulation.DataLossBudget.Loss;
 import io.rowshard.testing.simulation.SeedRunner.Result;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,6 +35,7 @@ public final class ClusterSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
   private static final int MIN_SAVED_WRITE_COUNT = 1_000;
   private static final int PROBE_REQUEST_COUNT = 25;
+  private static final int LASTING_FAULT_ROUND_COUNT = 4;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Covers two forward clock jumps, for whose length a range may refuse writes. */
@@ -44,6 +47,7 @@ public final class ClusterSimulation {
   private final Choices choices;
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
+  private final DataLossBudget dataLossBudget = new DataLossBudget();
   private final OverflowWorkload overflowWorkload;
   private final List<SimulatedClient> clients = new ArrayList<>();
 
@@ -70,10 +74,13 @@ public final class ClusterSimulation {
 
   private Result run(List<FaultType> faultTypes) {
     Administrator administrator = startCluster();
-    FaultInjector faults = new FaultInjector(cluster, clients);
+    FaultInjector faults = new FaultInjector(cluster, clients, dataLossBudget);
     runFaultyLoad(administrator, faults, faultTypes);
     verifyLiveness();
     faults.deliverExpiredFrames();
+    if (choices.isChosen(0.3)) {
+      verifyLivenessDuringLastingFault();
+    }
     if (choices.isChosen(0.3)) {
       restartAfterPowerLoss();
     }
@@ -157,6 +164,27 @@ public final class ClusterSimulation {
       repeatUntilSuccessful(
           "a burst of requests", clients, client -> client.issueRequests(PROBE_REQUEST_COUNT));
     } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
+  }
+
+  private void verifyLivenessDuringLastingFault() {
+    // Three servers must remain beside the faulty one and one that is being decommissioned.
+    Node server = choices.chooseElement(cluster.getServers());
+    if (cluster.getServers().size() < 5 || !dataLossBudget.tryAcquire(server, Loss.PERMANENT)) {
+      return;
+    }
+    LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
+    LOG.info("Lasting fault {} server={}", fault, server);
+    cluster.getCounts().increment("lasting_fault." + fault.name().toLowerCase(Locale.ROOT));
+    Runnable repair = fault.inject(cluster, server);
+    for (int round = 0; round < LASTING_FAULT_ROUND_COUNT; round++) {
+      repeatUntilSuccessful(
+          "with fault=" + fault + ", a burst of requests",
+          clients,
+          client -> client.issueRequests(PROBE_REQUEST_COUNT));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    repair.run();
+    verifyLiveness();
   }
 
   private void restartAfterPowerLoss() {

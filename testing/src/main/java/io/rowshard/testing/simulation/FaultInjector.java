@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Injects overlapping faults of random types, targets and durations, until {@link #heal}. */
 final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
-  private static final long UNLIMITED_DISK_BYTES = 1L << 40;
+
   private static final int READ_BURST_SIZE = 30;
 
   private record FrameFault(Verdict verdict, double probability) {}
@@ -35,7 +35,7 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final List<SimulatedClient> clients;
   private final Choices choices;
-  private final DataLossBudget dataLossBudget = new DataLossBudget();
+  private final DataLossBudget dataLossBudget;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
@@ -45,8 +45,10 @@ final class FaultInjector {
   private boolean isCrashAfterReadDue;
   private boolean isHealed;
 
-  FaultInjector(SimulatedCluster cluster, List<SimulatedClient> clients) {
+  FaultInjector(
+      SimulatedCluster cluster, List<SimulatedClient> clients, DataLossBudget dataLossBudget) {
     this.cluster = cluster;
+    this.dataLossBudget = dataLossBudget;
     this.simulation = cluster.getSimulation();
     this.network = simulation.getNetwork();
     this.clients = clients;
@@ -306,7 +308,7 @@ final class FaultInjector {
 
   private void fillDisk(SimulatedDisk disk, Duration duration) {
     disk.setCapacityBytes(disk.getUsedBytes() + choices.chooseLong(1, 256 << 10));
-    scheduleRepair(duration, () -> disk.setCapacityBytes(UNLIMITED_DISK_BYTES));
+    scheduleRepair(duration, () -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
   }
 
   private void partition(List<SimulatedMachine> side, Duration duration, boolean isSymmetric) {
