@@ -58,6 +58,11 @@ record ClientContext(
     return Math.min(firstNanos << Math.min(earlierTimeoutCount, 10), deliveryTimeoutNanos);
   }
 
+  /** Returns how long a range may refuse before the client suspects that it has another owner. */
+  long getRefusalWatchNanos() {
+    return Math.min(tuning.unhealthyNanos(), deliveryTimeoutNanos / 2);
+  }
+
   String describeDeliveryTimeout() {
     return "delivery_timeout_ms=" + NANOSECONDS.toMillis(deliveryTimeoutNanos);
   }

@@ -117,7 +117,7 @@ final class HealthMonitor {
   /** Records that a range made no progress; {@code isMapStale} if it may have a new owner. */
   void recordRefusal(RangeQueue queue, boolean isMapStale, long nowNanos) {
     long stallNanos = nowNanos - queue.firstRefusalNanos;
-    if (isMapStale || stallNanos >= context.tuning().unhealthyNanos()) {
+    if (isMapStale || stallNanos >= context.getRefusalWatchNanos()) {
       locator.watchMap();
     }
     if (queue.getShare() != refusingRanges

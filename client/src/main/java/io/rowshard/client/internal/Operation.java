@@ -137,7 +137,7 @@ final class Operation<T> {
     }
     long stallNanos = context.getNowNanos() - startNanos;
     boolean isOpening = code == Code.UNAVAILABLE && owner != null;
-    if (hasMoved != null && (!isOpening || stallNanos >= context.tuning().unhealthyNanos())) {
+    if (hasMoved != null && (!isOpening || stallNanos >= context.getRefusalWatchNanos())) {
       if (owner != null && code != Code.WRONG_OWNER) {
         locator.avoidServer(owner);
       }
