@@ -42,12 +42,23 @@ final class ExpiryClock {
 
   long readMillis() {
     long localMillis = readLocalMillis();
-    if (referenceOffsetMillis.isEmpty()) {
-      return localMillis;
-    }
-    long referenceMillis =
-        referenceOffsetMillis.getAsLong() + NANOSECONDS.toMillis(loop.getMonotonicNanos());
-    return Math.min(localMillis, referenceMillis + MAX_STEP_MILLIS);
+    return referenceOffsetMillis.isEmpty()
+        ? localMillis
+        : Math.min(localMillis, readReferenceMillis() + MAX_STEP_MILLIS);
+  }
+
+  /**
+   * Returns the time of a write. It is never behind the reference, or the write would expire early.
+   */
+  long readWriteMillis() {
+    long wallMillis = loop.getWallClockMillis();
+    return referenceOffsetMillis.isEmpty()
+        ? wallMillis
+        : Math.max(wallMillis, readReferenceMillis());
+  }
+
+  private long readReferenceMillis() {
+    return referenceOffsetMillis.getAsLong() + NANOSECONDS.toMillis(loop.getMonotonicNanos());
   }
 
   private long readLocalMillis() {

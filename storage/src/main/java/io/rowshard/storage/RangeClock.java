@@ -1,7 +1,6 @@
 package io.rowshard.storage;
 
 import io.rowshard.protocol.proto.TableInfo;
-import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.run.RunSummary;
 import java.util.concurrent.TimeUnit;
@@ -16,14 +15,13 @@ final class RangeClock {
   /** For a table whose options name no retention. */
   private static final long DEFAULT_KEY_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
 
-  private final EventLoop loop;
   private final ExpiryClock expiryClock;
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
 
-  RangeClock(EventLoop loop, ExpiryClock expiryClock, Supplier<TableInfo> table) {
-    this.loop = loop;
+  RangeClock(ExpiryClock expiryClock, Supplier<TableInfo> table) {
+
     this.expiryClock = expiryClock;
     this.table = table;
   }
@@ -39,7 +37,7 @@ final class RangeClock {
 
   /** Returns the timestamp for a write, which is never already expired. */
   long readMillis() {
-    advanceTo(Math.max(loop.getWallClockMillis(), table.get().getExpiredBeforeMillis()));
+    advanceTo(Math.max(expiryClock.readWriteMillis(), table.get().getExpiredBeforeMillis()));
     return nowMillis;
   }
 

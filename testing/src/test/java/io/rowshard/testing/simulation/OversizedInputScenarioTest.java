@@ -18,6 +18,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -91,5 +92,22 @@ final class OversizedInputScenarioTest {
     scenario.simulation.await(scenario.client.flush());
     assertThat(writes).allMatch(CompletableFuture::isDone);
     assertThat(scenario.client.getMetrics().getUnknownRowCount()).isZero();
+  }
+
+  @Test
+  void clientThatStopsReadingDelaysLargeReadsUntilItIsDisconnected() {
+    scenario.save(new Put(TABLE, KEY).add("value", new byte[300_000]));
+    scenario.simulation.await(scenario.client.get(TABLE, KEY));
+    scenario.blockReplies();
+    for (int index = 0; index < 25; index++) {
+      assertThat(scenario.client.get(TABLE, KEY)).isNotDone();
+      scenario.simulation.runFor(Duration.ofMillis(20));
+    }
+    scenario.clientMachine.cutPower();
+
+    CompletableFuture<Optional<Row>> get = scenario.observer.get(TABLE, KEY);
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(get).as("a read while unread responses fill the memory").isNotDone();
+    assertThat(scenario.simulation.await(get)).isPresent();
   }
 }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A clock that is far ahead expires neither cells nor idempotency keys. */
+/** One wrong clock expires neither cells nor idempotency keys early. */
 final class WrongClockScenarioTest {
   private static final Duration ONE_YEAR = Duration.ofDays(365);
 
@@ -49,5 +49,15 @@ final class WrongClockScenarioTest {
     scenario.cluster.getCoordinators().forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR));
     setTimeToLive(Duration.ofDays(30));
     assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @Test
+  void cellIsWrittenWhileOwnerClockIsBehind() {
+    setTimeToLive(Duration.ofMinutes(1));
+    scenario.getOwner().getMachine().jumpWallClock(Duration.ofHours(-1));
+    scenario.simulation.runFor(Duration.ofMinutes(2));
+    scenario.save(Scenario.createPut("second"));
+    scenario.simulation.await(scenario.startMove(scenario.findOtherServer()));
+    assertThat(scenario.readText("value")).isEqualTo("second");
   }
 }
