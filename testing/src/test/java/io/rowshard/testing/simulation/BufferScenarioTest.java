@@ -38,14 +38,17 @@ class BufferScenarioTest {
 
     // The rows for the three unreachable servers would fill the buffer twice.
     List<CompletableFuture<WriteResult>> healthyWrites = new ArrayList<>();
+    List<CompletableFuture<WriteResult>> stalledWrites = new ArrayList<>();
     for (int round = 0; round < 200; round++) {
       healthyWrites.add(scenario.client.write(createPut(keys.get(0), 100)));
-      keys.subList(1, keys.size()).forEach(key -> scenario.client.write(createPut(key, 110_000)));
+      keys.subList(1, keys.size())
+          .forEach(key -> stalledWrites.add(scenario.client.write(createPut(key, 110_000))));
       simulation.runFor(Duration.ofMillis(50));
       assertThat(scenario.client.whenWritable()).as("round %d", round).isCompleted();
     }
 
     assertThat(healthyWrites).allSatisfy(write -> assertThat(write).isCompleted());
+    assertThat(stalledWrites).anyMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(scenario.client.getMetrics().getBufferedBytes())
         .isBetween(DEFAULT_BUFFER_BYTES / 4, DEFAULT_BUFFER_BYTES / 2);
   }
