@@ -58,7 +58,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     admission = new WriteAdmission(context, groups, flusher);
     writes = new WriteProcessor(context, ranges, groups, flusher, admission);
     reads = new ReadProcessor(context, ranges, groups);
-    opener = new RangeOpener(context, files.getRunFiles(), committer);
+    opener = new RangeOpener(context, serverId, files.getRunFiles(), committer);
     releaser = new RangeReleaser(context, flusher, committer);
     garbageCollector = new GarbageCollector(context);
     heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);

@@ -4,16 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.math.IntMath;
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.storage.RangeStore;
 import java.io.IOException;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,13 +34,18 @@ final class RangeOpener {
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
 
+  /** The coordinator spreads a log's ranges over about this many servers at most. */
+  private static final int MAX_NEW_OWNER_COUNT = 32;
+
   private final ServerContext context;
+  private final int serverId;
   private final RunFiles files;
   private final MetadataCommitter committer;
   private final RecoveryQueue queue = new RecoveryQueue();
 
-  RangeOpener(ServerContext context, RunFiles files, MetadataCommitter committer) {
+  RangeOpener(ServerContext context, int serverId, RunFiles files, MetadataCommitter committer) {
     this.context = context;
+    this.serverId = serverId;
     this.files = files;
     this.committer = committer;
   }
@@ -51,14 +56,15 @@ final class RangeOpener {
       ranges.forEach(range -> openStore(range, List.of(), FIRST_RETRY_NANOS));
     } else {
       // Each part takes every nth range, because neighbors are often equally busy.
+      double logShare = estimateLogShare(closedLog);
       int partCount =
-          IntMath.divide(ranges.size(), RecoveryQueue.MAX_RANGE_COUNT, RoundingMode.CEILING);
+          Math.min(ranges.size(), (int) Math.ceil(logShare / RecoveryQueue.MAX_LOG_SHARE));
       for (int part = 0; part < partCount; part++) {
         List<Range> partRanges =
             IntStream.iterate(part, i -> i < ranges.size(), i -> i + partCount)
                 .mapToObj(ranges::get)
                 .toList();
-        enqueueRead(partRanges, closedLog, FIRST_RETRY_NANOS);
+        enqueueRead(partRanges, closedLog, logShare / ranges.size(), FIRST_RETRY_NANOS);
       }
     }
   }
@@ -68,11 +74,23 @@ final class RangeOpener {
     context.loop().execute(() -> queue.release(range));
   }
 
-  private void enqueueRead(List<Range> ranges, LogRecord closedLog, long retryNanos) {
-    queue.add(ranges, () -> readLog(ranges, closedLog, retryNanos));
+  /** A restarted server gets its own ranges back. Those of a dead one spread over the others. */
+  private double estimateLogShare(LogRecord closedLog) {
+    if (closedLog.getServerId() == serverId) {
+      return 1;
+    }
+    long liveCount = context.map().getServers().stream().filter(ServerInfo::getLive).count();
+    return 1.0 / Longs.constrainToRange(liveCount, 1, MAX_NEW_OWNER_COUNT);
   }
 
-  private void readLog(List<Range> candidates, LogRecord closedLog, long retryNanos) {
+  private void enqueueRead(
+      List<Range> ranges, LogRecord closedLog, double logSharePerRange, long retryNanos) {
+    LongConsumer retry = nextNanos -> enqueueRead(ranges, closedLog, logSharePerRange, nextNanos);
+    queue.add(ranges, logSharePerRange, () -> readLog(ranges, closedLog, retryNanos, retry));
+  }
+
+  private void readLog(
+      List<Range> candidates, LogRecord closedLog, long retryNanos, LongConsumer nextAttempt) {
     List<Range> ranges = candidates.stream().filter(Range::isRecovering).toList();
     if (ranges.isEmpty()) {
       return;
@@ -108,7 +126,7 @@ final class RangeOpener {
                     "cannot be recovered from log " + closedLog.getLogId(),
                     failure,
                     retryNanos,
-                    nextNanos -> enqueueRead(ranges, closedLog, nextNanos)));
+                    nextAttempt));
   }
 
   private void openStore(Range range, List<ByteBuf> records, long retryNanos) {

@@ -2,42 +2,49 @@ package io.rowshard.server;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
- * Limits how many ranges hold log records in memory at once. A server that inherits a few ranges
- * from each of many logs recovers them together, and one that inherits whole logs recovers them in
- * parts.
+ * Limits the log records that recoveries hold in memory at once. Their size is unknown until they
+ * are read, so it is estimated as a share of one server's log.
  */
 final class RecoveryQueue {
-  static final int MAX_RANGE_COUNT = 64;
+  /** A whole log may be twice {@code maxLogBytes}, which is most of the heap. */
+  static final double MAX_LOG_SHARE = 0.35;
 
-  private record Batch(List<Range> ranges, Runnable start) {}
+  private record Batch(List<Range> ranges, double logSharePerRange, Runnable start) {}
 
   private final Deque<Batch> batches = new ArrayDeque<>();
-  private final Set<Range> activeRanges = new HashSet<>();
+  private final Map<Range, Double> activeLogShares = new LinkedHashMap<>();
 
   /** Runs {@code start}, possibly at once, when there is room for {@code ranges}. */
-  void add(List<Range> ranges, Runnable start) {
-    batches.add(new Batch(ranges, start));
+  void add(List<Range> ranges, double logSharePerRange, Runnable start) {
+    batches.add(new Batch(ranges, logSharePerRange, start));
     startBatches();
   }
 
   /** Frees the room of a range that has recovered, failed or gone. */
   void release(Range range) {
-    if (activeRanges.remove(range)) {
+    if (activeLogShares.remove(range) != null) {
       startBatches();
     }
   }
 
   private void startBatches() {
-    while (!batches.isEmpty()
-        && activeRanges.size() + batches.element().ranges().size() <= MAX_RANGE_COUNT) {
+    while (!batches.isEmpty() && hasRoom(batches.element())) {
       Batch batch = batches.remove();
-      batch.ranges().stream().filter(Range::isRecovering).forEach(activeRanges::add);
+      batch.ranges().stream()
+          .filter(Range::isRecovering)
+          .forEach(range -> activeLogShares.put(range, batch.logSharePerRange()));
       batch.start().run();
     }
+  }
+
+  private boolean hasRoom(Batch batch) {
+    double activeShare = activeLogShares.values().stream().mapToDouble(Double::doubleValue).sum();
+    return activeLogShares.isEmpty()
+        || activeShare + batch.ranges().size() * batch.logSharePerRange() <= MAX_LOG_SHARE;
   }
 }
