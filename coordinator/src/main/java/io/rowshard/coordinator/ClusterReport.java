@@ -26,9 +26,11 @@ final class ClusterReport {
 
   /** Returns the number of the server's ranges that take no write now. */
   static int countUnavailableRanges(Server server) {
-    return server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE)
-        ? server.getRanges().size()
-        : server.getOpeningRangeCount();
+    return isUnreachable(server) ? server.getRanges().size() : server.getOpeningRangeCount();
+  }
+
+  private static boolean isUnreachable(Server server) {
+    return server.log != null && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
   }
 
   static ClusterStatus buildStatus(CoordinatorConfig config, Metadata metadata, int moveCount) {
@@ -59,11 +61,12 @@ final class ClusterReport {
 
   private static ServerStatus buildServerStatus(CoordinatorConfig config, Server server) {
     HeartbeatRequest heartbeat =
-        server.log == null ? HeartbeatRequest.getDefaultInstance() : server.health.heartbeat;
+        server.log == null || isUnreachable(server) ? HeartbeatRequest.getDefaultInstance() : server.health.heartbeat;
     return ServerStatus.newBuilder()
         .setServer(server.info)
         .setRangeCount(server.getRanges().size())
         .setOpeningRangeCount(server.getOpeningRangeCount())
+        .setUnreachable(isUnreachable(server))
         .setSlow(SlowServerDetector.isSlow(server.health, config))
         .setRowsPerSecond(heartbeat.getRowsPerSecond())
         .setMaxWriteLatencyMillis(heartbeat.getMaxWriteLatencyMillis())

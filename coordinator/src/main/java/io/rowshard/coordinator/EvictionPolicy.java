@@ -118,6 +118,12 @@ final class EvictionPolicy {
     if (!canRecoverRanges(responsiveServers)) {
       // After a coordinator failover the others are only late. They are not missing.
       if (listServers(server -> server.health.liveness == Liveness.SILENT).isEmpty()) {
+        if (!newlyMissingServers.isEmpty()) {
+          LOG.warn(
+              "Not evicting the missing servers {}: their ranges need {} responsive machines",
+              newlyMissingServers,
+              Server.MIN_MACHINE_COUNT);
+        }
         awaitServers(missingServers, config.silenceTimeoutNanos());
       }
       return;

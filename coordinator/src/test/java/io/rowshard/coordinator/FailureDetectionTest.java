@@ -179,6 +179,10 @@ class FailureDetectionTest {
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(30);
     assertThat(cluster.getStatus().getUnavailableRangeCount()).isEqualTo(10);
+    assertThat(cluster.getStatus().getServersList())
+        .filteredOn(ServerStatus::getUnreachable)
+        .map(status -> status.getServer().getClientAddress())
+        .containsExactly(cluster.servers.get(0).getAddress().toString());
     cluster.addServer();
     cluster.runForSeconds(2);
     assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();

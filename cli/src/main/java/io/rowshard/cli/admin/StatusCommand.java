@@ -38,7 +38,8 @@ public final class StatusCommand implements Callable<Integer> {
         """
         cluster       %s: %s
         coordinators  %s (active: %s)
-        ranges        %,d in %,d tables; %,d unavailable, %,d moving
+        tables        %,d
+        ranges        %,d (%,d unavailable, %,d moving)
         writes        %,d rows/s""",
         report.clusterId(),
         report.problems().isEmpty()
@@ -46,8 +47,8 @@ public final class StatusCommand implements Callable<Integer> {
             : "degraded: " + String.join("; ", report.problems()),
         String.join(" ", report.coordinators()),
         report.activeCoordinator(),
-        report.rangeCount(),
         report.tables().size(),
+        report.rangeCount(),
         report.unavailableRangeCount(),
         report.movingRangeCount(),
         report.rowsPerSecond());

@@ -109,7 +109,7 @@ public record StatusReport(
         describeState(status),
         status.getRangeCount(),
         status.getOpeningRangeCount(),
-        server.getLive() ? Math.round(status.getRowsPerSecond()) : 0,
+        Math.round(status.getRowsPerSecond()),
         status.getMaxWriteLatencyMillis(),
         status.getDiskTotalBytes(),
         status.getDiskFreeBytes(),
@@ -120,7 +120,7 @@ public record StatusReport(
   private static String describeState(ServerStatus status) {
     ServerInfo server = status.getServer();
     if (server.getState() != ServerInfo.State.DECOMMISSIONED) {
-      if (!server.getLive()) {
+      if (!server.getLive() || status.getUnreachable()) {
         return "down";
       } else if (server.getDiskFull()) {
         return "disk full";
