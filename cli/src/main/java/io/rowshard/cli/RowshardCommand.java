@@ -1,5 +1,6 @@
 package io.rowshard.cli;
 
+import io.rowshard.client.ErrorCode;
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -131,10 +132,22 @@ public final class RowshardCommand {
     command
         .getErr()
         .println("error: " + (exitCode == ABORT_EXIT_STATUS ? cause : describeFailure(cause)));
+    if (isBootstrapTimeout(cause, command)) {
+      command.getErr().println("If that server is down, list others in --bootstrap-servers.");
+    }
     if (System.getenv("ROWSHARD_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }
     return exitCode;
+  }
+
+  /** Returns whether {@code failure} is a timeout that names the only bootstrap server. */
+  private static boolean isBootstrapTimeout(Exception failure, CommandLine command) {
+    OptionSpec option = command.getCommandSpec().findOption("--bootstrap-servers");
+    return option != null
+        && failure instanceof RowshardException timeout
+        && timeout.getCode() == ErrorCode.TIMEOUT
+        && String.valueOf(timeout.getMessage()).contains(option.<String>getValue());
   }
 
   private static int getExitCode(Exception failure) {

@@ -19,8 +19,8 @@ final class NetworkErrors {
   static IOException convertConnectFailure(Throwable failure) {
     String message = Strings.nullToEmpty(failure.getMessage());
     boolean refused = message.contains("refused") || message.contains("(-111)");
-    return failure instanceof ConnectException refusal && refused
-        ? refusal
+    return failure instanceof ConnectException && refused
+        ? new ConnectException("Connection refused")
         : new IOException("cannot connect: " + message, failure);
   }
 
