@@ -3,7 +3,7 @@ package io.rowshard.client;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** Helpers for row keys and column names, which compare as unsigned bytes. */
+/** Operations on row keys and column names, which compare as unsigned bytes. */
 public final class RowKeys {
   private static final int MAX_ABBREVIATED_LENGTH = 64;
 

@@ -1,5 +1,6 @@
 package io.rowshard.hbase;
 
+import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
@@ -89,6 +90,6 @@ final class RowshardResultScanner implements ResultScanner {
 
   /** Returns the lowest key above {@code key}. The empty key is unbounded, and stays so. */
   private static byte[] getSuccessor(byte[] key) {
-    return key.length == 0 ? key : Arrays.copyOf(key, key.length + 1);
+    return key.length == 0 ? key : RowKeys.getSuccessor(key);
   }
 }

@@ -157,10 +157,6 @@ public final class MutationView {
     return buffer;
   }
 
-  public int getOffset() {
-    return offset;
-  }
-
   public int getLength() {
     return length;
   }

@@ -14,8 +14,6 @@ import io.netty.buffer.ByteBuf;
  * if the range has no more rows before the end key. A page may have a resume key and no row.
  */
 public final class ScanPage {
-  public static final int ROW_HEADER_BYTES = 6;
-
   private ScanPage() {}
 
   /** Appends a row's header. The caller appends the key and the cell block. */

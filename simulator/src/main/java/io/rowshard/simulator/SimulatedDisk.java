@@ -51,7 +51,6 @@ public final class SimulatedDisk {
   }
 
   final SplittableRandom random;
-  private final Multiset<Operation> operationCounts = EnumMultiset.create(Operation.class);
   private Directory directory = new Directory(new TreeMap<>());
   private @Nullable Interceptor interceptor;
   private double errorProbability;
@@ -87,20 +86,12 @@ public final class SimulatedDisk {
     this.isTearing = isTearing;
   }
 
-  public long getOperationCount(Operation operation) {
-    return operationCounts.count(operation);
-  }
-
   public long getUsedBytes() {
     return directory.getUsedBytes();
   }
 
   public List<String> listFiles() {
     return List.copyOf(directory.getFiles().keySet());
-  }
-
-  public boolean hasFile(String name) {
-    return directory.getFiles().containsKey(name);
   }
 
   public byte[] readFile(String name) {
@@ -144,7 +135,6 @@ public final class SimulatedDisk {
   }
 
   boolean shouldFail(Operation operation, String fileName) {
-    operationCounts.add(operation);
     return (interceptor != null && interceptor.shouldFail(operation, fileName))
         || (errorProbability > 0 && random.nextDouble() < errorProbability);
   }

@@ -1,5 +1,6 @@
 package io.rowshard.cli.data;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Append;
@@ -26,9 +27,6 @@ import picocli.CommandLine.Parameters;
 
 /** {@code rowshard put}, {@code increment}, {@code append} and {@code delete}. */
 public final class WriteCommands {
-  private static final String IDEMPOTENCY_KEY_DESCRIPTION =
-      "Makes the command safe to repeat: it takes effect once for this key.";
-
   private WriteCommands() {}
 
   /** Writes one mutation and waits for its outcome. */
@@ -81,6 +79,20 @@ public final class WriteCommands {
     }
   }
 
+  /** A write that takes effect again when it is repeated, unless it has an idempotency key. */
+  private abstract static class ReadModifyWriteCommand extends WriteCommand {
+    @Option(
+        names = "--idempotency-key",
+        paramLabel = "TEXT",
+        description = "Makes the command safe to repeat: it takes effect once for this key.")
+    private @Nullable String idempotencyKey;
+
+    final Optional<byte[]> parseIdempotencyKey() {
+      return Optional.ofNullable(idempotencyKey)
+          .map(text -> ByteEncoding.TEXT.parseArgument("--idempotency-key", text));
+    }
+  }
+
   /** Sets cells. */
   @Command(name = "put", description = "Sets cells of a row.")
   public static final class PutCommand extends WriteCommand {
@@ -98,15 +110,9 @@ public final class WriteCommands {
 
   /** Adds to counters. */
   @Command(name = "increment", description = "Adds to counters and prints their new values.")
-  public static final class IncrementCommand extends WriteCommand {
+  public static final class IncrementCommand extends ReadModifyWriteCommand {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=DELTA")
     private List<String> assignments = new ArrayList<>();
-
-    @Option(
-        names = "--idempotency-key",
-        paramLabel = "TEXT",
-        description = IDEMPOTENCY_KEY_DESCRIPTION)
-    private @Nullable String idempotencyKey;
 
     @Override
     Mutation createMutation(byte[] rowKey) {
@@ -115,10 +121,8 @@ public final class WriteCommands {
           assignments,
           (column, delta) ->
               increment.add(parseColumn(column), CellFormat.parseInteger(column, delta)));
-      return idempotencyKey == null
-          ? increment
-          : increment.idempotencyKey(
-              ByteEncoding.TEXT.parseArgument("--idempotency-key", idempotencyKey));
+      parseIdempotencyKey().ifPresent(increment::idempotencyKey);
+      return increment;
     }
 
     @Override
@@ -134,15 +138,9 @@ public final class WriteCommands {
 
   /** Appends to cells. */
   @Command(name = "append", description = "Appends to cells of a row.")
-  public static final class AppendCommand extends WriteCommand {
+  public static final class AppendCommand extends ReadModifyWriteCommand {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=SUFFIX")
     private List<String> assignments = new ArrayList<>();
-
-    @Option(
-        names = "--idempotency-key",
-        paramLabel = "TEXT",
-        description = IDEMPOTENCY_KEY_DESCRIPTION)
-    private @Nullable String idempotencyKey;
 
     @Override
     Mutation createMutation(byte[] rowKey) {
@@ -150,10 +148,8 @@ public final class WriteCommands {
       splitAssignments(
           assignments,
           (column, suffix) -> append.add(parseColumn(column), parseValue(column, suffix)));
-      return idempotencyKey == null
-          ? append
-          : append.idempotencyKey(
-              ByteEncoding.TEXT.parseArgument("--idempotency-key", idempotencyKey));
+      parseIdempotencyKey().ifPresent(append::idempotencyKey);
+      return append;
     }
   }
 

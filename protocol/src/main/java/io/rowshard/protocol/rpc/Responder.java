@@ -26,10 +26,6 @@ public final class Responder<R> {
     return peer.getIdentity();
   }
 
-  public boolean isConnected() {
-    return peer.isConnected();
-  }
-
   /** Sends {@code response}, which is encoded before this returns. */
   public void respond(R response) {
     peer.send(Frames.OK, callId, codec, response);

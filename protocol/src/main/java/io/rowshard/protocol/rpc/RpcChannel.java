@@ -70,11 +70,6 @@ public final class RpcChannel {
     return open;
   }
 
-  /** Returns the request bytes that wait for the peer to read. */
-  public long getPendingBytes() {
-    return connection == null ? 0 : connection.getPendingBytes();
-  }
-
   /**
    * Sends {@code request}, which is encoded before this returns. The future completes later, with
    * the response or an {@link RpcException}.

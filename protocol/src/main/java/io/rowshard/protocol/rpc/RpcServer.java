@@ -171,10 +171,6 @@ public final class RpcServer {
       }
     }
 
-    boolean isConnected() {
-      return connected;
-    }
-
     PeerIdentity getIdentity() {
       return connection.getPeerIdentity();
     }
