@@ -147,7 +147,7 @@ public final class RowshardCommand {
     return option != null
         && failure instanceof RowshardException timeout
         && timeout.getCode() == ErrorCode.TIMEOUT
-        && String.valueOf(timeout.getMessage()).contains(option.<String>getValue());
+        && String.valueOf(timeout.getMessage()).contains(option.<Object>getValue().toString());
   }
 
   private static int getExitCode(Exception failure) {

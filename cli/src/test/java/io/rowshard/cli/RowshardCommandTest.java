@@ -1,5 +1,8 @@
 package io.rowshard.cli;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.io.IOException;
 import static io.rowshard.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +42,16 @@ final class RowshardCommandTest {
     assertThat(result.error()).contains(message).doesNotContain("\tat ", "Exception");
     assertThat(result.exitCode()).isEqualTo(exitCode);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void timeoutOnTheOnlyBootstrapServerSuggestsOthers() throws IOException {
+    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + silentServer.getLocalPort();
+      CommandResult result = runCommand("status", "--bootstrap-servers", address, "--timeout=1s");
+      assertThat(result.error()).contains(address, "list others in --bootstrap-servers");
+      assertThat(result.exitCode()).isOne();
+    }
   }
 
   @Test
