@@ -1,6 +1,5 @@
 package io.rowshard.cli;
 
-import io.rowshard.client.ErrorCode;
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import io.rowshard.cli.data.WriteCommands;
 import io.rowshard.cli.node.ConfigException;
 import io.rowshard.cli.node.CoordinatorCommand;
 import io.rowshard.cli.node.ServerCommand;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

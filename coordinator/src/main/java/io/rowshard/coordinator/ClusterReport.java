@@ -30,7 +30,8 @@ final class ClusterReport {
   }
 
   private static boolean isUnreachable(Server server) {
-    return server.log != null && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
+    return server.log != null
+        && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
   }
 
   static ClusterStatus buildStatus(CoordinatorConfig config, Metadata metadata, int moveCount) {
@@ -61,7 +62,9 @@ final class ClusterReport {
 
   private static ServerStatus buildServerStatus(CoordinatorConfig config, Server server) {
     HeartbeatRequest heartbeat =
-        server.log == null || isUnreachable(server) ? HeartbeatRequest.getDefaultInstance() : server.health.heartbeat;
+        server.log == null || isUnreachable(server)
+            ? HeartbeatRequest.getDefaultInstance()
+            : server.health.heartbeat;
     return ServerStatus.newBuilder()
         .setServer(server.info)
         .setRangeCount(server.getRanges().size())

@@ -2,8 +2,6 @@ package io.rowshard.simulator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

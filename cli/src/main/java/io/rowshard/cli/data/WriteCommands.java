@@ -1,6 +1,5 @@
 package io.rowshard.cli.data;
 
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Append;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
