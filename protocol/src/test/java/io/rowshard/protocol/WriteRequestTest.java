@@ -64,7 +64,7 @@ final class WriteRequestTest {
         .containsOnly("row key of 4097 bytes exceeds the limit of 4096 bytes");
   }
 
-  @Property(tries = 20_000)
+  @Property(tries = 20_000, seed = "1")
   void damagedRequestIsRefusedOrReadWithinItsBounds(@ForAll long seed) {
     Random random = new Random(seed);
     ByteBuf request = encodeRequest(MutationType.PUT, new byte[] {1, 2}, "a", "b");

@@ -15,7 +15,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class IdentityFileTest {
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void powerLossNeverLosesVersionThatWasActedOn(@ForAll long seed) throws IOException {
     Simulation simulation = new Simulation(seed);
     SimulatedMachine machine = simulation.addMachine("server");

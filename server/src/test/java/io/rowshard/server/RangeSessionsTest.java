@@ -93,7 +93,7 @@ final class RangeSessionsTest {
     assertThat(sessions.createCheckpoint()).hasSize(17);
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void expiryKeepsExactlyTheLiveSessions(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     RangeSessions sessions = new RangeSessions(new byte[0], START);

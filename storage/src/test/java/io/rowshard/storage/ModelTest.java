@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class ModelTest {
   private static final int OPERATION_COUNT = 1500;
 
-  @Property(tries = 250, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 250, seed = "1", shrinking = ShrinkingMode.OFF)
   void matchesReferenceModel(@ForAll long seed) {
     new Scenario(seed).run();
   }

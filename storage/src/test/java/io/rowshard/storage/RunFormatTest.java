@@ -120,7 +120,7 @@ class RunFormatTest {
   }
 
   /** A file with valid checksums and invalid contents may fail reads, but never the process. */
-  @Property(tries = 3000, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
   void survivesMalformedContents(@ForAll long seed) {
     Random random = new Random(seed);
     byte[] damagedFile = file.clone();

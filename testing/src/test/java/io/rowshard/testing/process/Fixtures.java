@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Helpers for tests of the public API. */
+/** Shared operations for tests of the public API. */
 final class Fixtures {
   static final byte[] UNBOUNDED = {};
 
