@@ -1,0 +1,78 @@
+# Deterministic simulation
+
+## Problem
+
+The promises depend on orderings that real processes reach rarely and never twice: a fence that races an append, a
+crash between a flush and its manifest, a frame that arrives after its retry. SIGKILL also keeps unsynced data, so it
+cannot reveal a missing sync.
+
+## Design choices
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Simulate `EventLoop`, `Network` and `Disk` | Simulate at the RPC level | The codecs, checksums, buffer ownership and file formats are then under test too. |
+| TCP semantics | Drop, repeat and reorder single messages | The product relies on order within a connection. Repeats and reordering arise across connections, as in production. |
+| A background task is one step | Real threads under a scheduler | One thread replays exactly and costs about 0.3 s per seed. A disk hook still ends a process between two operations. Data races are out of reach. |
+| A random subset of fault types per seed | All types in each seed | Repeats of a few types reach states that a mix undoes. Not measured separately. |
+| A fixed budget of lost disks | Renew it after each repair | No seed leaves the fault model, so no failure needs a judgement. Long sequences of losses are left to the real-process suite. |
+| Bugs injected with Javassist | Switches in the product | The product stays free of test code. The cost is a list of method names to keep current. |
+
+A CPU profile of 600 seeds was flat: the event queue took 12% and no other method more than 2.2%. Two JVM processes with
+different thread counts gave identical counters for 400 seeds. All times here are from a shared, loaded machine.
+
+## Bugs found
+
+No seed has produced a wrong answer. Each module had been tested on the simulator before the first cluster seed ran.
+Every bug below concerns liveness or a leak.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 1 of the first 500 seeds | A running log replica with a corrupt copy failed every fence. With the second replica empty and the third restarted, recovery never had three answers, and the range stayed unavailable. | A corrupt reply counts as an answer without the file. |
+| 7 of the first 500 seeds | After an I/O error in a deletion or a creation, the file stayed on disk until the next restart. | Deletions are retried. |
+| 1 of 12,000 seeds | The bytes of a range that kept refusing were charged to a separate share of the client's buffer, so its server seemed to have no writes. If the server then died, the client never fetched the map again. | The check looks at the queues, not the share. |
+| Fleet simulation, loss of a rack | A tenth of the clients sent their long poll to another dead server, and waited 5.5 s for each such choice. The slowest row took 23.6 s at 300 servers, although eviction takes under 2 s. | A poll is abandoned when its connection does not open or its answer is overdue, and the first poll of a stall is 2 s. At 30 servers that alone gave 13.2 to 6.6 s; asking again without a wait gave 4.2 s. At 300 servers both gave 6.9 s. |
+| Lasting faults, 4 of 25 | An idle server that was cut off from its peers sent healthy heartbeats. The balancer gave it ranges, which never opened. | An idle log sends a barrier every 5 s, and reports it as a stall. |
+| Lasting faults, 1 of 48 | A server with a failed disk could not store metadata versions, so it acted on nothing, and still looked healthy. | The blocked write counts as a stall. |
+| Lasting faults, 1 of 2,500 seeds | Such a server never learns of its eviction and refuses as overloaded. A client looked for a new owner after 2 s of refusals, so with a shorter delivery timeout it never did. | The wait is at most half the delivery timeout. |
+
+The last three show a blind spot of the first design: healing all faults before the liveness check hides every failure
+that the cluster should have worked around. 7,000 seeds had passed just before one server was left broken.
+
+## What the deliberate bugs showed about the simulation
+
+Failing seeds among 100, with all fault types, before any tuning:
+
+| Bug | Seeds | Bug | Seeds |
+|---|---|---|---|
+| No prefix rule | 70 | Release without a flush | 15 |
+| Log released early | 55 | Restarted replica trusted | 6 |
+| New nonce on retry | 53 | Flushed records replayed | 6 |
+| No log sync | 42 | No directory sync | 4 |
+| Reply before commit | 41 | Commit after two replicas | 4 |
+| No run sync | 38 | Flush reported early | 3 |
+| Coordinator reply before commit | 37 | No run checksum | 2 |
+| Unknown reported as not applied | 33 | Read of the open group | 1 |
+| Sessions not replayed | 22 | **No fence, no read barrier, no expiry floor** | **0** |
+| Sessions not flushed | 15 | | |
+
+By then 3,000 seeds had passed, without testing three central mechanisms. Each needed a new fault:
+
+- **No fence.** A partition that gets a server evicted also cuts it off from its followers, so it commits nothing with or
+  without a fence. `FALSE_SUSPICION` blocks only its coordinators and its new connections, which fails the witnesses'
+  pings while the log keeps running. With only that fault, 40 of 50 seeds fail.
+- **No read barrier.** A client's own stalled write made it fetch the map before it could read stale data. A client that
+  only reads, and longer isolations, gave 3 of 50.
+- **No expiry floor.** No frame outlived its session. `LATE_FRAMES` holds one connection while retries use another, and
+  delivers it up to 45 s after the load ends: 14 of 50.
+- **Read of the open group** stayed rare, 0 of 300 with only kills, because the writer's retry applies the row that the
+  read revealed. Crashing the writers too after any reply to the reader gave 0 of 80. A burst of reads just after a write
+  arrives, then that crash, gave 2 of 80, and 1 of 200 at a later commit. This is the simulation's weakest point.
+
+## Fleet simulation
+
+Every server holds the whole map, so one JVM holds 200 million routes for 1,000 servers and 200,000 ranges. That run
+filled a 62 GB heap during the loss of a rack and was stopped. Its later phases were measured with 40,000 ranges, where
+31 GB lasted until the whole-cluster restart.
+
+The phase that kills the coordinator shows rows of about 3 s. They belong to the rack loss before it: without that phase,
+the slowest row at 30 servers takes 214 ms.
