@@ -56,8 +56,13 @@ public final class LocalDisk {
     if (freeBytes - byteCount < getReserveBytes() / 2) {
       return false;
     }
-    setFreeBytes(Math.max(0, freeBytes - byteCount));
+    allocateBytes(byteCount);
     return true;
+  }
+
+  /** Accounts for a write, so that the disk becomes full without waiting for a measurement. */
+  void allocateBytes(int byteCount) {
+    setFreeBytes(Math.max(0, freeBytes - byteCount));
   }
 
   CompletableFuture<Void> submit(Pool pool, Task task) {

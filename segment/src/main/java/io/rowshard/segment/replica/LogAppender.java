@@ -126,6 +126,7 @@ final class LogAppender {
     writing = true;
     long offset = fileBytes;
     int byteCount = (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - offset);
+    disk.allocateBytes(byteCount);
     LocalDisk.Task task =
         () -> {
           ByteBuffer zeros = disk.buffers.acquire(byteCount);

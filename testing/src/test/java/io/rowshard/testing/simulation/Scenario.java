@@ -34,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,9 +74,12 @@ final class Scenario {
   private final SimulatedProcess observerProcess = simulation.addMachine("observer").startProcess();
 
   Scenario() {
-    for (int i = 0; i < 5; i++) {
-      cluster.addServer("");
-    }
+    this(Collections.nCopies(5, ""));
+  }
+
+  /** Starts one server for each element of {@code racks}. */
+  Scenario(List<String> racks) {
+    racks.forEach(cluster::addServer);
     simulation.runUntil(() -> cluster.getServers().stream().allMatch(cluster::isReady));
     client = createClient(clientMachine.startProcess());
     observer = createClient(observerProcess);
