@@ -69,7 +69,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             address -> new RpcChannel(processLoop, network, address));
     slowServerDetector = new SlowServerDetector(loop, config, metadata, evictionPolicy);
     drainer = new Drainer(metadata, assigner);
-    balancer = new Balancer(loop, config, assigner);
+    balancer = new Balancer(loop, config, metadata, assigner);
     membership = new MembershipService(metadata, committer, assigner, failureDetector);
     commits = new CommitService(metadata, committer, assigner, metrics);
     watches = new WatchService(loop, clock, metadata, committer);

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Balancer {
   static final int MAX_OUTGOING_MOVE_COUNT = 16;
+  private static final int MIN_INCOMING_RANGE_COUNT = 2;
   private static final int MAX_INCOMING_RANGE_COUNT = 64;
   private static final int MAX_MOVE_COUNT = 1024;
 
@@ -39,6 +41,7 @@ final class Balancer {
 
   private final EventLoop loop;
   private final CoordinatorConfig config;
+  private final Metadata metadata;
   private final Assigner assigner;
   private long nextRoundNanos;
   private boolean balancingCounts;
@@ -81,23 +84,28 @@ final class Balancer {
     }
 
     boolean canReceive() {
-      return server.incomingMoveCount + server.getOpeningRangeCount() < MAX_INCOMING_RANGE_COUNT;
+      return !server.isAtRangeCountLimit();
     }
   }
 
-  Balancer(EventLoop loop, CoordinatorConfig config, Assigner assigner) {
+  Balancer(EventLoop loop, CoordinatorConfig config, Metadata metadata, Assigner assigner) {
     this.loop = loop;
     this.config = config;
+    this.metadata = metadata;
     this.assigner = assigner;
     this.nextRoundNanos = config.balanceIntervalNanos();
   }
 
   void balanceIfDue() {
     long nowNanos = loop.getMonotonicNanos();
-    if (!config.balancingEnabled() || nowNanos < nextRoundNanos) {
+    if (nowNanos < nextRoundNanos) {
       return;
     }
     nextRoundNanos = nowNanos + config.balanceIntervalNanos();
+    metadata.getServers().forEach(Balancer::updateRangeCountLimit);
+    if (!config.balancingEnabled()) {
+      return;
+    }
     List<Share> shares =
         assigner.listHealthyServers().stream()
             .filter(server -> server.health.lastContactNanos != 0)
@@ -116,6 +124,18 @@ final class Balancer {
       balanceLoad(settledShares);
       balanceDiskUse(settledShares);
     }
+  }
+
+  /**
+   * Lets a server grow by half in each round. A new process runs interpreted code, and would stall
+   * its ranges for seconds if it received its whole share of the load at once.
+   */
+  private static void updateRangeCountLimit(Server server) {
+    int openCount = server.getRanges().size() - server.getOpeningRangeCount();
+    server.rangeCountLimit =
+        openCount
+            + Ints.constrainToRange(
+                openCount / 2, MIN_INCOMING_RANGE_COUNT, MAX_INCOMING_RANGE_COUNT);
   }
 
   private void balanceCounts(List<Share> shares) {

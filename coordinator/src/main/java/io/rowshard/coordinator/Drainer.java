@@ -1,6 +1,7 @@
 package io.rowshard.coordinator;
 
 import io.rowshard.protocol.proto.ServerInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.slf4j.Logger;
@@ -39,7 +40,10 @@ final class Drainer {
     if (moveCount <= 0) {
       return;
     }
-    PriorityQueue<Server> targets = new PriorityQueue<>(Assigner.BY_RANGE_COUNT);
+    PriorityQueue<Server> targets =
+        new PriorityQueue<>(
+            Comparator.comparing(Server::isAtRangeCountLimit)
+                .thenComparing(Assigner.BY_RANGE_COUNT));
     assigner.listCandidates().stream()
         .filter(target -> Assigner.canOwnRanges(target) && !target.health.isShedding())
         .forEach(targets::add);

@@ -24,6 +24,9 @@ final class Server {
   int incomingMoveCount;
   int outgoingMoveCount;
 
+  /** The range count up to which moves may fill the server until the balancer's next round. */
+  int rangeCountLimit;
+
   /** The ranges with the highest load in the last report. */
   List<Range> busiestRanges = List.of();
 
@@ -50,6 +53,10 @@ final class Server {
   /** Returns the number of ranges that the server will own once all moves have finished. */
   int getPlannedRangeCount() {
     return getRanges().size() + incomingMoveCount - outgoingMoveCount;
+  }
+
+  boolean isAtRangeCountLimit() {
+    return getPlannedRangeCount() >= rangeCountLimit;
   }
 
   /** Returns whether the server has an open log and sends heartbeats. */

@@ -13,19 +13,21 @@ class BalancerTest {
   void newServersTakeTheirShareWithNoNeedlessMove() {
     ControlPlane cluster = new ControlPlane(6, 1200);
     IntStream.range(0, 6).forEach(index -> cluster.addServer());
-    cluster.runForSeconds(20);
+    cluster.runForSeconds(30);
     assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(98, 102));
     cluster.runForSeconds(60);
     assertThat(cluster.getCount("moves")).isBetween(588, 600);
   }
 
   @Test
-  void restartedServerTakesItsShare() {
+  void restartedServerTakesItsShareGradually() {
     ControlPlane cluster = new ControlPlane(40, 4000);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
     cluster.startServer(0);
     cluster.runForSeconds(7);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(2, 9);
+    cluster.runForSeconds(20);
     assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(98, 102));
   }
 

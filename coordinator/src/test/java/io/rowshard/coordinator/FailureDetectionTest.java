@@ -278,6 +278,8 @@ class FailureDetectionTest {
       assertThat(cluster.readServer(0).getLive()).isTrue();
       assertThat(cluster.countOpenRanges().get(0)).isZero();
       cluster.runForSeconds(5);
+      assertThat(cluster.countOpenRanges().get(0)).isPositive();
+      cluster.runForSeconds(6);
       assertThat(cluster.countOpenRanges()).containsOnly(10);
     }
   }
