@@ -8,17 +8,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives up ranges for a move or a split. A first flush runs while the range still takes writes, so
- * that writes stall only for a second, small flush and the commit.
+ * Gives up ranges for a move or a split. Flushes run while the range still takes writes, each
+ * smaller than the one before, so that writes stall only for a last, small flush and the commit.
  */
 final class RangeReleaser {
   private static final Logger LOG = LoggerFactory.getLogger(RangeReleaser.class);
+
+  /** Bounds the preparation of a range that takes writes as fast as it can be flushed. */
+  private static final int MAX_PREPARING_FLUSH_COUNT = 5;
+
+  /** A range closes once its memtable is below this share of the size that causes a flush. */
+  private static final double CLOSING_MEMTABLE_SHARE = 1.0 / 64;
 
   private final ServerContext context;
   private final Flusher flusher;
   private final MetadataCommitter committer;
 
-  /** The open ranges whose first flush, or search for a split key, is running. */
+  /** The open ranges whose preparing flushes, or search for a split key, are running. */
   private final Set<Range> preparingRanges = new LinkedHashSet<>();
 
   RangeReleaser(ServerContext context, Flusher flusher, MetadataCommitter committer) {
@@ -66,8 +72,21 @@ final class RangeReleaser {
 
   private void prepareRelease(Range range, Runnable next) {
     if (range.getState() == Range.State.OPEN && preparingRanges.add(range)) {
-      flusher.flush(range, next);
+      flushUntilSmall(range, MAX_PREPARING_FLUSH_COUNT, next);
     }
+  }
+
+  private void flushUntilSmall(Range range, int maxFlushCount, Runnable next) {
+    flusher.flush(
+        range,
+        () -> {
+          double maxBytes = CLOSING_MEMTABLE_SHARE * context.config().getRangeFlushBytes();
+          if (maxFlushCount > 1 && range.getLogPosition().getMemtableLogBytes() > maxBytes) {
+            flushUntilSmall(range, maxFlushCount - 1, next);
+          } else {
+            next.run();
+          }
+        });
   }
 
   private void splitAt(Range range, byte @Nullable [] key) {
