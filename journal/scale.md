@@ -18,7 +18,7 @@ test (one server's power, then all nodes', under load) passed the history checke
 
 ## 48 servers, 2 cores each
 
-280,000 rows/s ran with a p99 of about 300 ms on VMs that were 97% busy. Then one server lost power, and **26 more evictions
+280,000 rows/s ran with a p99 of about 300 ms on VMs that were 97% busy. Then one server lost power, and **27 more evictions
 followed** in 90 s. Recovery traffic made healthy servers miss their heartbeats, each eviction started another recovery, and some
 writes reached their 30 s deadline.
 
