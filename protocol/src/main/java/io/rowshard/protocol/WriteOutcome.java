@@ -64,6 +64,15 @@ public enum WriteOutcome {
     return id >= WRONG_OWNER.id;
   }
 
+  /** Fills in the header of a response, whose first {@link #RESPONSE_HEADER_BYTES} are reserved. */
+  public static void setResponseHeader(
+      ByteBuf response, long mapVersion, long wallClockMillis, int retryAfterMillis) {
+    response
+        .setLong(0, mapVersion)
+        .setLong(Long.BYTES, wallClockMillis)
+        .setInt(2 * Long.BYTES, retryAfterMillis);
+  }
+
   /** Appends an entry with this outcome to a response. */
   public void writeEntry(ByteBuf target, long sequence, byte[] payload) {
     target.writeLong(sequence).writeByte(id).writeInt(payload.length).writeBytes(payload);

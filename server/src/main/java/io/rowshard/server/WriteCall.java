@@ -103,8 +103,11 @@ final class WriteCall implements GroupCommitter.Waiter {
   }
 
   private void sendResponse() {
-    response.setLong(0, context.map().getVersion());
-    response.setLong(8, context.loop().getWallClockMillis());
-    responder.respond(response.setInt(16, retryAfterMillis));
+    WriteOutcome.setResponseHeader(
+        response,
+        context.map().getVersion(),
+        context.loop().getWallClockMillis(),
+        retryAfterMillis);
+    responder.respond(response);
   }
 }
