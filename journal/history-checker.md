@@ -48,3 +48,16 @@ Network namespaces and packet filters need root, so the suite uses a TCP proxy: 
 - A test expected a resumed former owner to learn of its fence from its followers. The followers had probably deleted
   the segments by then, and a missing replica reports no fence. The owner confirms no read either way, but only the
   coordinator can tell it to drop its ranges. Both cases now have a test.
+- After the first fixes, recovery still exhausted the smallest heap. The guess was that replay pages of just over 1 MiB
+  each took two regions of the garbage collector. Pages of 256 KiB changed nothing; recovering a log in parts fixed it.
+
+## What the tests found
+
+No recorded history showed a wrong answer. Reading the code for unbounded memory, and writing a test for each clause of
+the invariants, found two defects that the random faults had not:
+
+- **Recovery ran out of heap on every server at once.** Overwrites of a few rows fill the log but not the memtables, and
+  the log's bound did not depend on the memory setting. The simulator has no heap limit, so only real processes show
+  this: scenario `KILL_CLUSTER_WITH_FULL_LOGS`.
+- **An unreachable server became healthy again without a reply** once 4 MiB of rows waited for it, and then blocked the
+  writer. The existing tests had one slow server and a small buffer: `BufferScenarioTest`.
