@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +115,42 @@ class BackpressureTest {
             return answers;
           };
     }
+
+    writeInBulk(client, SERVER_COUNT);
+  }
+
+  /** A prompt reply, such as one to a small request, does not prove that the cluster is idle. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void bulkLoadSeesNoErrorFromAMixOfPromptAndLateReplies(long seed) {
+    ClientSimulation busy = new ClientSimulation(seed, SERVER_COUNT);
+    RandomGenerator random = busy.simulation.getRandom();
+    for (FakeServer server : busy.cluster.servers) {
+      server.replyFilter =
+          answers -> {
+            server.replyDelay = ofMillis(random.nextInt(3) == 0 ? 20 : random.nextInt(500, 2_800));
+            return answers;
+          };
+    }
+    ClientCore client = busy.connect(busy.configure().bufferBytes(256 << 10));
+
+    for (int i = 0; i < 5_000; i++) {
+      var unused = client.write(createPut(getRangeKey(random.nextInt(SERVER_COUNT)), VALUE));
+      busy.await(client.whenWritable());
+    }
+    busy.simulation.runFor(ofSeconds(10));
+
+    assertThat(client.getMetrics().getNotAppliedRowCount()).isZero();
+    assertThat(client.getMetrics().getSavedRowCount()).isEqualTo(5_000);
+  }
+
+  @Test
+  void bulkLoadThatStartsWhileARequestIsLateSeesNoError() {
+    ClientCore client = test.warmUp(test.connect(config));
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(20));
+    test.getServer(0).replyDelay = ofMillis(1_200);
+    var unused = client.write(createPut("a", VALUE));
+    test.simulation.runFor(ofMillis(650));
 
     writeInBulk(client, SERVER_COUNT);
   }

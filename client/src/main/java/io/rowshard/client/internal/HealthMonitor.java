@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -20,16 +21,16 @@ import java.util.Set;
  * promptly. It must be long under a bulk load, where blocking the writer is the right response.
  */
 final class HealthMonitor {
-  /** A server that has this many bytes waiting is under a bulk load. */
+  /** This many waiting bytes indicate a bulk load. */
   private static final long BULK_BYTES = 4 << 20;
 
   /** How long a client counts as a bulk loader after healthy servers blocked it. */
-  private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(2);
+  private static final long BULK_MEMORY_NANOS = SECONDS.toNanos(10);
 
   /** Overload explains a stall of up to this many times {@link ClientTuning#unhealthyNanos}. */
   private static final int OVERLOAD_FACTOR = 5;
 
-  /** A stall of this many times the mean latency of all servers is not explained by load. */
+  /** A stall of this many times the servers' mean latency is not explained by load. */
   private static final int OUTLIER_FACTOR = 8;
 
   /** The number of replies over which the mean latency decays. */
@@ -100,7 +101,10 @@ final class HealthMonitor {
   }
 
   void recordReply(ServerQueue server, long nowNanos) {
-    meanLatencyNanos += (server.lastLatencyNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
+    // An outlier must not raise the mean that it is compared with.
+    if (!server.share.isUnhealthy() || !hasRecentPromptReply(nowNanos)) {
+      meanLatencyNanos += (server.lastLatencyNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
+    }
     if (server.lastLatencyNanos < lateNanos / 2) {
       lastPromptReplyNanos = nowNanos;
     }
@@ -128,11 +132,21 @@ final class HealthMonitor {
     }
   }
 
-  /** Records that the buffer was full. */
+  /** Records that the buffer was full, which indicates a bulk load unless a fault explains it. */
   void recordBackpressure(long nowNanos) {
-    if (nowNanos < bulkUntilNanos || (suspects.isEmpty() && !isCapping())) {
+    if (nowNanos < bulkUntilNanos || !isBufferFilledByFault()) {
       bulkUntilNanos = nowNanos + BULK_MEMORY_NANOS;
     }
+  }
+
+  private boolean isBufferFilledByFault() {
+    long suspectBytes = suspects.stream().mapToLong(server -> server.share.getSizeBytes()).sum();
+    long faultBytes = Math.max(unhealthyTotal.sizeBytes, isMajoritySuspect() ? 0 : suspectBytes);
+    return faultBytes > context.bufferBytes() / 4;
+  }
+
+  private boolean isMajoritySuspect() {
+    return 2 * suspects.size() > cache.getLiveServers().size();
   }
 
   /** Finds late requests, reassesses the suspects, and sheds what exceeds their shares. */
@@ -194,18 +208,24 @@ final class HealthMonitor {
     long baseNanos = context.tuning().unhealthyNanos();
     long maxNanos = OVERLOAD_FACTOR * baseNanos;
     if (server.share.isUnhealthy()) {
-      return baseNanos;
+      // Half the usual factor, so that a server near the limit does not alternate.
+      return Longs.constrainToRange(OUTLIER_FACTOR / 2 * meanLatencyNanos, baseNanos, maxNanos);
     }
-    if (2 * suspects.size() > cache.getLiveServers().size()) {
+    if (isMajoritySuspect()) {
       return maxNanos;
     }
-    long minNanos = server.share.getSizeBytes() >= BULK_BYTES ? 2 * baseNanos : baseNanos;
-    return Math.min(Math.max(minNanos, OUTLIER_FACTOR * meanLatencyNanos), maxNanos);
+    long minNanos =
+        context.counters().bufferedBytes.get() >= BULK_BYTES ? 2 * baseNanos : baseNanos;
+    return Longs.constrainToRange(OUTLIER_FACTOR * meanLatencyNanos, minNanos, maxNanos);
+  }
+
+  private boolean hasRecentPromptReply(long nowNanos) {
+    return nowNanos - lastPromptReplyNanos < lateNanos + context.lingerNanos();
   }
 
   private boolean isLateAmongPeers(long stallNanos, BufferShare share, long nowNanos) {
-    return stallNanos >= lateNanos
-        && nowNanos - lastPromptReplyNanos < lateNanos + context.lingerNanos()
+    return stallNanos >= Math.max(lateNanos, OUTLIER_FACTOR * meanLatencyNanos)
+        && hasRecentPromptReply(nowNanos)
         && lastPromptReplyNanos > nowNanos - stallNanos + lateNanos / 2
         && nowNanos >= bulkUntilNanos
         && share.getSizeBytes() < BULK_BYTES;
