@@ -1,6 +1,7 @@
 package io.rowshard.client;
 
 import static io.rowshard.client.ClientSimulation.createPut;
+import static io.rowshard.client.ClientSimulation.encode;
 import static io.rowshard.client.ClientSimulation.getRangeKey;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -17,8 +18,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow server must not block the writing thread, and a busy cluster must. */
@@ -57,13 +60,14 @@ class BackpressureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"killed", "paused", "refusing", "unassigned"})
+  @ValueSource(strings = {"killed", "paused", "refusing", "overloaded", "unassigned"})
   void unavailableRangeDoesNotDelayRowsForOtherServers(String fault) {
     ClientCore client = test.warmUp(test.connect(config));
     switch (fault) {
       case "killed" -> test.getProcess(0).kill();
       case "paused" -> test.getProcess(0).pause();
       case "refusing" -> test.getServer(0).refusal = WriteOutcome.RETRY;
+      case "overloaded" -> test.getServer(0).refusal = WriteOutcome.OVERLOADED;
       default -> test.cluster.moveRange("t", "a", 0);
     }
 
@@ -96,10 +100,11 @@ class BackpressureTest {
     writeInBulk(client, rangeCount);
   }
 
-  @Test
-  void bulkLoadSeesNoErrorWhileAServerRefusesAsOverloaded() {
+  @ParameterizedTest
+  @EnumSource(names = {"RETRY", "OVERLOADED"})
+  void bulkLoadSeesNoErrorWhileAServerRefusesAsOverloaded(WriteOutcome refusal) {
     ClientCore client = test.connect(config);
-    test.getServer(0).refusal = WriteOutcome.RETRY;
+    test.getServer(0).refusal = refusal;
     test.simulation.schedule(ofSeconds(5), () -> test.getServer(0).refusal = null);
 
     writeInBulk(client, SERVER_COUNT);
@@ -117,6 +122,47 @@ class BackpressureTest {
     }
 
     writeInBulk(client, SERVER_COUNT);
+  }
+
+  /** The buffer holds 0.5 s of the server's capacity, so no row need wait much longer. */
+  @Test
+  void overloadedServerStarvesNoRange() {
+    assertThat(measureMaxLatencyUnderOverload(WriteOutcome.OVERLOADED)).isLessThan(ofMillis(1_500));
+  }
+
+  @Test
+  void withoutAServerPauseNewRowsStarveRefusedRanges() {
+    assertThat(measureMaxLatencyUnderOverload(WriteOutcome.RETRY)).isGreaterThan(ofSeconds(2));
+  }
+
+  /** Writes to 100 ranges of one server that admits 2 MB/s and gives {@code refusal} beyond it. */
+  private static Duration measureMaxLatencyUnderOverload(WriteOutcome refusal) {
+    ClientSimulation single = new ClientSimulation(1);
+    Simulation simulation = single.simulation;
+    List<String> keys = IntStream.range(100, 200).mapToObj(String::valueOf).toList();
+    single.cluster.createTable("bulk", keys.toArray(String[]::new));
+    long[] nextAdmissionNanos = {0};
+    single.getServer(0).replyDelay = ofMillis(5);
+    single.getServer(0).admission =
+        batch -> {
+          long nowNanos = simulation.getNowNanos();
+          if (nextAdmissionNanos[0] - nowNanos > MILLISECONDS.toNanos(100)) {
+            return refusal;
+          }
+          nextAdmissionNanos[0] =
+              Math.max(nextAdmissionNanos[0], nowNanos) + 500L * batch.getRemainingBytes();
+          return null;
+        };
+    ClientCore client = single.connect(single.configure().bufferBytes(1 << 20));
+    List<CompletableFuture<Long>> latencies = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      long startNanos = simulation.getNowNanos();
+      String key = keys.get(simulation.getRandom().nextInt(keys.size()));
+      Put put = new Put("bulk", encode(key)).add("c", encode(VALUE));
+      latencies.add(client.write(put).thenApply(saved -> simulation.getNowNanos() - startNanos));
+      single.await(client.whenWritable());
+    }
+    return Duration.ofNanos(Collections.max(latencies.stream().map(single::await).toList()));
   }
 
   /** A prompt reply, such as one to a small request, does not prove that the cluster is idle. */

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** A server of a {@link FakeCluster} whose misbehavior a test scripts. */
@@ -46,6 +47,9 @@ final class FakeServer {
 
   /** If set, answers every mutation with this refusal. */
   WriteOutcome refusal;
+
+  /** Gives the refusal of each batch that is otherwise admitted, or null to admit it. */
+  Function<WriteBatch, WriteOutcome> admission = batch -> null;
 
   /** Whether write requests are discarded before they are applied. */
   boolean dropsRequests;
@@ -138,6 +142,9 @@ final class FakeServer {
         cluster.isOwner(id, batch.getRangeId(), batch.getEpoch())
             ? refusal
             : WriteOutcome.WRONG_OWNER;
+    if (batchRefusal == null) {
+      batchRefusal = admission.apply(batch);
+    }
     if (batchRefusal == null) {
       cluster.acknowledge(sessionId, batch);
     }

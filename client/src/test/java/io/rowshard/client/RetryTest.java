@@ -276,7 +276,7 @@ class RetryTest {
       case 0 -> test.cluster.moveRange("t", key, server.id);
       case 1 -> test.cluster.splitRange("t", key, server.id);
       case 2 -> server.replyFilter = answers -> null;
-      case 3 -> server.refusal = WriteOutcome.RETRY;
+      case 3 -> server.refusal = server.id % 2 == 0 ? WriteOutcome.RETRY : WriteOutcome.OVERLOADED;
       case 4 -> server.replyDelay = ofMillis(random.nextInt(3_000));
       case 5 -> test.simulation.getNetwork().resetConnections(machine);
       case 6 -> {

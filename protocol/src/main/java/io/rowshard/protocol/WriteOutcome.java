@@ -31,8 +31,8 @@ public enum WriteOutcome {
   /** A refusal: the server does not own the range in that epoch. Either map may be the older. */
   WRONG_OWNER(4),
   /**
-   * A refusal: the range is opening or closing, the server is overloaded, or an earlier mutation of
-   * the batch was refused. Retry after the response's hint. A payload is a UTF-8 reason.
+   * A refusal: the range is opening, closing or overloaded, or an earlier mutation of the batch was
+   * refused. Retry after the response's hint. A payload is a UTF-8 reason.
    */
   RETRY(5),
   /**
@@ -40,7 +40,12 @@ public enum WriteOutcome {
    * too old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
    * applied only if it has no unanswered attempt.
    */
-  REFUSED(6);
+  REFUSED(6),
+  /**
+   * A refusal that concerns every range of the server, whose log or flushes are behind. Send the
+   * server no write until the response's hint has elapsed. A payload is a UTF-8 reason.
+   */
+  OVERLOADED(7);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;

@@ -79,13 +79,17 @@ final class Flusher {
     }
   }
 
-  /** Returns whether writes to {@code range} must wait for flushes. */
-  boolean isBehind(Range range) {
-    ServerConfig config = context.config();
-    return getActiveBytes(range) >= 2 * config.getRangeFlushBytes()
+  /** Returns whether writes to {@code range} must wait for its own flushes. */
+  boolean isRangeBehind(Range range) {
+    return getActiveBytes(range) >= 2 * context.config().getRangeFlushBytes()
         || range.getStore().getActiveMaxRowBytes() + range.getLogPosition().getFrozenRowBytes()
-            >= 2 * ROW_FLUSH_BYTES
-        || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
+            >= 2 * ROW_FLUSH_BYTES;
+  }
+
+  /** Returns whether writes to every range must wait for flushes. */
+  boolean isServerBehind() {
+    ServerConfig config = context.config();
+    return context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
         || getUnflushedLogBytes() >= 2 * config.maxLogBytes();
   }
 

@@ -15,6 +15,11 @@ record Refusal(WriteOutcome outcome, String reason, int retryAfterMillis, boolea
     return new Refusal(WriteOutcome.RETRY, reason, retryAfterMillis, true);
   }
 
+  /** Returns a refusal that makes the client pause all its writes to this server. */
+  static Refusal pauseServer(int retryAfterMillis, String reason) {
+    return new Refusal(WriteOutcome.OVERLOADED, reason, retryAfterMillis, true);
+  }
+
   static Refusal failBatch(String reason) {
     return new Refusal(WriteOutcome.REFUSED, reason, 0, true);
   }

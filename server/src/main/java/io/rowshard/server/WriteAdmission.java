@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class WriteAdmission {
   private static final int OPENING_RETRY_MILLIS = 25;
   private static final int OVERLOAD_RETRY_MILLIS = 50;
-  private static final Refusal LOG_BEHIND = createOverload("the log is behind");
-  private static final Refusal FLUSH_BEHIND = createOverload("flushes are behind");
+  private static final Refusal LOG_BEHIND =
+      Refusal.pauseServer(OVERLOAD_RETRY_MILLIS, "the server is overloaded: the log is behind");
+  private static final Refusal FLUSH_BEHIND =
+      Refusal.pauseServer(OVERLOAD_RETRY_MILLIS, "the server is overloaded: flushes are behind");
+  private static final Refusal RANGE_FLUSH_BEHIND =
+      createOverload("the range's flushes are behind");
   private static final Refusal COMPACTION_BEHIND = createOverload("compaction is behind");
   private static final Refusal SESSIONS_FULL = createOverload("session memory is full");
   private static final Refusal CLUSTER_FULL =
@@ -75,7 +79,10 @@ final class WriteAdmission {
     if (groups.getUncommittedBytes() > context.config().getMaxQueueBytes()) {
       return LOG_BEHIND;
     }
-    return flusher.isBehind(range) ? FLUSH_BEHIND : null;
+    if (flusher.isServerBehind()) {
+      return FLUSH_BEHIND;
+    }
+    return flusher.isRangeBehind(range) ? RANGE_FLUSH_BEHIND : null;
   }
 
   /** Returns why no further outcome can be retained, even for a known session, or null. */

@@ -49,6 +49,18 @@ final class RangeQueue {
     return head;
   }
 
+  /** Returns the sequence of the oldest write, or 0 if there is none. */
+  long getHeadSequence() {
+    return head == null ? 0 : head.sequence;
+  }
+
+  void recordRefusal(String reason, long nowNanos) {
+    if (refusalCount++ == 0) {
+      firstRefusalNanos = nowNanos;
+    }
+    lastRefusal = reason;
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }

@@ -4,6 +4,9 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,9 @@ final class ServerQueue {
   long lingerEndNanos;
   boolean isBackingOff;
 
+  /** Whether the last reply refused a write as overloaded. */
+  boolean isOverloaded;
+
   // Of the failures since the last reply.
   int failureCount;
   long firstFailureNanos;
@@ -49,6 +55,14 @@ final class ServerQueue {
     readyRanges.add(queue);
     oldestReadySequence = Math.min(oldestReadySequence, head.sequence);
     oldestReadyNanos = Math.min(oldestReadyNanos, head.enqueueNanos);
+  }
+
+  /** Puts the ready ranges in the order of their oldest writes. */
+  void sortReadyRanges() {
+    List<RangeQueue> ranges = new ArrayList<>(readyRanges);
+    ranges.sort(Comparator.comparingLong(RangeQueue::getHeadSequence));
+    readyRanges.clear();
+    readyRanges.addAll(ranges);
   }
 
   void resetReadyWrites() {

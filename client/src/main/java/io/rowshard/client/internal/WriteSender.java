@@ -147,7 +147,8 @@ final class WriteSender {
   }
 
   private boolean canSend(ServerQueue server) {
-    int maxCallCount = server.failureCount > 0 ? 1 : context.tuning().maxInFlightRequests();
+    int maxCallCount =
+        server.failureCount > 0 || server.isOverloaded ? 1 : context.tuning().maxInFlightRequests();
     return !server.readyRanges.isEmpty()
         && !server.isBackingOff
         && server.calls.size() < maxCallCount
@@ -295,11 +296,29 @@ final class WriteSender {
       }
       firstIndex = endIndex;
     }
-    if (!refusedRanges.isEmpty()) {
+    String overloadReason = refusedRanges.isEmpty() ? null : reply.findOverloadReason();
+    server.isOverloaded = overloadReason != null;
+    if (overloadReason != null) {
+      recordOverload(server, overloadReason, nowNanos);
+      refusedRanges.forEach(this::resumeRange);
+      server.sortReadyRanges();
+      pauseServer(server, computeRetryDelayNanos(refusedRanges, reply.retryAfterNanos, nowNanos));
+    } else if (!refusedRanges.isEmpty()) {
       scheduleRetry(refusedRanges, reply.retryAfterNanos, nowNanos);
     }
     health.recordReply(server, nowNanos);
     pollTask.run();
+  }
+
+  /**
+   * Counts an overload as a refusal of every ready range. They all wait, because new rows would
+   * otherwise take the server's capacity whenever the refused ones are backing off.
+   */
+  private void recordOverload(ServerQueue server, String reason, long nowNanos) {
+    for (RangeQueue queue : server.readyRanges) {
+      queue.recordRefusal(reason, nowNanos);
+      health.recordRefusal(queue, /* isMapStale= */ false, nowNanos);
+    }
   }
 
   /** Applies one range's entries, and returns false if some of its writes must be retried. */
@@ -322,7 +341,7 @@ final class WriteSender {
           ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
           refreshClockIfWrong(reply.wallClockMillis);
         }
-        case WRONG_OWNER, RETRY -> retryIndex = retryIndex < 0 ? index : retryIndex;
+        case WRONG_OWNER, RETRY, OVERLOADED -> retryIndex = retryIndex < 0 ? index : retryIndex;
       }
     }
     if (retryIndex != firstIndex && queue.refusalCount > 0) {
@@ -333,11 +352,8 @@ final class WriteSender {
     if (retryIndex < 0) {
       return true;
     }
-    if (queue.refusalCount++ == 0) {
-      queue.firstRefusalNanos = nowNanos;
-    }
     WriteOutcome refusal = reply.getOutcome(retryIndex);
-    queue.lastRefusal = (refusal + " " + reply.getMessage(retryIndex)).strip();
+    queue.recordRefusal((refusal + " " + reply.getMessage(retryIndex)).strip(), nowNanos);
     boolean isMapStale =
         refusal == WriteOutcome.WRONG_OWNER && reply.mapVersion >= cache.getOldestVersion();
     health.recordRefusal(queue, isMapStale, nowNanos);
@@ -359,18 +375,21 @@ final class WriteSender {
 
   /** Retries the ranges that one reply refused together, so that they share a request again. */
   private void scheduleRetry(List<RangeQueue> ranges, long retryAfterNanos, long nowNanos) {
-    RangeQueue latest =
-        Collections.max(ranges, Comparator.comparingLong(queue -> queue.firstRefusalNanos));
-    long delayNanos =
-        Math.min(retryAfterNanos, context.tuning().unhealthyNanos())
-            + Backoff.computeAfterRefusal(
-                loop.getRandom(), latest.refusalCount, nowNanos - latest.firstRefusalNanos);
     loop.schedule(
-        delayNanos,
+        computeRetryDelayNanos(ranges, retryAfterNanos, nowNanos),
         () -> {
           ranges.forEach(this::resumeRange);
           pollTask.run();
         });
+  }
+
+  private long computeRetryDelayNanos(
+      List<RangeQueue> ranges, long retryAfterNanos, long nowNanos) {
+    RangeQueue latest =
+        Collections.max(ranges, Comparator.comparingLong(queue -> queue.firstRefusalNanos));
+    return Math.min(retryAfterNanos, context.tuning().unhealthyNanos())
+        + Backoff.computeAfterRefusal(
+            loop.getRandom(), latest.refusalCount, nowNanos - latest.firstRefusalNanos);
   }
 
   private void handleFailure(WriteCall call, IOException failure) {
@@ -402,9 +421,15 @@ final class WriteSender {
     server.recordFailure(failure, sendNanos);
     health.recordFailure(server, loop.getMonotonicNanos());
     if (!server.isBackingOff) {
+      pauseServer(server, Backoff.computeAfterFailure(loop.getRandom(), server.failureCount));
+    }
+  }
+
+  private void pauseServer(ServerQueue server, long delayNanos) {
+    if (!server.isBackingOff) {
       server.isBackingOff = true;
       loop.schedule(
-          Backoff.computeAfterFailure(loop.getRandom(), server.failureCount),
+          delayNanos,
           () -> {
             server.isBackingOff = false;
             markChanged(server);
