@@ -5,10 +5,11 @@ Each figure is from one run, so small differences mean nothing.
 
 ## Starved ranges
 
-On a quiet machine, some ranges saved nothing for 7 to 8 s while the median latency was 1 s. With default memory, the shared
-machine did not reproduce that: no range was refused for 0.5 s, and the longest stall was under 1 s. With
-`server.memory=384MiB`, the log and the flushes fall behind, and ranges starved. That the quiet machine had the same cause is
-likely but was not checked.
+On a quiet machine, some ranges saved nothing for 7 to 8 s while the median latency was 1 s. Two causes were found, and both
+need a load that outruns the flushes: `server.memory=384MiB`, or over 3 million rows at 400,000 rows/s. The quiet machine was
+not measured again.
+
+### New rows overtook refused ones
 
 The client treated each refusal as a matter of one range. Refused ranges backed off for 50 ms or more, while new rows for other
 ranges left at once and took the capacity that the server regained. Requests also became small, and refused rows were sent
@@ -29,9 +30,26 @@ again and again.
 | Rows per server CPU second | 25,600 | 35,400 |
 | Slowest row in `BackpressureTest`, with 0.5 s of rows in the buffer (virtual time) | 3.9 s | 0.96 s |
 
-Clients still compete at random for an overloaded server, and a client's rows for the slowest server can fill most of its buffer.
+### A fixed log limit stopped a server for a whole round of flushes
 
-Servers used only 4 to 5 cores even in runs without sustained refusals, at 200,000 to 260,000 rows/s. The limit was not identified.
+A server refused writes while its oldest unflushed record was twice `maxLogBytes` old. When a load starts, all ranges have
+equally old records, so a server that reached the limit admitted nothing until it had flushed nearly all of them. The limit
+now rises from 1.25 to 2 times `maxLogBytes` as overdue ranges are flushed, so each flush admits some writes. The bound on
+recovery is unchanged.
+
+| Default memory, 14 s measured, with `OVERLOADED` | Fixed limit | Rising limit |
+|---|---|---|
+| Longest stall | 6.6 s | 3.0 s |
+| Latency p99, maximum | 6.5, 10.3 s | 4.1, 7.4 s |
+| Rows/s: mean, slowest second | 339,000, 112,000 | 479,000, 324,000 |
+| Server cores | 6.8 | 8.6 |
+
+The machine's other load varied between these runs, so the gain in rows/s is uncertain.
+
+### What remains
+
+Flushes are the limit, and why they lag while cores are idle is not known. Clients compete at random for an overloaded
+server, and their rows for the slowest server can fill most of their buffers.
 
 ## False refusals
 
@@ -43,7 +61,7 @@ Two runs with default memory got 8,222 and 31,247 `NOT_APPLIED` errors from live
 | One prompt reply from any server made every server that was 400 ms late unhealthy. | The wait must also be 8 times the mean latency of healthy servers. |
 | An unhealthy server recovered only with a reply within 2 s, however slow the others were. | That limit also follows the mean latency. |
 
-The two runs with 384 MiB, both with these changes, had no error. `bulkLoadThatStartsWhileARequestIsLateSeesNoError` had 1,487
+The five later runs, all with these changes, had no error. `bulkLoadThatStartsWhileARequestIsLateSeesNoError` had 1,487
 failures before them. The cost: for 10 s after healthy servers block a writer, a slow server is capped after 2 s or more, not 400 ms.
 
 ## One synchronous writer

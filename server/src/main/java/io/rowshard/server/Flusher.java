@@ -44,6 +44,9 @@ final class Flusher {
   /** The log offset up to which growth has been paid for with flushes. */
   private long pacedLogOffset;
 
+  /** The number of overdue ranges at the last {@link #poll}. */
+  private int overdueCount;
+
   private boolean polling;
 
   Flusher(ServerContext context, GroupCommitter groups, ReplicatedLog log) {
@@ -90,7 +93,29 @@ final class Flusher {
   boolean isServerBehind() {
     ServerConfig config = context.config();
     return context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
-        || getUnflushedLogBytes() >= 2 * config.maxLogBytes();
+        || getUnflushedLogBytes()
+            >= computeLogLimitBytes(config.maxLogBytes(), overdueCount, dirtyRanges.size());
+  }
+
+  /**
+   * Returns the unflushed log size at which writes wait. It rises to twice {@code maxLogBytes} as
+   * overdue ranges are flushed, so each flush admits some writes. A fixed limit would refuse all
+   * writes until the last of many equally old ranges is flushed.
+   */
+  static long computeLogLimitBytes(long maxLogBytes, int overdueCount, int dirtyCount) {
+    long hardLimitBytes = 2 * maxLogBytes;
+    long marginBytes = hardLimitBytes - computeOverdueBytes(maxLogBytes);
+    return hardLimitBytes
+        - marginBytes * overdueCount / Math.max(1, Math.max(overdueCount, dirtyCount));
+  }
+
+  private static long computeOverdueBytes(long maxLogBytes) {
+    return maxLogBytes * 5 / 4;
+  }
+
+  private boolean isOverdue(Range range) {
+    return groups.getLogBytes() - range.getLogPosition().getMemtableLogOffset()
+        >= computeOverdueBytes(context.config().maxLogBytes());
   }
 
   /** Returns how far the log has grown since the oldest record in an active memtable. */
@@ -117,6 +142,7 @@ final class Flusher {
     for (Range range = selectRange(); range != null; range = selectRange()) {
       startFlush(range);
     }
+    overdueCount = (int) dirtyRanges.stream().takeWhile(this::isOverdue).count();
     polling = false;
   }
 
@@ -150,7 +176,7 @@ final class Flusher {
           Math.max(pacedLogOffset + shareBytes, logBytes - MAX_CONCURRENT_FLUSHES * shareBytes);
       return true;
     }
-    return logBytes - position.getMemtableLogOffset() >= config.maxLogBytes() * 5 / 4
+    return isOverdue(oldest)
         || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes() * 3 / 4
         || position.getMemtableFirstLsn() <= log.getRequiredFlushLsn();
   }
