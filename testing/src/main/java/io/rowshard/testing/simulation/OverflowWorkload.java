@@ -63,17 +63,26 @@ final class OverflowWorkload {
         .thenAccept(status -> write.status = status);
   }
 
-  /** Reads the row and verifies it. The future holds false if the read failed. */
+  /**
+   * Reads the row and verifies it. The future holds false if the read must be repeated: it failed,
+   * or a write was saved during it and so may rightly be missing.
+   */
   CompletableFuture<Boolean> verifyRow(ClientCore client) {
+    long savedCount = countSavedWrites();
     return client
         .get(TABLE, ROW_KEY)
         .handle(
             (row, failure) -> {
-              if (failure == null) {
+              boolean conclusive = failure == null && countSavedWrites() == savedCount;
+              if (conclusive) {
                 verifyCells(row.orElseGet(() -> new Row(ROW_KEY, new byte[0][], new byte[0][])));
               }
-              return failure == null;
+              return conclusive;
             });
+  }
+
+  private long countSavedWrites() {
+    return writes.stream().filter(write -> write.status == WriteStatus.SAVED).count();
   }
 
   private void verifyCells(Row row) {
