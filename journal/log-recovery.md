@@ -42,3 +42,27 @@ the length that it reported.
 2. Treating it as no answer was safe, but the cluster simulation found that one empty, one damaged and one
    intact restarted replica then blocked recovery forever.
 3. It now counts as an answer without a file, like an empty disk.
+
+## Recovery delays the survivors' own ranges
+
+After a SIGKILL on six servers, the other ranges' p99 is 0.5-1.1 s, against a target of 100 ms. The survivors' garbage
+collection logs showed pauses of 45-168 ms that evacuated only 20 MB. A recovery doubles the heap in use, and on these VMs the
+first touch of a page is very slow.
+
+One run each on a busy machine, without and with `-XX:+AlwaysPreTouch`:
+
+| | Without | With |
+|---|---|---|
+| Longest pause during the recovery | 168 ms | 31 ms |
+| Reading the log | 1.1-2.0 s | 0.8-1.0 s |
+| Longest stall of the dead server's ranges | 4.0 s | 2.4 s |
+
+The second run was disturbed by other load, and its other ranges did no better, so the option is not a default yet. It needs
+alternating runs on a quiet machine. It also delays start-up.
+
+## Memory
+
+A server that restarted with a full log ran out of heap in recovery. A limit of 64 ranges at a time did not fix it, because a few
+ranges can hold the whole log. A server now estimates its share of the closed log, and recovers at most 0.35 of a log at once.
+The log is also limited to a sixth of the memory setting. The reproduction, `KILL_CLUSTER_WITH_FULL_LOGS` at 256 MiB, had
+failed three times of three, and then passed its one run.
