@@ -76,3 +76,10 @@ filled a 62 GB heap during the loss of a rack and was stopped. Its later phases 
 
 The phase that kills the coordinator shows rows of about 3 s. They belong to the rack loss before it: without that phase,
 the slowest row at 30 servers takes 214 ms.
+
+## 100,000 seeds
+
+The first run of seeds 100,001 to 200,000 had one failure. Seed 167641 reported a saved increment that its row lacked. The check
+was wrong: the read began at 7.004 s and the increment was acknowledged at 7.440 s, 24 µs before the read returned. The check now
+repeats such a read, and all 100,000 seeds passed. An independent review of that change found that it skipped the first read's
+other assertions, and that the expected sum could wrap together with the counter. Both were then tightened.

@@ -11,7 +11,9 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Moves one counter up and down at the edge of overflow. Whether an increment is rejected thus
@@ -68,38 +70,43 @@ final class OverflowWorkload {
    * or a write was saved during it and so may rightly be missing.
    */
   CompletableFuture<Boolean> verifyRow(ClientCore client) {
-    long savedCount = countSavedWrites();
+    Set<Write> savedBeforeRead = getSavedWrites();
     return client
         .get(TABLE, ROW_KEY)
         .handle(
             (row, failure) -> {
-              boolean conclusive = failure == null && countSavedWrites() == savedCount;
-              if (conclusive) {
-                verifyCells(row.orElseGet(() -> new Row(ROW_KEY, new byte[0][], new byte[0][])));
+              if (failure == null) {
+                verifyCells(
+                    row.orElseGet(() -> new Row(ROW_KEY, new byte[0][], new byte[0][])),
+                    savedBeforeRead);
               }
-              return conclusive;
+              return failure == null && getSavedWrites().equals(savedBeforeRead);
             });
   }
 
-  private long countSavedWrites() {
-    return writes.stream().filter(write -> write.status == WriteStatus.SAVED).count();
+  private Set<Write> getSavedWrites() {
+    return writes.stream()
+        .filter(write -> write.status == WriteStatus.SAVED)
+        .collect(Collectors.toSet());
   }
 
-  private void verifyCells(Row row) {
-    long expectedValue = 0;
+  private void verifyCells(Row row, Set<Write> savedBeforeRead) {
+    long unitCount = 0;
     for (int index = 0; index < writes.size(); index++) {
       Write write = writes.get(index);
       long appliedCount = getLong(row, getColumn(index));
       verify(
-          (appliedCount == 0 && write.status != WriteStatus.SAVED)
+          (appliedCount == 0 && !savedBeforeRead.contains(write))
               || (appliedCount == 1 && write.status != WriteStatus.NOT_APPLIED),
           "increment %s of table %s is %s, but was applied %s times",
           index,
           TABLE,
           write.status,
           appliedCount);
-      expectedValue += appliedCount * write.delta;
+      unitCount += appliedCount * Long.signum(write.delta);
     }
+    verify(unitCount >= -2 && unitCount <= 1, "table %s overflowed to %s * 2^62", TABLE, unitCount);
+    long expectedValue = unitCount << 62;
     long value = getLong(row, COUNTER);
     verify(value == expectedValue, "table %s has %s, expected %s", TABLE, value, expectedValue);
   }
