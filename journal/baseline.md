@@ -27,3 +27,7 @@ shape had a 30 s ramp, 60 s of warm-up and 20 s measured. No run gave a wrong an
 The fleet shape gained 1.44x, and scans pay about 2 ms for it. Bulk did not gain beyond the baseline's range, but its
 producers are now blocked instead of refused. The baseline's generator counted the drain of a backlog as part of the
 final flush, which matters little at the fleet shape but makes the bulk CPU figures only roughly comparable.
+
+A later series measured `d7c364c`, alternating with HBase but not with the baseline. The fleet shape gave 18,006, 17,689
+and 17,097 rows per server CPU second, 1.46x the baseline's median. Bulk gave 488,906, 541,008 and 357,900 rows/s, at
+59,637, 57,918 and 59,107 rows per server CPU second, with longest stalls of 0.5, 1.3 and 3.4 s; see [bulk-load.md](bulk-load.md).

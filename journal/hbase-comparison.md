@@ -16,9 +16,9 @@ thus see 400 sockets and Rowshard's 4,000.
 
 ## The final flush
 
-HBase's memstores hold most of a short run, so a window without the flush omits real work: 3,847 rows per CPU second
-against 3,288. Adding the whole flush would charge the warm-up's rows to the measured ones. The report adds the measured
-rows' share, and shows both figures. The ratio is 5.3x with it and 4.7x without.
+HBase's memstores hold most of a short run, so a window without the flush omits real work: 3,891 rows per CPU second
+against 3,299. Adding the whole flush would charge the warm-up's rows to the measured ones. The report adds the measured
+rows' share, and shows both figures. The ratio is 5.4x with it and 4.7x without.
 
 The first version counted everything after the end of the load as flush. In an overloaded run that included the drain of a
 backlog, 384 CPU seconds in all, and gave 2,137 against 3,506. The drain now counts with the rows that it saves.
@@ -31,7 +31,7 @@ backlog, 384 CPU seconds in all, and gave 2,137 against 3,506. The drain now cou
 - In the first full trial a RegionServer died during an overload with 20 s of backlog. The script had deleted the logs,
   so the cause is unknown; the 6 s ZooKeeper session is a suspect. Runs without faults now use 60 s, the logs are kept,
   and a run fails if a process dies. None died afterwards.
-- No other setting was varied. HBase used 10.4 of its 12 cores at the fleet shape, so its latency reflects near saturation.
+- No other setting was varied. HBase used 10.3 of its 12 cores at the fleet shape, so its latency reflects near saturation.
 
 ## Not measured
 
