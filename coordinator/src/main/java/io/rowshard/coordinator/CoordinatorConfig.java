@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.auto.value.AutoBuilder;
 import io.rowshard.runtime.Address;
 import java.util.List;
 
@@ -49,98 +50,52 @@ public record CoordinatorConfig(
         "index=%s must be at least 0 and below the coordinator count of %s",
         index,
         coordinators.size());
-    return new Builder(index, coordinators);
+    return new AutoBuilder_CoordinatorConfig_Builder()
+        .index(index)
+        .coordinators(coordinators)
+        .listenHost(coordinators.get(index).host())
+        .evictionEnabled(true)
+        .balancingEnabled(true)
+        .silenceTimeoutNanos(MILLISECONDS.toNanos(1500))
+        .startupGraceNanos(SECONDS.toNanos(10))
+        .slowTimeoutNanos(SECONDS.toNanos(10))
+        .quarantineNanos(SECONDS.toNanos(10))
+        .balanceIntervalNanos(SECONDS.toNanos(2))
+        .commitIntervalNanos(MILLISECONDS.toNanos(20))
+        .adminWaitNanos(SECONDS.toNanos(5));
   }
 
   public Address getAddress() {
     return coordinators.get(index);
   }
 
-  /** Overrides default settings. */
-  public static final class Builder {
-    private final int index;
-    private final List<Address> coordinators;
-    private String listenHost;
-    private boolean evictionEnabled = true;
-    private boolean balancingEnabled = true;
-    private long silenceTimeoutNanos = MILLISECONDS.toNanos(1500);
-    private long startupGraceNanos = SECONDS.toNanos(10);
-    private long slowTimeoutNanos = SECONDS.toNanos(10);
-    private long quarantineNanos = SECONDS.toNanos(10);
-    private long balanceIntervalNanos = SECONDS.toNanos(2);
-    private long commitIntervalNanos = MILLISECONDS.toNanos(20);
-    private long adminWaitNanos = SECONDS.toNanos(5);
+  /** Overrides single settings. */
+  @AutoBuilder
+  public interface Builder {
+    Builder index(int value);
 
-    private Builder(int index, List<Address> coordinators) {
-      this.index = index;
-      this.coordinators = coordinators;
-      this.listenHost = coordinators.get(index).host();
-    }
+    Builder coordinators(List<Address> value);
 
-    public Builder listenHost(String listenHost) {
-      this.listenHost = listenHost;
-      return this;
-    }
+    Builder listenHost(String value);
 
-    public Builder evictionEnabled(boolean evictionEnabled) {
-      this.evictionEnabled = evictionEnabled;
-      return this;
-    }
+    Builder evictionEnabled(boolean value);
 
-    public Builder balancingEnabled(boolean balancingEnabled) {
-      this.balancingEnabled = balancingEnabled;
-      return this;
-    }
+    Builder balancingEnabled(boolean value);
 
-    public Builder silenceTimeoutNanos(long silenceTimeoutNanos) {
-      this.silenceTimeoutNanos = silenceTimeoutNanos;
-      return this;
-    }
+    Builder silenceTimeoutNanos(long value);
 
-    public Builder startupGraceNanos(long startupGraceNanos) {
-      this.startupGraceNanos = startupGraceNanos;
-      return this;
-    }
+    Builder startupGraceNanos(long value);
 
-    public Builder slowTimeoutNanos(long slowTimeoutNanos) {
-      this.slowTimeoutNanos = slowTimeoutNanos;
-      return this;
-    }
+    Builder slowTimeoutNanos(long value);
 
-    public Builder quarantineNanos(long quarantineNanos) {
-      this.quarantineNanos = quarantineNanos;
-      return this;
-    }
+    Builder quarantineNanos(long value);
 
-    public Builder balanceIntervalNanos(long balanceIntervalNanos) {
-      this.balanceIntervalNanos = balanceIntervalNanos;
-      return this;
-    }
+    Builder balanceIntervalNanos(long value);
 
-    public Builder commitIntervalNanos(long commitIntervalNanos) {
-      this.commitIntervalNanos = commitIntervalNanos;
-      return this;
-    }
+    Builder commitIntervalNanos(long value);
 
-    public Builder adminWaitNanos(long adminWaitNanos) {
-      this.adminWaitNanos = adminWaitNanos;
-      return this;
-    }
+    Builder adminWaitNanos(long value);
 
-    public CoordinatorConfig build() {
-      return new CoordinatorConfig(
-          index,
-          coordinators,
-          listenHost,
-          evictionEnabled,
-          balancingEnabled,
-          silenceTimeoutNanos,
-          startupGraceNanos,
-          slowTimeoutNanos,
-          quarantineNanos,
-          balanceIntervalNanos,
-          commitIntervalNanos,
-          adminWaitNanos);
-    }
+    CoordinatorConfig build();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.auto.value.AutoBuilder;
 import io.rowshard.runtime.Disk;
 
 /**
@@ -75,28 +76,28 @@ public record SegmentConfig(
 
   /** Returns a builder that holds the defaults. */
   public static Builder builder() {
-    return new Builder();
+    return new AutoBuilder_SegmentConfig_Builder()
+        .segmentBytes(8 << 20)
+        .minCompressedBytes(Disk.BLOCK_BYTES)
+        .minSpareCount(3)
+        .maxSealedCount(64)
+        .runChunkBytes(1 << 20)
+        .lateLogNanos(MILLISECONDS.toNanos(30))
+        .lateRunNanos(MILLISECONDS.toNanos(200))
+        .hedgeNanos(MILLISECONDS.toNanos(20))
+        .rpcTimeoutNanos(SECONDS.toNanos(5))
+        .avoidNanos(SECONDS.toNanos(10))
+        .quorumWaitNanos(SECONDS.toNanos(1))
+        .reprotectDelayNanos(SECONDS.toNanos(5))
+        .repairDelayNanos(SECONDS.toNanos(60))
+        .checkIntervalNanos(SECONDS.toNanos(30))
+        .scrubBytesPerSecond(2 << 20)
+        .reserveBytes(2L << 30)
+        .recoveryCacheBytes(128 << 20);
   }
 
   public Builder toBuilder() {
-    return builder()
-        .segmentBytes(segmentBytes)
-        .minCompressedBytes(minCompressedBytes)
-        .minSpareCount(minSpareCount)
-        .maxSealedCount(maxSealedCount)
-        .runChunkBytes(runChunkBytes)
-        .lateLogNanos(lateLogNanos)
-        .lateRunNanos(lateRunNanos)
-        .hedgeNanos(hedgeNanos)
-        .rpcTimeoutNanos(rpcTimeoutNanos)
-        .avoidNanos(avoidNanos)
-        .quorumWaitNanos(quorumWaitNanos)
-        .reprotectDelayNanos(reprotectDelayNanos)
-        .repairDelayNanos(repairDelayNanos)
-        .checkIntervalNanos(checkIntervalNanos)
-        .scrubBytesPerSecond(scrubBytesPerSecond)
-        .reserveBytes(reserveBytes)
-        .recoveryCacheBytes(recoveryCacheBytes);
+    return new AutoBuilder_SegmentConfig_Builder(this);
   }
 
   private static void checkPositive(String name, long value) {
@@ -114,131 +115,42 @@ public record SegmentConfig(
   }
 
   /** Overrides single settings. */
-  public static final class Builder {
-    private int segmentBytes = 8 << 20;
-    private int minCompressedBytes = Disk.BLOCK_BYTES;
-    private int minSpareCount = 3;
-    private int maxSealedCount = 64;
-    private int runChunkBytes = 1 << 20;
-    private long lateLogNanos = MILLISECONDS.toNanos(30);
-    private long lateRunNanos = MILLISECONDS.toNanos(200);
-    private long hedgeNanos = MILLISECONDS.toNanos(20);
-    private long rpcTimeoutNanos = SECONDS.toNanos(5);
-    private long avoidNanos = SECONDS.toNanos(10);
-    private long quorumWaitNanos = SECONDS.toNanos(1);
-    private long reprotectDelayNanos = SECONDS.toNanos(5);
-    private long repairDelayNanos = SECONDS.toNanos(60);
-    private long checkIntervalNanos = SECONDS.toNanos(30);
-    private long scrubBytesPerSecond = 2 << 20;
-    private long reserveBytes = 2L << 30;
-    private long recoveryCacheBytes = 128 << 20;
+  @AutoBuilder
+  public interface Builder {
+    Builder segmentBytes(int value);
 
-    private Builder() {}
+    Builder minCompressedBytes(int value);
 
-    public Builder segmentBytes(int value) {
-      segmentBytes = value;
-      return this;
-    }
+    Builder minSpareCount(int value);
 
-    public Builder minCompressedBytes(int value) {
-      minCompressedBytes = value;
-      return this;
-    }
+    Builder maxSealedCount(int value);
 
-    public Builder minSpareCount(int value) {
-      minSpareCount = value;
-      return this;
-    }
+    Builder runChunkBytes(int value);
 
-    public Builder maxSealedCount(int value) {
-      maxSealedCount = value;
-      return this;
-    }
+    Builder lateLogNanos(long value);
 
-    public Builder runChunkBytes(int value) {
-      runChunkBytes = value;
-      return this;
-    }
+    Builder lateRunNanos(long value);
 
-    public Builder lateLogNanos(long value) {
-      lateLogNanos = value;
-      return this;
-    }
+    Builder hedgeNanos(long value);
 
-    public Builder lateRunNanos(long value) {
-      lateRunNanos = value;
-      return this;
-    }
+    Builder rpcTimeoutNanos(long value);
 
-    public Builder hedgeNanos(long value) {
-      hedgeNanos = value;
-      return this;
-    }
+    Builder avoidNanos(long value);
 
-    public Builder rpcTimeoutNanos(long value) {
-      rpcTimeoutNanos = value;
-      return this;
-    }
+    Builder quorumWaitNanos(long value);
 
-    public Builder avoidNanos(long value) {
-      avoidNanos = value;
-      return this;
-    }
+    Builder reprotectDelayNanos(long value);
 
-    public Builder quorumWaitNanos(long value) {
-      quorumWaitNanos = value;
-      return this;
-    }
+    Builder repairDelayNanos(long value);
 
-    public Builder reprotectDelayNanos(long value) {
-      reprotectDelayNanos = value;
-      return this;
-    }
+    Builder checkIntervalNanos(long value);
 
-    public Builder repairDelayNanos(long value) {
-      repairDelayNanos = value;
-      return this;
-    }
+    Builder scrubBytesPerSecond(long value);
 
-    public Builder checkIntervalNanos(long value) {
-      checkIntervalNanos = value;
-      return this;
-    }
+    Builder reserveBytes(long value);
 
-    public Builder scrubBytesPerSecond(long value) {
-      scrubBytesPerSecond = value;
-      return this;
-    }
+    Builder recoveryCacheBytes(long value);
 
-    public Builder reserveBytes(long value) {
-      reserveBytes = value;
-      return this;
-    }
-
-    public Builder recoveryCacheBytes(long value) {
-      recoveryCacheBytes = value;
-      return this;
-    }
-
-    public SegmentConfig build() {
-      return new SegmentConfig(
-          segmentBytes,
-          minCompressedBytes,
-          minSpareCount,
-          maxSealedCount,
-          runChunkBytes,
-          lateLogNanos,
-          lateRunNanos,
-          hedgeNanos,
-          rpcTimeoutNanos,
-          avoidNanos,
-          quorumWaitNanos,
-          reprotectDelayNanos,
-          repairDelayNanos,
-          checkIntervalNanos,
-          scrubBytesPerSecond,
-          reserveBytes,
-          recoveryCacheBytes);
-    }
+    SegmentConfig build();
   }
 }

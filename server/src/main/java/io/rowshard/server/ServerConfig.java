@@ -4,14 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.auto.value.AutoBuilder;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.storage.StorageConfig;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
- * A server's settings. {@link Builder#memoryBytes} sizes every buffer that is not set explicitly.
+ * A server's settings. {@code memoryBytes} sizes every buffer that is not set explicitly.
  *
  * @param listenHost the host that both ports bind to
  * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
@@ -50,7 +51,22 @@ public record ServerConfig(
 
   public static Builder builder(
       Address clientAddress, Address peerAddress, List<Address> coordinators) {
-    return new Builder(clientAddress, peerAddress, coordinators);
+    return new AutoBuilder_ServerConfig_Builder()
+        .clientAddress(clientAddress)
+        .peerAddress(peerAddress)
+        .coordinators(coordinators)
+        .listenHost(clientAddress.host())
+        .machine(peerAddress.host())
+        .rack("")
+        .memoryBytes(1536L << 20)
+        .groupIntervalNanos(MILLISECONDS.toNanos(50))
+        .maxLogBytes(256L << 20)
+        .splitBytes(4L << 30)
+        .splitRowsPerSecond(2_000)
+        .tickNanos(MILLISECONDS.toNanos(250))
+        .commitIntervalNanos(SECONDS.toNanos(1))
+        .garbageScanIntervalNanos(SECONDS.toNanos(60))
+        .segment(SegmentConfig.defaults());
   }
 
   long getMaxMemtableBytes() {
@@ -71,116 +87,52 @@ public record ServerConfig(
     return memoryBytes / 10;
   }
 
-  /** Builds a {@link ServerConfig} from the production defaults. */
-  public static final class Builder {
-    private final Address clientAddress;
-    private final Address peerAddress;
-    private final List<Address> coordinators;
-    private String listenHost;
-    private String machine;
-    private String rack = "";
-    private long memoryBytes = 1536L << 20;
-    private long groupIntervalNanos = MILLISECONDS.toNanos(50);
-    private long maxLogBytes = 256L << 20;
-    private long splitBytes = 4L << 30;
-    private double splitRowsPerSecond = 2_000;
-    private long tickNanos = MILLISECONDS.toNanos(250);
-    private long commitIntervalNanos = SECONDS.toNanos(1);
-    private long garbageScanIntervalNanos = SECONDS.toNanos(60);
-    private SegmentConfig segment = SegmentConfig.defaults();
-    private @Nullable StorageConfig storage;
+  /** Overrides single settings. */
+  @AutoBuilder
+  public abstract static class Builder {
+    abstract Builder clientAddress(Address value);
 
-    private Builder(Address clientAddress, Address peerAddress, List<Address> coordinators) {
-      this.clientAddress = clientAddress;
-      this.peerAddress = peerAddress;
-      this.coordinators = coordinators;
-      listenHost = clientAddress.host();
-      machine = peerAddress.host();
-    }
+    abstract Builder peerAddress(Address value);
 
-    public Builder listenHost(String listenHost) {
-      this.listenHost = listenHost;
-      return this;
-    }
+    abstract Builder coordinators(List<Address> value);
 
-    public Builder machine(String machine) {
-      this.machine = machine;
-      return this;
-    }
+    public abstract Builder listenHost(String value);
 
-    public Builder rack(String rack) {
-      this.rack = rack;
-      return this;
-    }
+    public abstract Builder machine(String value);
 
-    public Builder memoryBytes(long memoryBytes) {
-      this.memoryBytes = memoryBytes;
-      return this;
-    }
+    public abstract Builder rack(String value);
 
-    public Builder groupIntervalNanos(long groupIntervalNanos) {
-      this.groupIntervalNanos = groupIntervalNanos;
-      return this;
-    }
+    public abstract Builder memoryBytes(long value);
 
-    public Builder maxLogBytes(long maxLogBytes) {
-      this.maxLogBytes = maxLogBytes;
-      return this;
-    }
+    public abstract Builder groupIntervalNanos(long value);
 
-    public Builder splitBytes(long splitBytes) {
-      this.splitBytes = splitBytes;
-      return this;
-    }
+    public abstract Builder maxLogBytes(long value);
 
-    public Builder splitRowsPerSecond(double splitRowsPerSecond) {
-      this.splitRowsPerSecond = splitRowsPerSecond;
-      return this;
-    }
+    public abstract Builder splitBytes(long value);
 
-    public Builder tickNanos(long tickNanos) {
-      this.tickNanos = tickNanos;
-      return this;
-    }
+    public abstract Builder splitRowsPerSecond(double value);
 
-    public Builder commitIntervalNanos(long commitIntervalNanos) {
-      this.commitIntervalNanos = commitIntervalNanos;
-      return this;
-    }
+    public abstract Builder tickNanos(long value);
 
-    public Builder garbageScanIntervalNanos(long garbageScanIntervalNanos) {
-      this.garbageScanIntervalNanos = garbageScanIntervalNanos;
-      return this;
-    }
+    public abstract Builder commitIntervalNanos(long value);
 
-    public Builder segment(SegmentConfig segment) {
-      this.segment = segment;
-      return this;
-    }
+    public abstract Builder garbageScanIntervalNanos(long value);
 
-    public Builder storage(StorageConfig storage) {
-      this.storage = storage;
-      return this;
-    }
+    public abstract Builder segment(SegmentConfig value);
 
-    public ServerConfig build() {
-      return new ServerConfig(
-          clientAddress,
-          peerAddress,
-          coordinators,
-          listenHost,
-          machine,
-          rack,
-          memoryBytes,
-          groupIntervalNanos,
-          maxLogBytes,
-          splitBytes,
-          splitRowsPerSecond,
-          tickNanos,
-          commitIntervalNanos,
-          garbageScanIntervalNanos,
-          segment,
-          storage != null ? storage : StorageConfig.forMemory(memoryBytes / 10));
+    public abstract Builder storage(StorageConfig value);
+
+    abstract long memoryBytes();
+
+    abstract Optional<StorageConfig> storage();
+
+    abstract ServerConfig autoBuild();
+
+    public final ServerConfig build() {
+      if (storage().isEmpty()) {
+        storage(StorageConfig.forMemory(memoryBytes() / 10));
+      }
+      return autoBuild();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.auto.value.AutoBuilder;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -68,104 +69,51 @@ public record StorageConfig(
   }
 
   public static Builder builder(long cacheBytes) {
-    return new Builder(cacheBytes);
+    return new AutoBuilder_StorageConfig_Builder()
+        .cacheBytes(cacheBytes)
+        .memtableChunkBytes(16 << 10)
+        .blockBytes(16 << 10)
+        .partitionBytes(16 << 10)
+        .ioBytes(512 << 10)
+        .compactionFanIn(10)
+        .minRunBytes(64 << 10)
+        .maxRunCount(30)
+        .compactionConcurrency(2)
+        .compactionBytesPerSecond(64 << 20)
+        .repairBytesPerSecond(128 << 20)
+        .maintenanceIntervalNanos(TimeUnit.SECONDS.toNanos(2))
+        .flushRetryNanos(TimeUnit.MILLISECONDS.toNanos(20));
   }
 
-  /** Overrides the production defaults. */
-  public static final class Builder {
-    private final long cacheBytes;
-    private int memtableChunkBytes = 16 << 10;
-    private int blockBytes = 16 << 10;
-    private int partitionBytes = 16 << 10;
-    private int ioBytes = 512 << 10;
-    private int compactionFanIn = 10;
-    private long minRunBytes = 64 << 10;
-    private int maxRunCount = 30;
-    private int compactionConcurrency = 2;
-    private long compactionBytesPerSecond = 64 << 20;
-    private long repairBytesPerSecond = 128 << 20;
-    private long maintenanceIntervalNanos = TimeUnit.SECONDS.toNanos(2);
-    private long flushRetryNanos = TimeUnit.MILLISECONDS.toNanos(20);
+  /** Overrides single settings. */
+  @AutoBuilder
+  public interface Builder {
+    Builder cacheBytes(long value);
 
-    private Builder(long cacheBytes) {
-      this.cacheBytes = cacheBytes;
-    }
+    Builder memtableChunkBytes(int value);
 
-    public Builder memtableChunkBytes(int value) {
-      memtableChunkBytes = value;
-      return this;
-    }
+    Builder blockBytes(int value);
 
-    public Builder blockBytes(int value) {
-      blockBytes = value;
-      return this;
-    }
+    Builder partitionBytes(int value);
 
-    public Builder partitionBytes(int value) {
-      partitionBytes = value;
-      return this;
-    }
+    Builder ioBytes(int value);
 
-    public Builder ioBytes(int value) {
-      ioBytes = value;
-      return this;
-    }
+    Builder compactionFanIn(int value);
 
-    public Builder compactionFanIn(int value) {
-      compactionFanIn = value;
-      return this;
-    }
+    Builder minRunBytes(long value);
 
-    public Builder minRunBytes(long value) {
-      minRunBytes = value;
-      return this;
-    }
+    Builder maxRunCount(int value);
 
-    public Builder maxRunCount(int value) {
-      maxRunCount = value;
-      return this;
-    }
+    Builder compactionConcurrency(int value);
 
-    public Builder compactionConcurrency(int value) {
-      compactionConcurrency = value;
-      return this;
-    }
+    Builder compactionBytesPerSecond(long value);
 
-    public Builder compactionBytesPerSecond(long value) {
-      compactionBytesPerSecond = value;
-      return this;
-    }
+    Builder repairBytesPerSecond(long value);
 
-    public Builder repairBytesPerSecond(long value) {
-      repairBytesPerSecond = value;
-      return this;
-    }
+    Builder maintenanceIntervalNanos(long value);
 
-    public Builder maintenanceIntervalNanos(long value) {
-      maintenanceIntervalNanos = value;
-      return this;
-    }
+    Builder flushRetryNanos(long value);
 
-    public Builder flushRetryNanos(long value) {
-      flushRetryNanos = value;
-      return this;
-    }
-
-    public StorageConfig build() {
-      return new StorageConfig(
-          cacheBytes,
-          memtableChunkBytes,
-          blockBytes,
-          partitionBytes,
-          ioBytes,
-          compactionFanIn,
-          minRunBytes,
-          maxRunCount,
-          compactionConcurrency,
-          compactionBytesPerSecond,
-          repairBytesPerSecond,
-          maintenanceIntervalNanos,
-          flushRetryNanos);
-    }
+    StorageConfig build();
   }
 }

@@ -3,6 +3,8 @@ package io.rowshard.client.internal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.auto.value.AutoBuilder;
+
 /**
  * Sizes and timeouts that users need not set, and that a simulation may shrink.
  *
@@ -32,120 +34,50 @@ public record ClientTuning(
     int maxUnknownWrites,
     int maxScanPageBytes) {
   public static ClientTuning defaults() {
-    return new ClientTuning(
-        512 << 10,
-        4 << 20,
-        4,
-        8 << 20,
-        MILLISECONDS.toNanos(400),
-        SECONDS.toNanos(2),
-        SECONDS.toNanos(3),
-        SECONDS.toNanos(4),
-        MILLISECONDS.toNanos(200),
-        1 << 20,
-        4 << 20);
+    return new AutoBuilder_ClientTuning_Builder()
+        .batchBytes(512 << 10)
+        .maxRequestBytes(4 << 20)
+        .maxInFlightRequests(4)
+        .maxInFlightBytes(8 << 20)
+        .lateNanos(MILLISECONDS.toNanos(400))
+        .unhealthyNanos(SECONDS.toNanos(2))
+        .requestTimeoutNanos(SECONDS.toNanos(3))
+        .longPollNanos(SECONDS.toNanos(4))
+        .tableGraceNanos(MILLISECONDS.toNanos(200))
+        .maxUnknownWrites(1 << 20)
+        .maxScanPageBytes(4 << 20)
+        .build();
   }
 
   public Builder toBuilder() {
-    return new Builder(this);
+    return new AutoBuilder_ClientTuning_Builder(this);
   }
 
-  /** Overrides single values. */
-  public static final class Builder {
-    private int batchBytes;
-    private int maxRequestBytes;
-    private int maxInFlightRequests;
-    private long maxInFlightBytes;
-    private long lateNanos;
-    private long unhealthyNanos;
-    private long requestTimeoutNanos;
-    private long longPollNanos;
-    private long tableGraceNanos;
-    private int maxUnknownWrites;
-    private int maxScanPageBytes;
+  /** Overrides single settings. */
+  @AutoBuilder
+  public interface Builder {
+    Builder batchBytes(int value);
 
-    private Builder(ClientTuning base) {
-      batchBytes = base.batchBytes;
-      maxRequestBytes = base.maxRequestBytes;
-      maxInFlightRequests = base.maxInFlightRequests;
-      maxInFlightBytes = base.maxInFlightBytes;
-      lateNanos = base.lateNanos;
-      unhealthyNanos = base.unhealthyNanos;
-      requestTimeoutNanos = base.requestTimeoutNanos;
-      longPollNanos = base.longPollNanos;
-      tableGraceNanos = base.tableGraceNanos;
-      maxUnknownWrites = base.maxUnknownWrites;
-      maxScanPageBytes = base.maxScanPageBytes;
-    }
+    Builder maxRequestBytes(int value);
 
-    public Builder batchBytes(int value) {
-      batchBytes = value;
-      return this;
-    }
+    Builder maxInFlightRequests(int value);
 
-    public Builder maxRequestBytes(int value) {
-      maxRequestBytes = value;
-      return this;
-    }
+    Builder maxInFlightBytes(long value);
 
-    public Builder maxInFlightRequests(int value) {
-      maxInFlightRequests = value;
-      return this;
-    }
+    Builder lateNanos(long value);
 
-    public Builder maxInFlightBytes(long value) {
-      maxInFlightBytes = value;
-      return this;
-    }
+    Builder unhealthyNanos(long value);
 
-    public Builder lateNanos(long value) {
-      lateNanos = value;
-      return this;
-    }
+    Builder requestTimeoutNanos(long value);
 
-    public Builder unhealthyNanos(long value) {
-      unhealthyNanos = value;
-      return this;
-    }
+    Builder longPollNanos(long value);
 
-    public Builder requestTimeoutNanos(long value) {
-      requestTimeoutNanos = value;
-      return this;
-    }
+    Builder tableGraceNanos(long value);
 
-    public Builder longPollNanos(long value) {
-      longPollNanos = value;
-      return this;
-    }
+    Builder maxUnknownWrites(int value);
 
-    public Builder tableGraceNanos(long value) {
-      tableGraceNanos = value;
-      return this;
-    }
+    Builder maxScanPageBytes(int value);
 
-    public Builder maxUnknownWrites(int value) {
-      maxUnknownWrites = value;
-      return this;
-    }
-
-    public Builder maxScanPageBytes(int value) {
-      maxScanPageBytes = value;
-      return this;
-    }
-
-    public ClientTuning build() {
-      return new ClientTuning(
-          batchBytes,
-          maxRequestBytes,
-          maxInFlightRequests,
-          maxInFlightBytes,
-          lateNanos,
-          unhealthyNanos,
-          requestTimeoutNanos,
-          longPollNanos,
-          tableGraceNanos,
-          maxUnknownWrites,
-          maxScanPageBytes);
-    }
+    ClientTuning build();
   }
 }
