@@ -18,6 +18,30 @@ and lets `bench verify` run after a restart. A store that loses the table fails 
 The cost: if one load machine dies, the counters cannot be verified. The tests run the benchmark against a store with
 13 combinations of defect, table and mode, and each must be detected.
 
+## Reading back a watched server's puts
+
+The first version read each put back a fixed delay after its outcome, with 512 gets in flight for each process. On 300 servers
+that was one uncached get for each put of the watched server, with up to 61,000 in flight from 120 processes. The server shed its
+ranges, and 6,833 gets timed out and were not repeated.
+
+| Option | Why not, or why |
+|---|---|
+| Read after the load | The volumes hold 120 s of puts, so those of the early faults would have expired. |
+| A rate option | The right value follows from the time to live, the delay and the watch's length, so it is derived. |
+| A quarter of the server's put rate, divided among the processes by client count (chosen) | Needs no coordination. The rate rises only if the last put would be read after 70% of its remaining life. |
+
+Each watch has its own queue, so a backlog for one server delays no other check, and at most one second of its gets is in flight.
+
+## Buffers that one of 300 servers can fill
+
+Eight clients with 256 KiB buffers, in a second `bench` process, never filled them, and that process's final flush disturbed the
+main run. Smaller buffers would not have helped. By Little's law the healthy servers hold 200 ms of a client's rows and the slow
+one holds a 300th of its delay, so the two are equal at a delay of a minute. The keys have to be skewed instead.
+
+A key is a function of the write's ID, so these clients skip IDs until one falls in the watched ranges. Recording the skipped IDs
+would make their histories 150 times as long. They therefore write only puts, under another run ID, and are checked by read-back
+alone. On 6 servers, a 1.2 s pause and a SIGKILL refused 950 of their 7,071 rows for that server and none of the others.
+
 ## Skew
 
 One Zipf distribution over all rows would make the busiest row's rate grow with the fleet. Rows are therefore in groups

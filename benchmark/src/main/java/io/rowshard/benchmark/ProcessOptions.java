@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.benchmark.OptionRanges.requireRange;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.math.IntMath;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.rowshard.benchmark.workload.Slice;
 import io.rowshard.benchmark.workload.Workload;
 import java.lang.management.ManagementFactory;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,12 +87,18 @@ final class ProcessOptions {
     int partCount = requireRange("N of --part", parsePartField(2), 1, clientCount);
     int partIndex = requireRange("I of --part", parsePartField(1), 0, partCount - 1L);
     Slice clients = new Slice(0, clientCount).getPart(partIndex, partCount);
+    Workload.SmallBuffers smallBuffers = workload.smallBuffers();
+    int smallBufferClientCount =
+        smallBuffers == null
+            ? 0
+            : IntMath.divide(smallBuffers.clientCount(), partCount, RoundingMode.CEILING);
     int count =
         requireRange(
             "--processes",
             processCount != null
                 ? processCount
-                : computeProcessCount(clients.getLength(), workload.tables().serverCount()),
+                : computeProcessCount(
+                    clients.getLength() + smallBufferClientCount, workload.tables().serverCount()),
             1,
             clients.getLength());
     requireRange("--wait-timeout", waitTimeoutSeconds, 1, Integer.MAX_VALUE);

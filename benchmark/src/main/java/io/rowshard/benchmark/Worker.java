@@ -12,6 +12,7 @@ import io.rowshard.benchmark.load.ServerMonitor;
 import io.rowshard.benchmark.report.Measurements;
 import io.rowshard.benchmark.report.RunResult;
 import io.rowshard.benchmark.report.ServerUsage;
+import io.rowshard.benchmark.verify.Findings;
 import io.rowshard.benchmark.verify.History;
 import io.rowshard.benchmark.verify.RunLedger;
 import io.rowshard.benchmark.verify.Verifier;
@@ -21,6 +22,7 @@ import io.rowshard.benchmark.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +56,11 @@ final class Worker {
     this.listener = listener;
     workload = task.workload();
     controlClient = backend.connect(ClientSettings.CONTROL);
+    Duration waitTimeout = Duration.ofSeconds(task.waitTimeoutSeconds());
     ledger =
-        new RunLedger(
-            controlClient,
-            workload.tables().prefix(),
-            workload.runId(),
-            Duration.ofSeconds(task.waitTimeoutSeconds()));
-    verifiers = Verifiers.create(workload, task.clientSlice(), controlClient);
+        new RunLedger(controlClient, workload.tables().prefix(), workload.runId(), waitTimeout);
+    verifiers =
+        Verifiers.create(workload, task.clientSlice(), controlClient, new Findings(), waitTimeout);
   }
 
   RunResult run() {
@@ -72,6 +72,8 @@ final class Worker {
         new LoadGenerator(workload, task.clientSlice(), backend, verifiers, listener);
     listener.onStatus("connecting clients");
     generator.connectClients();
+    SmallBufferLoad smallBuffers =
+        SmallBufferLoad.connect(task, backend, controlClient, verifiers.findings(), listener);
     long startEpochMillis = awaitStartEpochMillis();
     listener.onStatus("load starts at " + Instant.ofEpochMilli(startEpochMillis));
 
@@ -81,13 +83,21 @@ final class Worker {
       monitor.start();
     }
     verifiers.delayedPuts().start();
+    CompletableFuture<Measurements> smallBufferRun =
+        smallBuffers == null
+            ? CompletableFuture.completedFuture(new Measurements())
+            : smallBuffers.start(clock);
     Measurements measurements = generator.run(clock);
+    Measurements smallBufferMeasurements = smallBufferRun.join();
 
     // A later failure must not discard the measurements.
     History history = exchangeHistories();
     ServerUsage usage = finishMeasurement(monitor);
     listener.onStatus("verifying");
     verifiers.delayedPuts().finish();
+    if (smallBuffers != null) {
+      smallBuffers.finishVerification();
+    }
     Workload.VerifyMode mode = workload.checks().mode();
     if (history != null && mode != Workload.VerifyMode.NONE) {
       new Verifier(workload, controlClient, history, verifiers.findings())
@@ -99,6 +109,7 @@ final class Worker {
         startEpochMillis,
         List.of(task.clientSlice()),
         measurements,
+        smallBufferMeasurements,
         usage,
         verifiers.findings().toVerification());
   }

@@ -60,6 +60,19 @@ final class WorkloadOptions {
   private long bufferBytes = 32 << 20;
 
   @Option(
+      names = "--small-buffer-clients",
+      paramLabel = "N",
+      description =
+          "Additional clients in the whole run, reported separately. Each writes 500 puts/s, half of them to the server of the current --watch. Default: ${DEFAULT-VALUE}.")
+  private int smallBufferClientCount;
+
+  @Option(
+      names = "--small-buffer-bytes",
+      paramLabel = "N",
+      description = "Buffer of each of those clients. Default: ${DEFAULT-VALUE}.")
+  private long smallBufferBytes = 256 << 10;
+
+  @Option(
       names = "--delivery-timeout",
       paramLabel = "SECONDS",
       description = "From a write to its outcome. Default: ${DEFAULT-VALUE}.")
@@ -163,7 +176,7 @@ final class WorkloadOptions {
   @Option(
       names = "--verify-delay",
       paramLabel = "SECONDS",
-      description = "Age at which a sampled put is read back. Default: ${DEFAULT-VALUE}.")
+      description = "Lowest age at which a sampled put is read back. Default: ${DEFAULT-VALUE}.")
   private int verifyDelaySeconds = 20;
 
   @Option(
@@ -218,7 +231,16 @@ final class WorkloadOptions {
         rows,
         client,
         phases,
-        toChecks(tables, phases));
+        toChecks(tables, phases),
+        toSmallBuffers());
+  }
+
+  private Workload.@Nullable SmallBuffers toSmallBuffers() {
+    return requireRange("--small-buffer-clients", smallBufferClientCount, 0, 1_000) == 0
+        ? null
+        : new Workload.SmallBuffers(
+            smallBufferClientCount,
+            requireRange("--small-buffer-bytes", smallBufferBytes, 1_024, Integer.MAX_VALUE));
   }
 
   private Workload.Traffic toTraffic(int serverCount) {
@@ -255,7 +277,8 @@ final class WorkloadOptions {
         requireRange(
             "--append-rows", requireNonNullElse(appendRowCount, sharedRowCount), 1, 100_000_000),
         sequentialKeys,
-        idempotencyKeys);
+        idempotencyKeys,
+        /* watchedFraction= */ 0);
   }
 
   private Workload.Checks toChecks(Tables tables, Phases phases) {

@@ -122,6 +122,34 @@ final class BenchCommandTest {
   }
 
   @Test
+  void repeatsAFailedReadBack() throws IOException {
+    Summary summary =
+        runToSummary(
+            new InMemoryStore(Behavior.FAILING_GETS, ""),
+            "--clients 3 --rate 3000 --ramp 0 --warm-up 0 --duration 1 --increment-percent 0 --append-percent 0 --verify sampled --sample-fraction 1 --watch "
+                + InMemoryStore.FIRST_SERVER);
+    assertThat(summary.verification().putCount()).isPositive().isEqualTo(summary.savedCount());
+  }
+
+  @Test
+  void directsSmallBufferClientsToTheWatchedServerAndReportsThemSeparately() throws IOException {
+    Summary summary =
+        runToSummary(
+            new InMemoryStore(Behavior.FIRST_SERVER_REFUSES, ""),
+            "--clients 3 --rate 100 --ramp 0 --warm-up 0 --duration 2 --small-buffer-clients 4 --watch "
+                + InMemoryStore.FIRST_SERVER
+                + "@0-1");
+    Summary.WatchSummary watch = summary.watches().get(0);
+    // The server owns half of the keys, and half of the rows are directed to it.
+    assertThat(watch.smallBuffersWatched().errorCount())
+        .isGreaterThan(2 * watch.smallBuffersOthers().latency().count());
+    assertThat(watch.smallBuffersOthers().errorCount()).isZero();
+    assertThat(summary.savedCount() + summary.writeErrorCount()).isLessThan(300);
+    assertThat(summary.verification().putCount())
+        .isGreaterThan(watch.smallBuffersWatched().errorCount());
+  }
+
+  @Test
   void mergesPartsThatShareCounters() throws IOException {
     InMemoryStore store = new InMemoryStore(Behavior.CORRECT, "");
     assertThat(execute(store, "create").exitCode()).isZero();

@@ -35,6 +35,8 @@ final class InMemoryStore implements Backend, BackendClient {
     HONEST_FAILURES,
     /** Every write to the first server is refused. */
     FIRST_SERVER_REFUSES,
+    /** One in 50 gets of the table of puts fails. */
+    FAILING_GETS,
     LOST_WRITE,
     DOUBLED_WRITE,
     APPLIED_BUT_REFUSED,
@@ -65,6 +67,7 @@ final class InMemoryStore implements Backend, BackendClient {
   private final String affectedTableSuffix;
   private long writeCount;
   private long affectedCount;
+  private long getCount;
 
   InMemoryStore(Behavior behavior, String affectedTableSuffix) {
     this.behavior = behavior;
@@ -182,6 +185,9 @@ final class InMemoryStore implements Backend, BackendClient {
 
   @Override
   public synchronized CompletableFuture<Optional<StoredRow>> get(String table, byte[] key) {
+    if (behavior == Behavior.FAILING_GETS && table.endsWith("_telemetry") && ++getCount % 50 == 0) {
+      return CompletableFuture.failedFuture(new IllegalStateException("injected"));
+    }
     return CompletableFuture.completedFuture(Optional.ofNullable(tables.get(table).get(key)));
   }
 
@@ -225,7 +231,8 @@ final class InMemoryStore implements Backend, BackendClient {
           return mutation.apply(cells, affected);
         };
     switch (affected ? behavior : Behavior.CORRECT) {
-      case CORRECT, CORRUPT_VALUE, REORDERED_APPEND -> callback.onSaved(apply.getAsLong());
+      case CORRECT, FAILING_GETS, CORRUPT_VALUE, REORDERED_APPEND ->
+          callback.onSaved(apply.getAsLong());
       case FIRST_SERVER_REFUSES -> fail(callback, Outcome.NOT_APPLIED, Outcome.NOT_APPLIED);
       case LOST_WRITE -> {
         MapRow previous = tables.get(table).get(key);

@@ -117,7 +117,14 @@ final class WorkloadTest {
     Verification verification = new Findings().toVerification();
     RunResult result =
         new RunResult(
-            "test", workload, 0, List.of(new Slice(63, 126)), measurements, null, verification);
+            "test",
+            workload,
+            0,
+            List.of(new Slice(63, 126)),
+            measurements,
+            new Measurements(),
+            null,
+            verification);
     assertThat(Json.format(Report.from(result)).length()).isLessThan(200_000);
   }
 

@@ -116,8 +116,8 @@ public final class LoadGenerator {
 
   private int getDriverCount() {
     Workload.Traffic traffic = workload.traffic();
-    if (traffic.rowsPerSecond() == 0) {
-      return clients.length;
+    if (traffic.rowsPerSecond() == 0 || traffic.watchedFraction() > 0) {
+      return clients.length; // A client that blocks for backpressure must not delay another.
     }
     double rate = traffic.rowsPerSecond() * clients.length / traffic.clientCount();
     return Math.min(clients.length, (int) Math.ceil(rate / ROWS_PER_SECOND_PER_DRIVER));

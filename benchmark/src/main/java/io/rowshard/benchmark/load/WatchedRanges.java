@@ -17,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /** Maps a write to its group: 0, or 1 plus the index of the watch that selects it. Thread-safe. */
 final class WatchedRanges {
@@ -62,6 +63,15 @@ final class WatchedRanges {
       ownedPositions.set(watchIndex, owned);
     }
     return !owned.isEmpty();
+  }
+
+  /** Returns whether a watch selects any put in {@code second}. */
+  boolean selectsPuts(int second) {
+    return IntStream.range(0, watches.size())
+        .anyMatch(
+            index ->
+                watches.get(index).containsSecond(second)
+                    && ownedPositions.get(index).containsKey(WriteKind.PUT));
   }
 
   int getGroup(WriteKind kind, long position, int second) {

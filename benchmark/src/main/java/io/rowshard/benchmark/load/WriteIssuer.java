@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class WriteIssuer {
 
   private static final int MAX_UNRESOLVED_COUNT = 1_000_000;
 
+  /** Bounds the search for a key of a watched server that owns very little of the table. */
+  private static final int MAX_SKIPPED_IDS = 10_000;
+
   private record UnresolvedWrite(long writeId, WriteFailure failure) {}
 
   private final RunClock clock;
@@ -40,6 +44,7 @@ final class WriteIssuer {
   private final RowContents contents;
   private final int runId;
   private final boolean sampling;
+  private final double watchedFraction;
   private final List<String> tableNames;
   private final LongAdder issuedCount = new LongAdder();
   private final BlockingQueue<UnresolvedWrite> unresolved =
@@ -60,6 +65,7 @@ final class WriteIssuer {
     writes = new Writes(workload);
     contents = new RowContents(workload);
     runId = workload.runId();
+    watchedFraction = workload.traffic().watchedFraction();
     sampling = workload.checks().mode() == Workload.VerifyMode.SAMPLED;
     tableNames = Stream.of(WriteKind.values()).map(workload.tables()::getName).toList();
   }
@@ -68,7 +74,7 @@ final class WriteIssuer {
   @SuppressWarnings("EnumOrdinal")
   void issueWrite(
       BackendClient client, int clientIndex, long scheduledNanos, @Nullable Semaphore completion) {
-    long writeId = verifiers.history().startWrite(clientIndex);
+    long writeId = startWrite(clientIndex, clock.toSecond(scheduledNanos));
     PendingWrite write = new PendingWrite(writeId, scheduledNanos, completion);
     String table = tableNames.get(write.kind.ordinal());
     byte[] key = RowKeys.encodeKey(write.position, runId, write.rowId);
@@ -93,6 +99,27 @@ final class WriteIssuer {
               writes.getIdempotencyKey(writeId),
               write);
     }
+  }
+
+  /**
+   * Returns the ID of the client's next write. The ID determines the key, so a put is directed to a
+   * watched server by skipping IDs. The history of such a client cannot be replayed.
+   */
+  private long startWrite(int clientIndex, int second) {
+    long writeId = verifiers.history().startWrite(clientIndex);
+    if (watchedFraction > 0
+        && ThreadLocalRandom.current().nextDouble() < watchedFraction
+        && watchedRanges.selectsPuts(second)) {
+      for (int count = 0; count < MAX_SKIPPED_IDS && !isWatchedPut(writeId, second); count++) {
+        writeId = verifiers.history().startWrite(clientIndex);
+      }
+    }
+    return writeId;
+  }
+
+  private boolean isWatchedPut(long writeId, int second) {
+    return watchedRanges.getGroup(WriteKind.PUT, writes.getPosition(WriteKind.PUT, writeId), second)
+        != 0;
   }
 
   long getPendingCount() {
@@ -165,7 +192,7 @@ final class WriteIssuer {
         if (sampling && (group != 0 || writes.isSampled(writeId))) {
           verifiers
               .delayedPuts()
-              .enqueue(new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
+              .enqueue(group, new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
         }
       }
       recorder.recordWrite(kind, position, group, scheduledNanos, nowNanos, cause);

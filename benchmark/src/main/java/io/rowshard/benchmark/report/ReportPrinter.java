@@ -6,6 +6,7 @@ import io.rowshard.benchmark.workload.Watch;
 import io.rowshard.benchmark.workload.Workload;
 import java.io.PrintWriter;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Prints results as text. */
 public final class ReportPrinter {
@@ -60,6 +61,11 @@ public final class ReportPrinter {
     if (summary.server() != null) {
       printServer(summary.server());
     }
+    printGroup("small buffers", summary.smallBuffers());
+    result
+        .smallBufferMeasurements()
+        .getErrorMessages()
+        .forEach(message -> printLine("", "%s", message));
     summary.watches().forEach(this::printWatch);
     printVerification(summary.verification());
   }
@@ -120,9 +126,14 @@ public final class ReportPrinter {
             : String.format(Locale.ROOT, ", at most %.1f%% on one node", share * 100));
     printGroup("  its ranges", summary.watched());
     printGroup("  other ranges", summary.others());
+    printGroup("  small buffers, its", summary.smallBuffersWatched());
+    printGroup("  small buffers, other", summary.smallBuffersOthers());
   }
 
-  private void printGroup(String label, Summary.Group group) {
+  private void printGroup(String label, Summary.@Nullable Group group) {
+    if (group == null) {
+      return;
+    }
     printLine(
         label,
         "longest stall %,.0f ms, p99 %,.1f ms, max %,.0f ms, %,d saved, %,d errors",

@@ -1,6 +1,7 @@
 package io.rowshard.benchmark.report;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.rowshard.benchmark.workload.Slice;
 import io.rowshard.benchmark.workload.Workload;
@@ -20,8 +21,14 @@ public record RunResult(
     long startEpochMillis,
     List<Slice> clientSlices,
     Measurements measurements,
+    Measurements smallBufferMeasurements,
     @Nullable ServerUsage serverUsage,
     Verification verification) {
+
+  public RunResult {
+    // Absent from the files of older versions.
+    smallBufferMeasurements = requireNonNullElseGet(smallBufferMeasurements, Measurements::new);
+  }
 
   public long getClientCount() {
     return clientSlices.stream().mapToLong(Slice::getLength).sum();
@@ -35,6 +42,7 @@ public record RunResult(
   public static RunResult merge(List<RunResult> results) {
     RunResult first = results.get(0);
     Measurements measurements = new Measurements();
+    Measurements smallBufferMeasurements = new Measurements();
     List<Slice> slices = new ArrayList<>();
     ServerUsage usage = null;
     for (RunResult result : results) {
@@ -44,6 +52,7 @@ public record RunResult(
           first.workload,
           result.workload);
       measurements.add(result.measurements);
+      smallBufferMeasurements.add(result.smallBufferMeasurements);
       slices.addAll(result.clientSlices);
       usage = result.serverUsage != null ? result.serverUsage : usage;
     }
@@ -62,6 +71,7 @@ public record RunResult(
         first.startEpochMillis,
         slices,
         measurements,
+        smallBufferMeasurements,
         usage,
         verification);
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * run. Write latencies are beyond the linger.
  *
  * @param server null unless the result covers every process of the run
+ * @param smallBuffers the writes of the small-buffer clients in the measured seconds outside all
+ *     watches; null if the run has no such client
  */
 public record Summary(
     double rowsPerSecond,
@@ -31,6 +33,7 @@ public record Summary(
     double clientAllocatedBytesPerRow,
     @Nullable Server server,
     List<WatchSummary> watches,
+    @Nullable Group smallBuffers,
     Verification verification) {
 
   public record Latency(
@@ -85,6 +88,8 @@ public record Summary(
       Watch watch,
       Group watched,
       Group others,
+      @Nullable Group smallBuffersWatched,
+      @Nullable Group smallBuffersOthers,
       double locationRequestsPerClient,
       @Nullable Double busiestLocationShare) {}
 
@@ -116,7 +121,22 @@ public record Summary(
         IntStream.range(0, result.workload().checks().watches().size())
             .mapToObj(index -> summarizeWatch(result, index))
             .toList(),
+        hasSmallBuffers(result) ? summarizeSmallBuffers(result) : null,
         result.verification());
+  }
+
+  private static boolean hasSmallBuffers(RunResult result) {
+    return result.workload().smallBuffers() != null;
+  }
+
+  private static Group summarizeSmallBuffers(RunResult result) {
+    Phases phases = result.workload().phases();
+    List<Watch> watches = result.workload().checks().watches();
+    WriteStatistics sum = new WriteStatistics();
+    IntStream.range(phases.getMeasurementStartSecond(), phases.getEndSecond())
+        .filter(second -> watches.stream().noneMatch(watch -> watch.containsSecond(second)))
+        .forEach(second -> sum.add(result.smallBufferMeasurements().sumWrites(second, second + 1)));
+    return Group.from(sum);
   }
 
   private static Server summarizeServers(
@@ -154,17 +174,23 @@ public record Summary(
   private static WatchSummary summarizeWatch(RunResult result, int index) {
     Watch watch = result.workload().checks().watches().get(index);
     Measurements measurements = result.measurements();
+    Measurements smallBuffers = result.smallBufferMeasurements();
     ServerUsage usage = result.serverUsage();
-    int fromSecond = watch.fromSecond();
-    int toSecond = watch.toSecond();
     return new WatchSummary(
         watch,
-        Group.from(measurements.sumWrites(index + 1, index + 2, fromSecond, toSecond)),
-        Group.from(measurements.sumWrites(0, 1, fromSecond, toSecond)),
+        summarizeGroup(measurements, index + 1, watch),
+        summarizeGroup(measurements, 0, watch),
+        hasSmallBuffers(result) ? summarizeGroup(smallBuffers, index + 1, watch) : null,
+        hasSmallBuffers(result) ? summarizeGroup(smallBuffers, 0, watch) : null,
         divide(
-            measurements.sumCounters(fromSecond, toSecond).locationRequestCount(),
+            measurements.sumCounters(watch.fromSecond(), watch.toSecond()).locationRequestCount(),
             result.getClientCount()),
         usage == null ? null : usage.busiestLocationShares().get(index));
+  }
+
+  private static Group summarizeGroup(Measurements measurements, int group, Watch watch) {
+    return Group.from(
+        measurements.sumWrites(group, group + 1, watch.fromSecond(), watch.toSecond()));
   }
 
   /** Returns the quotient, or zero if {@code divisor} is zero. */

@@ -3,6 +3,7 @@ package io.rowshard.benchmark.workload;
 import io.rowshard.benchmark.backend.ClientSettings;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that determines a run. All processes of a run have equal workloads.
@@ -18,13 +19,19 @@ public record Workload(
     Rows rows,
     ClientSettings client,
     Phases phases,
-    Checks checks) {
+    Checks checks,
+    @Nullable SmallBuffers smallBuffers) {
+
+  /** Additional clients, reported separately, whose buffers a slow server can fill. */
+  public record SmallBuffers(int clientCount, long bufferBytes) {}
 
   /**
    * Who writes what, and how often.
    *
    * @param rowsPerSecond summed over all clients; zero selects a closed loop
    * @param synchronous in a closed loop, whether a client waits for each write's outcome
+   * @param watchedFraction the share of writes that are directed to a watched server during its
+   *     watch
    */
   public record Traffic(
       int clientCount,
@@ -37,7 +44,25 @@ public record Workload(
       int counterCount,
       int appendRowCount,
       boolean sequentialKeys,
-      boolean idempotencyKeys) {}
+      boolean idempotencyKeys,
+      double watchedFraction) {
+    /** Returns an open loop of puts, without reads. */
+    public static Traffic ofPuts(int clientCount, double rowsPerSecond, double watchedFraction) {
+      return new Traffic(
+          clientCount,
+          rowsPerSecond,
+          /* synchronous= */ false,
+          /* incrementFraction= */ 0,
+          /* appendFraction= */ 0,
+          /* getsPerWrite= */ 0,
+          /* scansPerWrite= */ 0,
+          /* counterCount= */ 1,
+          /* appendRowCount= */ 1,
+          /* sequentialKeys= */ false,
+          /* idempotencyKeys= */ false,
+          watchedFraction);
+    }
+  }
 
   /**
    * The contents of writes.

@@ -24,6 +24,7 @@ final class RecorderTest {
               null,
               new ClientSettings(200, 30, 1),
               new Phases(0, 0, 10),
+              null,
               null),
           new RunClock(0));
 
