@@ -7,18 +7,29 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's files, with the syncs that it omits. It does not sync its first snapshot, without
  * which it refuses to load the log; nor its periodic ones, on whose strength it purges logs; nor
  * any file's name.
+ *
+ * <p>The first failure of the log is final. ZooKeeper would repeat a failed sync and acknowledge
+ * its transactions, although Linux reports a lost write only once.
  */
 final class DurableSnapLog extends FileTxnSnapLog {
-  DurableSnapLog(Path directory) throws IOException {
+  private final Consumer<IOException> failureHandler;
+  private volatile @Nullable IOException failure;
+
+  /** {@code failureHandler} receives the log's first failure, on a thread of ZooKeeper. */
+  DurableSnapLog(Path directory, Consumer<IOException> failureHandler) throws IOException {
     super(directory.toFile(), directory.toFile());
+    this.failureHandler = failureHandler;
     syncDirectory(directory.toFile());
     repairNewestLog();
   }
@@ -33,9 +44,24 @@ final class DurableSnapLog extends FileTxnSnapLog {
   }
 
   @Override
+  public boolean append(Request request) throws IOException {
+    checkUsable();
+    try {
+      return super.append(request);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  @Override
   public void commit() throws IOException {
-    super.commit();
-    syncDirectory(getSnapDir());
+    checkUsable();
+    try {
+      super.commit();
+      syncDirectory(getSnapDir());
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
   }
 
   /** A new log must not reach the disk before the end of the previous one. */
@@ -55,6 +81,20 @@ final class DurableSnapLog extends FileTxnSnapLog {
       throw new UncheckedIOException("cannot sync the truncated log in " + getDataLogDir(), e);
     }
     return truncated;
+  }
+
+  private void checkUsable() throws IOException {
+    IOException firstFailure = failure;
+    if (firstFailure != null) {
+      throw new IOException("the log has failed earlier", firstFailure);
+    }
+  }
+
+  private IOException recordFailure(IOException cause) {
+    IOException described = new IOException("cannot write the log in " + getDataLogDir(), cause);
+    failure = described;
+    failureHandler.accept(described);
+    return described;
   }
 
   private void repairNewestLog() throws IOException {

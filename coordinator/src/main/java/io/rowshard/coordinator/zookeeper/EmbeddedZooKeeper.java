@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -142,8 +143,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   }
 
   /** Reads the database in {@code directory}, which is created if it is absent. */
-  void loadDatabase(Path directory) throws IOException {
-    peer.setTxnFactory(new DurableSnapLog(directory));
+  void loadDatabase(Path directory, Consumer<IOException> logFailureHandler) throws IOException {
+    peer.setTxnFactory(new DurableSnapLog(directory, logFailureHandler));
     ZKDatabase database =
         new ZKDatabase(peer.getTxnFactory()) {
           /** Starting the peer calls this again, and must not replay the log a second time. */

@@ -4,9 +4,6 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Maps;
-import com.google.common.io.ByteArrayDataInput;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.coordinator.MetadataStore.Write;
@@ -38,7 +35,6 @@ final class ZooKeeperSession {
   private static final String STAGED_MARKER = ROOT + "/staged-committed";
   private static final byte[] NO_DATA = {};
   private static final int ANY_VERSION = -1;
-  private static final int DELETION_LENGTH = -1;
 
   /** An upper bound on the encoding of an operation's type, path and access list. */
   private static final int OPERATION_OVERHEAD_BYTES = 128;
@@ -114,7 +110,8 @@ final class ZooKeeperSession {
       return executeVersioned(toOperations(writes));
     }
     for (int index = 0; index < chunks.size(); index++) {
-      executeTransaction(List.of(createNode(STAGED + "/" + index, encodeChunk(chunks.get(index)))));
+      executeTransaction(
+          List.of(createNode(STAGED + "/" + index, StagedChunk.encode(chunks.get(index)))));
     }
     long version = executeVersioned(List.of(createNode(STAGED_MARKER, NO_DATA)));
     applyStagedChunks();
@@ -125,7 +122,8 @@ final class ZooKeeperSession {
     // The keys of a batch are distinct, so the order of its chunks does not matter.
     for (String chunkName : database.getChildren(STAGED, null, null)) {
       String path = STAGED + "/" + chunkName;
-      List<Op> operations = toOperations(decodeChunk(database.getData(path, new Stat(), null)));
+      List<Op> operations =
+          toOperations(StagedChunk.decode(database.getData(path, new Stat(), null)));
       operations.add(Op.delete(path, ANY_VERSION));
       executeTransaction(operations);
     }
@@ -183,38 +181,5 @@ final class ZooKeeperSession {
     }
     chunks.add(writes.subList(startIndex, writes.size()));
     return chunks;
-  }
-
-  private static byte[] encodeChunk(List<Write> writes) {
-    ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    output.writeInt(writes.size());
-    for (Write write : writes) {
-      output.writeUTF(write.key());
-      ByteString value = write.value();
-      if (value == null) {
-        output.writeInt(DELETION_LENGTH);
-      } else {
-        output.writeInt(value.size());
-        output.write(value.toByteArray());
-      }
-    }
-    return output.toByteArray();
-  }
-
-  private static List<Write> decodeChunk(byte[] chunk) {
-    ByteArrayDataInput input = ByteStreams.newDataInput(chunk);
-    List<Write> writes = new ArrayList<>();
-    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
-      String key = input.readUTF();
-      int length = input.readInt();
-      if (length == DELETION_LENGTH) {
-        writes.add(new Write(key, null));
-      } else {
-        byte[] value = new byte[length];
-        input.readFully(value);
-        writes.add(new Write(key, UnsafeByteOperations.unsafeWrap(value)));
-      }
-    }
-    return writes;
   }
 }

@@ -63,7 +63,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       throws IOException {
     EmbeddedZooKeeper.configureLibrary(credentials);
     ZooKeeperStore store = new ZooKeeperStore(config, credentials != null, loop, network);
-    store.zooKeeper.loadDatabase(directory);
+    store.zooKeeper.loadDatabase(directory, store::onLogFailure);
     List<Address> servers = store.listKnownServers();
     store.zooKeeper.start(directory);
     loop.execute(() -> store.survey.start(servers, () -> store.closed || store.peer.isVerified()));
@@ -95,6 +95,12 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   /** Returns whether this member belongs to a quorum that has a leader. Thread-safe. */
   boolean isInQuorum() {
     return peer.isInQuorum();
+  }
+
+  private void onLogFailure(IOException failure) {
+    if (!closed) { // Closing interrupts ZooKeeper's thread, which fails a sync in progress.
+      loop.abort(failure);
+    }
   }
 
   private void onPeerStateChanged() {
