@@ -19,7 +19,7 @@ public final class Limits {
   /** The limit on a client's request. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
-  /** The largest row that a get or scan returns. */
+  /** The largest row in one response. A larger one is read as {@link RowPart}s. */
   public static final int MAX_ROW_BYTES = 48 << 20;
 
   /** The longest delivery timeout, which bounds how long a server remembers a session. */

@@ -14,6 +14,7 @@ import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetMetricsRequest;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.PingResponse;
@@ -32,6 +33,9 @@ import io.rowshard.runtime.PeerIdentity.Role;
 public final class Methods {
   /** Room for two row keys. */
   private static final int MAX_READ_REQUEST_BYTES = 4 * Limits.MAX_ROW_KEY_BYTES;
+
+  /** Room for a cursor that lists every run of a manifest. */
+  private static final int MAX_ROW_PART_REQUEST_BYTES = 256 << 10;
 
   /** Room for the names of thousands of tables. */
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
@@ -56,6 +60,16 @@ public final class Methods {
           Codec.of(ScanRequest.parser()),
           Codec.RAW,
           MAX_READ_REQUEST_BYTES);
+
+  /** The response is a {@link RowPart}. */
+  public static final Method<GetRowPartRequest, ByteBuf> GET_ROW_PART =
+      new Method<>(
+          9,
+          "GetRowPart",
+          Role.CLIENT,
+          Codec.of(GetRowPartRequest.parser()),
+          Codec.RAW,
+          MAX_ROW_PART_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
       new Method<>(

@@ -2,15 +2,16 @@ package io.rowshard.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.storage.RangeStore;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,24 @@ final class ReadProcessor {
   }
 
   void handleGet(GetRequest request, Responder<ByteBuf> responder) {
+    readRow(request, responder, RangeStore::get);
+  }
+
+  void handleGetRowPart(GetRowPartRequest request, Responder<ByteBuf> responder) {
+    byte[] cursor = request.getCursor().toByteArray();
+    readRow(request.getRow(), responder, (store, key) -> store.getRowPart(key, cursor));
+  }
+
+  private void readRow(
+      GetRequest request,
+      Responder<ByteBuf> responder,
+      BiFunction<RangeStore, byte[], CompletableFuture<ByteBuf>> read) {
     byte[] key = request.getRowKey().toByteArray();
     Range range = admitRead(request.getRangeId(), request.getEpoch(), key, responder);
     if (range != null) {
       long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-      new Read(responder, GET_COST_BYTES, range.getStore().get(key)).holdResponse(range, rowMask);
+      new Read(responder, GET_COST_BYTES, read.apply(range.getStore(), key))
+          .holdResponse(range, rowMask);
     }
   }
 
@@ -136,11 +150,7 @@ final class ReadProcessor {
     }
 
     private void sendResponse(ByteBuf body) {
-      if (body.readableBytes() > Limits.MAX_ROW_BYTES + MAX_PAGE_BYTES) {
-        responder.fail(
-            Code.INVALID_ARGUMENT,
-            MutationView.describeExcess("row", body.readableBytes(), Limits.MAX_ROW_BYTES));
-      } else if (!context.responses().trySend(responder, body, body.readableBytes())) {
+      if (!context.responses().trySend(responder, body, body.readableBytes())) {
         responder.fail(Code.UNAVAILABLE, OVERLOAD_MESSAGE);
       }
     }
@@ -157,9 +167,9 @@ final class ReadProcessor {
               },
               failure -> {
                 reservedBytes -= costBytes;
-                boolean permanent = RpcException.getCode(failure) == Code.INVALID_ARGUMENT;
+                Code code = RpcException.getCode(failure);
                 responder.fail(
-                    permanent ? Code.INVALID_ARGUMENT : Code.UNAVAILABLE,
+                    code == Code.ROW_TOO_LARGE ? code : Code.UNAVAILABLE,
                     "the read failed: " + failure.getMessage());
               });
     }

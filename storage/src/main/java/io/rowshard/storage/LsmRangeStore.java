@@ -98,6 +98,11 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<ByteBuf> getRowPart(byte[] rowKey, byte[] cursor) {
+    return readIfOpen(() -> RowPartReader.readPart(state, rowKey, cursor));
+  }
+
+  @Override
   public CompletableFuture<ByteBuf> scan(
       byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
     return readIfOpen(() -> PageScan.start(state, startKey, endKey, rowLimit, byteLimit));

@@ -23,7 +23,6 @@ import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -56,9 +55,9 @@ final class PageScan {
   private final ByteBuilder lastRowKey = new ByteBuilder();
   private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
 
-  /** Entry keys: where the request ends, and where the memtables' copies end. */
+  // Entry keys: where the request starts and ends, and where the memtables' copies end.
+  private final byte[] requestStart;
   private final byte[] requestEnd;
-
   private final byte[] snapshotEnd;
 
   private int rowCount;
@@ -93,6 +92,7 @@ final class PageScan {
     this.byteLimit = byteLimit;
     loop = state.engine.loop();
     limiter = state.engine.reads();
+    requestStart = start;
     requestEnd = end;
     Cutoffs cutoffs = state.clock.readCutoffs();
     cutoffMillis = cutoffs.rowMillis();
@@ -187,19 +187,13 @@ final class PageScan {
     try {
       return addRows();
     } catch (RpcException oversizedRow) {
-      if (rowCount == 0) {
-        throw describeOversizedRow(oversizedRow);
+      if (cursor.getKey().compare(requestStart) == 0) {
+        throw oversizedRow;
       }
-      endPageAfterLastRow(); // The rows before it stay readable.
+      byte[] rowKey = cursor.getKey().toByteArray();
+      endPage(isLess(rowKey, snapshotEnd) ? rowKey : snapshotEnd);
       return true;
     }
-  }
-
-  /** Names the cursor's row, so that the user can delete it or resume the scan after it. */
-  private RpcException describeOversizedRow(RpcException cause) {
-    String rowKey =
-        HexFormat.of().formatHex(EntryKey.sliceRowKey(cursor.getKey(), rowKeyView).toByteArray());
-    return new RpcException(cause.getCode(), cause.getMessage() + "; its key in hex is " + rowKey);
   }
 
   private boolean addRows() throws IOException {
@@ -219,12 +213,8 @@ final class PageScan {
       }
       addRow();
     }
-    endPageAfterLastRow();
-    return true;
-  }
-
-  private void endPageAfterLastRow() {
     endPage(Namespace.ROW.getLowerBound(lastRowKey.appendByte(0).toByteArray()));
+    return true;
   }
 
   /** Adds the cursor's row if it is live. */

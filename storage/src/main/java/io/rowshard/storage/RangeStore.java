@@ -51,13 +51,23 @@ public interface RangeStore {
 
   /**
    * Returns the row's cell block as it is during this call, or an empty buffer. Later mutations are
-   * never included. The caller releases the buffer.
+   * never included. The caller releases the buffer. Fails with {@code ROW_TOO_LARGE} if the row
+   * needs {@link #getRowPart}.
    */
   CompletableFuture<ByteBuf> get(byte[] rowKey);
 
   /**
+   * Returns the {@link io.rowshard.protocol.RowPart} that {@code cursor} names. If it names none,
+   * the result is the first part of the row as it is during this call. The caller releases the
+   * buffer.
+   */
+  CompletableFuture<ByteBuf> getRowPart(byte[] rowKey, byte[] cursor);
+
+  /**
    * Returns a {@link io.rowshard.protocol.ScanPage} of {@code [startKey, endKey)}, cut at the
-   * range's end, as it is during this call. The caller releases the buffer.
+   * range's end, as it is during this call. The caller releases the buffer. The page ends before a
+   * row that needs {@link #getRowPart}, and fails with {@code ROW_TOO_LARGE} if that row's key is
+   * {@code startKey}.
    */
   CompletableFuture<ByteBuf> scan(byte[] startKey, byte[] endKey, int rowLimit, int byteLimit);
 

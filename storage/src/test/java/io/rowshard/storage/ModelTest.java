@@ -192,6 +192,14 @@ class ModelTest {
       String rowKey = generateRowKey();
       Map<String, String> cells = expected.get(rowKey, getNowMillis());
       checkLater(fixture.getAsync(rowKey), actual -> assertThat(actual).isEqualTo(cells));
+      // A compaction or a crash may come between two parts.
+      fixture.process.observe(
+          fixture.getInPartsAsync(rowKey),
+          actual -> assertThat(actual).isEqualTo(cells),
+          failure ->
+              assertThat(failure)
+                  .hasMessageMatching(
+                      "injected failure|the read started again|range \\d+ is closed"));
     }
 
     private void startScan() {

@@ -5,14 +5,18 @@ import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.increment;
 import static io.rowshard.storage.TestMutation.put;
+import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.Limits;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -68,7 +72,7 @@ class RangeStoreTest {
   }
 
   @Test
-  void failsReadsOfOversizedRowAndAllowsItsDeletion() {
+  void endsPageAtOversizedRowAndReadsItInParts() {
     fixture.apply(put("a", "c", "small"));
     for (int index = 0; index < 5; index++) {
       fixture.apply(put("b", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
@@ -76,9 +80,41 @@ class RangeStoreTest {
     assertThatThrownBy(() -> fixture.get("b")).hasMessageContaining("exceeds the limit");
     StoreFixture.Page page = fixture.simulation.await(fixture.scanAsync("", "", 10, 1 << 20));
     assertThat(page.rows()).containsOnlyKeys("a");
+    assertThat(page.resumeKey()).isEqualTo("b");
     assertThatThrownBy(fixture::scanAll).hasMessageContaining("exceeds the limit");
-    fixture.apply(deleteRow("b"));
-    assertThat(fixture.scanAll()).containsOnlyKeys("a");
+    assertThatThrownBy(() -> fixture.simulation.await(fixture.getInPartsAsync("b")))
+        .hasMessageContaining("await their flush");
+
+    fixture.flush();
+    Map<String, String> cells = fixture.simulation.await(fixture.getInPartsAsync("b"));
+    assertThat(cells.keySet()).containsExactly("c0", "c1", "c2", "c3", "c4");
+    assertThat(cells.values().stream().map(String::length)).containsOnly(Limits.MAX_CELL_BYTES);
+  }
+
+  @Test
+  void startsRowAgainIfCursorIsMalformedOrItsRunIsGone() {
+    fixture.apply(put("row", "c", "old"));
+    fixture.flush();
+    ByteBuf first = fixture.simulation.await(fixture.store.getRowPart(toBytes("row"), new byte[0]));
+    byte[] cursor = ByteBufUtil.getBytes(first.readSlice(first.skipBytes(1).readInt()));
+    first.release();
+    assertThat(isAnsweredWithFirstPart(cursor)).isFalse();
+    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length - 1))).isTrue();
+    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length + 8))).isTrue();
+
+    for (int index = 0; index < 9; index++) {
+      fixture.apply(put("row", "c", "new"));
+      fixture.flush();
+    }
+    fixture.compact();
+    assertThat(isAnsweredWithFirstPart(cursor)).isTrue();
+  }
+
+  private boolean isAnsweredWithFirstPart(byte[] cursor) {
+    ByteBuf part = fixture.simulation.await(fixture.store.getRowPart(toBytes("row"), cursor));
+    boolean isFirst = part.readBoolean();
+    part.release();
+    return isFirst;
   }
 
   @Test
@@ -103,6 +139,7 @@ class RangeStoreTest {
     }
     fixture.simulation.runUntil(() -> fixture.getCount("compaction.failures") > 0);
     assertThat(fixture.get("small")).isEqualTo(Map.of("c", "v9"));
+    assertThat(fixture.simulation.await(fixture.getInPartsAsync("wide")).keySet()).hasSize(10);
 
     fixture.apply(deleteRow("wide"));
     fixture.flush();
@@ -226,7 +263,7 @@ class RangeStoreTest {
   }
 
   @Test
-  void incrementsRowThatIsTooLargeToRead() {
+  void incrementsOversizedRow() {
     fixture.apply(increment("wide", "n", 5));
     for (int index = 0; index < 6; index++) {
       fixture.apply(put("wide", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
@@ -239,7 +276,8 @@ class RangeStoreTest {
             .toList();
     assertThat(results.stream().map(fixture.simulation::await).map(RangeStoreTest::getValue))
         .containsExactlyInAnyOrder(6L, 7L, 1L);
-    assertThatThrownBy(fixture::scanAll).hasMessageContaining("its key in hex is 77696465");
+    assertThat(fixture.simulation.await(fixture.getInPartsAsync("wide")).get("n"))
+        .isEqualTo(encodeLong(7));
   }
 
   @Test

@@ -8,9 +8,11 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.RowPart;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
@@ -19,6 +21,7 @@ import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.RangeStore.Result;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class StoreFixture {
   record Page(NavigableMap<String, Map<String, String>> rows, String resumeKey) {}
+
+  private static final String DELETED_VALUE = "<deleted>";
 
   final Simulation simulation;
   final SimulatedProcess process;
@@ -137,6 +142,44 @@ final class StoreFixture {
 
   Map<String, String> get(String rowKey) {
     return simulation.await(getAsync(rowKey));
+  }
+
+  /** Fails if the read had to start again, because it is then no snapshot of this call. */
+  CompletableFuture<Map<String, String>> getInPartsAsync(String rowKey) {
+    return addParts(store, toBytes(rowKey), new byte[0], new TreeMap<>());
+  }
+
+  private static CompletableFuture<Map<String, String>> addParts(
+      RangeStore store, byte[] rowKey, byte[] cursor, Map<String, String> cells) {
+    return store
+        .getRowPart(rowKey, cursor)
+        .thenCompose(
+            part -> {
+              boolean isRestart = part.readBoolean() && cursor.length > 0;
+              byte[] nextCursor = ByteBufUtil.getBytes(part.readSlice(part.readInt()));
+              addCells(part, cells);
+              part.release();
+              if (isRestart) {
+                return CompletableFuture.failedFuture(new IOException("the read started again"));
+              }
+              if (nextCursor.length > 0) {
+                return addParts(store, rowKey, nextCursor, cells);
+              }
+              cells.values().removeIf(DELETED_VALUE::equals);
+              return CompletableFuture.completedFuture(cells);
+            });
+  }
+
+  private static void addCells(ByteBuf part, Map<String, String> cells) {
+    while (part.isReadable()) {
+      int nameLength = part.readUnsignedShort();
+      int valueLength = part.readInt();
+      cells.putIfAbsent(
+          part.readString(nameLength, ISO_8859_1),
+          valueLength == RowPart.DELETED
+              ? DELETED_VALUE
+              : part.readString(valueLength, ISO_8859_1));
+    }
   }
 
   CompletableFuture<Page> scanAsync(String startKey, String endKey, int rowLimit, int byteLimit) {

@@ -20,6 +20,7 @@ import com.google.auto.value.AutoBuilder;
  * @param tableGraceNanos how long a new table may take to reach every server's map
  * @param maxUnknownWrites the writes of unknown status that stay resolvable
  * @param maxScanPageBytes the size at which a scan page ends
+ * @param maxRowBytes the memory at which a row that is read in parts fails
  */
 public record ClientTuning(
     int batchBytes,
@@ -32,7 +33,8 @@ public record ClientTuning(
     long longPollNanos,
     long tableGraceNanos,
     int maxUnknownWrites,
-    int maxScanPageBytes) {
+    int maxScanPageBytes,
+    long maxRowBytes) {
   public static ClientTuning defaults() {
     return new AutoBuilder_ClientTuning_Builder()
         .batchBytes(512 << 10)
@@ -46,6 +48,7 @@ public record ClientTuning(
         .tableGraceNanos(MILLISECONDS.toNanos(200))
         .maxUnknownWrites(1 << 20)
         .maxScanPageBytes(4 << 20)
+        .maxRowBytes(Runtime.getRuntime().maxMemory() / 2)
         .build();
   }
 
@@ -77,6 +80,8 @@ public record ClientTuning(
     Builder maxUnknownWrites(int value);
 
     Builder maxScanPageBytes(int value);
+
+    Builder maxRowBytes(long value);
 
     ClientTuning build();
   }

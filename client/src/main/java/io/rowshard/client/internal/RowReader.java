@@ -2,12 +2,14 @@ package io.rowshard.client.internal;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowPage;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -15,10 +17,12 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Gets and scan pages. Each goes to the owner of one range, and follows the range if it moves. */
 final class RowReader {
@@ -38,20 +42,75 @@ final class RowReader {
   }
 
   CompletableFuture<Optional<Row>> get(String table, byte[] key, long deadlineNanos) {
-    return read(
-        "get",
-        table,
-        key,
-        deadlineNanos,
-        (operation, channel, routes, index) -> {
-          GetRequest request =
-              GetRequest.newBuilder()
-                  .setRangeId(routes.getRangeId(index))
-                  .setEpoch(routes.getEpoch(index))
-                  .setRowKey(ByteString.copyFrom(key))
-                  .build();
-          call(operation, channel, Methods.GET, request, cells -> decodeRow(key, cells));
-        });
+    CompletableFuture<Optional<Row>> row =
+        read(
+            "get",
+            table,
+            key,
+            deadlineNanos,
+            (operation, channel, routes, index) ->
+                call(
+                    operation,
+                    channel,
+                    Methods.GET,
+                    createGetRequest(routes, index, key),
+                    cells -> decodeRow(key, cells)));
+    return replaceIfTooLarge(row, () -> getInParts(table, key, deadlineNanos));
+  }
+
+  private static GetRequest createGetRequest(TableRoutes routes, int index, byte[] key) {
+    return GetRequest.newBuilder()
+        .setRangeId(routes.getRangeId(index))
+        .setEpoch(routes.getEpoch(index))
+        .setRowKey(ByteString.copyFrom(key))
+        .build();
+  }
+
+  private static <T> CompletableFuture<T> replaceIfTooLarge(
+      CompletableFuture<T> read, Supplier<CompletableFuture<T>> replacement) {
+    return read.exceptionallyCompose(
+        failure ->
+            failure.getCause() instanceof RpcException cause
+                    && cause.getCode() == Code.ROW_TOO_LARGE
+                ? replacement.get()
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Optional<Row>> getInParts(
+      String table, byte[] key, long deadlineNanos) {
+    return getParts(table, key, deadlineNanos, new RowAssembler(), ByteString.EMPTY);
+  }
+
+  /** Adds the parts from {@code cursor} on to {@code assembler}, and returns its row. */
+  private CompletableFuture<Optional<Row>> getParts(
+      String table, byte[] key, long deadlineNanos, RowAssembler assembler, ByteString cursor) {
+    CompletableFuture<ByteString> nextCursor =
+        read(
+            "get",
+            table,
+            key,
+            deadlineNanos,
+            (operation, channel, routes, index) -> {
+              long maxRowBytes = context.tuning().maxRowBytes();
+              if (assembler.getMemoryBytes() > maxRowBytes) {
+                operation.fail(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "the row needs more than %d bytes, which is half of this JVM's heap; raise -Xmx"
+                        .formatted(maxRowBytes));
+                return;
+              }
+              GetRowPartRequest request =
+                  GetRowPartRequest.newBuilder()
+                      .setRow(createGetRequest(routes, index, key))
+                      .setCursor(cursor)
+                      .build();
+              call(operation, channel, Methods.GET_ROW_PART, request, assembler::addPart);
+            });
+    return nextCursor.thenCompose(
+        next ->
+            next.isEmpty()
+                ? CompletableFuture.completedFuture(assembler.buildRow(key))
+                : getParts(table, key, deadlineNanos, assembler, next));
   }
 
   CompletableFuture<RowPage> scanPage(
@@ -61,33 +120,44 @@ final class RowReader {
       int rowLimit,
       int byteLimit,
       long deadlineNanos) {
-    return read(
-        "scan",
-        table,
-        startKey,
-        deadlineNanos,
-        (operation, channel, routes, index) -> {
-          if (!Keys.isInRange(startKey, startKey, endKey)) {
-            operation.complete(new RowPage(List.of(), null));
-            return;
-          }
-          byte[] rangeEndKey = routes.getEndKey(index);
-          ScanRequest request =
-              ScanRequest.newBuilder()
-                  .setRangeId(routes.getRangeId(index))
-                  .setEpoch(routes.getEpoch(index))
-                  .setStartKey(ByteString.copyFrom(startKey))
-                  .setEndKey(ByteString.copyFrom(endKey))
-                  .setRowLimit(rowLimit)
-                  .setByteLimit(Math.min(byteLimit, context.tuning().maxScanPageBytes()))
-                  .build();
-          call(
-              operation,
-              channel,
-              Methods.SCAN,
-              request,
-              body -> decodePage(body, rangeEndKey, endKey));
-        });
+    CompletableFuture<RowPage> page =
+        read(
+            "scan",
+            table,
+            startKey,
+            deadlineNanos,
+            (operation, channel, routes, index) -> {
+              if (!Keys.isInRange(startKey, startKey, endKey)) {
+                operation.complete(new RowPage(List.of(), null));
+                return;
+              }
+              byte[] rangeEndKey = routes.getEndKey(index);
+              ScanRequest request =
+                  ScanRequest.newBuilder()
+                      .setRangeId(routes.getRangeId(index))
+                      .setEpoch(routes.getEpoch(index))
+                      .setStartKey(ByteString.copyFrom(startKey))
+                      .setEndKey(ByteString.copyFrom(endKey))
+                      .setRowLimit(rowLimit)
+                      .setByteLimit(Math.min(byteLimit, context.tuning().maxScanPageBytes()))
+                      .build();
+              call(
+                  operation,
+                  channel,
+                  Methods.SCAN,
+                  request,
+                  body -> decodePage(body, rangeEndKey, endKey));
+            });
+    return replaceIfTooLarge(
+        page,
+        () ->
+            getInParts(table, startKey, deadlineNanos)
+                .thenApply(
+                    row ->
+                        createPage(
+                            row.stream().toList(),
+                            Arrays.copyOf(startKey, startKey.length + 1),
+                            endKey)));
   }
 
   private static Optional<Row> decodeRow(byte[] key, ByteBuf cells) {
@@ -99,8 +169,12 @@ final class RowReader {
   private static RowPage decodePage(ByteBuf body, byte[] rangeEndKey, byte[] scanEndKey) {
     RowPage page = ScannedRows.readPage(body);
     byte[] nextKey = page.nextStartKey() == null ? rangeEndKey : page.nextStartKey();
+    return createPage(page.rows(), nextKey, scanEndKey);
+  }
+
+  private static RowPage createPage(List<Row> rows, byte[] nextKey, byte[] scanEndKey) {
     boolean hasMore = nextKey.length > 0 && Keys.isInRange(nextKey, nextKey, scanEndKey);
-    return new RowPage(page.rows(), hasMore ? nextKey : null);
+    return new RowPage(rows, hasMore ? nextKey : null);
   }
 
   private <T> CompletableFuture<T> read(

@@ -34,7 +34,9 @@ public final class RpcException extends IOException {
     /** A checksum does not match. */
     CORRUPT(14),
     /** Any other I/O error on the peer. */
-    IO_ERROR(15);
+    IO_ERROR(15),
+    /** The row at the request's key does not fit in one response, and must be read in parts. */
+    ROW_TOO_LARGE(16);
 
     final int id;
 

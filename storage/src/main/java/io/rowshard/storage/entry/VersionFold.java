@@ -39,7 +39,7 @@ public final class VersionFold {
 
   public static RpcException describeOversizedRow() {
     return new RpcException(
-        RpcException.Code.INVALID_ARGUMENT,
+        RpcException.Code.ROW_TOO_LARGE,
         "the row exceeds the limit of " + Limits.MAX_ROW_BYTES + " bytes");
   }
 

@@ -49,29 +49,17 @@ final class Scenario {
 
   final Simulation simulation = new Simulation(1);
   final SimulatedNetwork network = simulation.getNetwork();
-  final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new SimulatedCluster.Settings(
-              coordinator -> coordinator.balancingEnabled(false),
-              server ->
-                  server
-                      .memoryBytes(8 << 20)
-                      .segment(
-                          SegmentConfig.builder()
-                              .segmentBytes(64 << 10)
-                              .runChunkBytes(16 << 10)
-                              .build())));
+  final SimulatedCluster cluster;
 
   /** The machine of {@link #client}, which faults may cut off. */
-  final SimulatedMachine clientMachine = simulation.addMachine("client");
+  final SimulatedMachine clientMachine;
 
   final ClientCore client;
 
   /** A second client, for commands and for checking the result. */
   final ClientCore observer;
 
-  private final SimulatedProcess observerProcess = simulation.addMachine("observer").startProcess();
+  private final SimulatedProcess observerProcess;
 
   Scenario() {
     this(Collections.nCopies(5, ""));
@@ -79,6 +67,25 @@ final class Scenario {
 
   /** Starts one server for each element of {@code racks}. */
   Scenario(List<String> racks) {
+    this(racks, 8 << 20);
+  }
+
+  Scenario(List<String> racks, long memoryBytes) {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            new SimulatedCluster.Settings(
+                coordinator -> coordinator.balancingEnabled(false),
+                server ->
+                    server
+                        .memoryBytes(memoryBytes)
+                        .segment(
+                            SegmentConfig.builder()
+                                .segmentBytes(64 << 10)
+                                .runChunkBytes(16 << 10)
+                                .build())));
+    clientMachine = simulation.addMachine("client");
+    observerProcess = simulation.addMachine("observer").startProcess();
     racks.forEach(cluster::addServer);
     simulation.runUntil(() -> cluster.getServers().stream().allMatch(cluster::isReady));
     client = createClient(clientMachine.startProcess());

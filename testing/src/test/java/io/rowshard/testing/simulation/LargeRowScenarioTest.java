@@ -1,0 +1,112 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowPage;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A row that puts have grown beyond the limit of one response stays readable. */
+final class LargeRowScenarioTest {
+  private static final int COLUMN_COUNT = 8;
+  private static final int VALUE_BYTES = Limits.MAX_ROW_BYTES / (COLUMN_COUNT - 2);
+
+  private final Scenario scenario = new Scenario(Collections.nCopies(4, ""), 1L << 30);
+
+  /** Leaves the columns 1 to 7, with newer changes in the memtable than in the runs. */
+  @BeforeEach
+  void growRow() {
+    scenario.save(new Delete(TABLE, KEY));
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      scenario.save(new Put(TABLE, KEY).add("c" + column, createValue(column)));
+    }
+    scenario.flushTable();
+    scenario.save(new Delete(TABLE, KEY).add("c0"));
+    scenario.save(new Put(TABLE, KEY).add("c1", createValue(-1)));
+  }
+
+  private static byte[] createValue(int content) {
+    byte[] value = new byte[VALUE_BYTES];
+    Arrays.fill(value, (byte) content);
+    return value;
+  }
+
+  private static void assertGrownRow(Row row) {
+    assertThat(row.getColumns()).hasSize(COLUMN_COUNT - 1);
+    for (int column = 1; column < COLUMN_COUNT; column++) {
+      byte[] expected = createValue(column == 1 ? -1 : column);
+      assertThat(Arrays.mismatch(row.getValue("c" + column), expected)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void getReturnsOneSnapshotDespiteWriteAndCrashBetweenParts() {
+    AtomicInteger partCount = new AtomicInteger();
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            source == scenario.clientMachine
+                    && Scenario.getMethodId(content) == Methods.GET_ROW_PART.id()
+                    && partCount.incrementAndGet() > 2
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+    CompletableFuture<Optional<Row>> get = scenario.client.get(TABLE, KEY);
+    scenario.simulation.runUntil(() -> partCount.get() > 2);
+
+    scenario.simulation.await(scenario.observer.write(new Delete(TABLE, KEY).add("c2").add("c7")));
+    scenario.crashOwner();
+    assertThat(get).isNotDone();
+    scenario.network.setFrameFilter((source, target, content) -> Verdict.DELIVER);
+
+    assertGrownRow(scenario.simulation.await(get).orElseThrow());
+  }
+
+  @Test
+  void scanReturnsRowBetweenItsNeighbors() {
+    scenario.save(new Put(TABLE, toBytes("a")).add("value", toBytes("before")));
+    scenario.save(new Put(TABLE, toBytes("z")).add("value", toBytes("after")));
+
+    List<Row> rows = new ArrayList<>();
+    for (byte[] startKey = {}; startKey != null; ) {
+      RowPage page =
+          scenario.simulation.await(scenario.client.scanPage(TABLE, startKey, new byte[0], 10));
+      rows.addAll(page.rows());
+      startKey = page.nextStartKey();
+    }
+
+    assertThat(rows).extracting(Row::getKey).containsExactly(toBytes("a"), KEY, toBytes("z"));
+    assertGrownRow(rows.get(1));
+  }
+
+  @Test
+  void getFailsBeforeRowExhaustsClientHeap() {
+    ClientCore client =
+        SimulatedCluster.createClient(
+            scenario.simulation.addMachine("small-client").startProcess(),
+            scenario.cluster.getServers(),
+            ClientConfig.builder(),
+            ClientTuning.defaults().toBuilder().maxRowBytes(20_000_000).build());
+
+    assertThatThrownBy(() -> scenario.simulation.await(client.get(TABLE, KEY)))
+        .hasMessageContaining("row=row: the row needs more than 20000000 bytes");
+  }
+}
