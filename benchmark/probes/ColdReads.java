@@ -6,7 +6,10 @@ import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +21,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * SERVERS load ROW_COUNT RANGE_COUNT
- * SERVERS get ROW_COUNT GETS_PER_SECOND SECONDS
+ * SERVERS get ROW_COUNT GETS_PER_SECOND SECONDS [SERVER_INDEX]
  * SERVERS scan ROWS_PER_SCAN SCAN_COUNT
  * </pre>
  */
@@ -36,7 +39,7 @@ public final class ColdReads {
     try (RowshardClient client = RowshardClient.connect(arguments[0])) {
       switch (arguments[1]) {
         case "load" -> loadRows(client, values[0], values[1]);
-        case "get" -> timeGets(client, values[0], values[1], values[2]);
+        case "get" -> timeGets(client, selectKeys(client, values), values[1], values[2]);
         case "scan" -> timeScans(client, values[0], values[1]);
         default -> throw new IllegalArgumentException("unknown command " + arguments[1]);
       }
@@ -87,15 +90,35 @@ public final class ColdReads {
     client.admin().flushTable(TABLE);
   }
 
+  /** Returns random keys for the arguments of "get". With a server index, it owns them all. */
+  private static List<byte[]> selectKeys(RowshardClient client, int[] values) {
+    NavigableMap<byte[], String> owners = new TreeMap<>(Arrays::compareUnsigned);
+    client
+        .admin()
+        .listRanges(TABLE)
+        .forEach(range -> owners.put(range.startKey(), range.serverAddress()));
+    List<String> servers = owners.values().stream().distinct().sorted().toList();
+    return new SplittableRandom()
+        .ints(0, values[0])
+        .mapToObj(ColdReads::createRowKey)
+        .filter(
+            key ->
+                values.length < 4
+                    || owners.floorEntry(key).getValue().equals(servers.get(values[3])))
+        .limit((long) values[1] * (WARM_UP_SECONDS + values[2]))
+        .toList();
+  }
+
   /** Latency runs from a get's scheduled time. Arrivals are a Poisson process. */
-  private static void timeGets(RowshardClient client, int rowCount, int rate, int seconds)
+  private static void timeGets(RowshardClient client, List<byte[]> keys, int rate, int seconds)
       throws InterruptedException {
     long[] latencyNanos = new long[rate * (WARM_UP_SECONDS + seconds)];
     CountDownLatch completions = new CountDownLatch(latencyNanos.length);
     AtomicLong failureCount = new AtomicLong();
     AtomicLong wrongCount = new AtomicLong();
     SplittableRandom random = new SplittableRandom();
-    long dueNanos = System.nanoTime();
+    long firstNanos = System.nanoTime();
+    long dueNanos = firstNanos;
     for (int i = 0; i < latencyNanos.length; i++) {
       dueNanos += (long) (random.nextExponential() * SECONDS.toNanos(1) / rate);
       while (System.nanoTime() < dueNanos) {
@@ -104,7 +127,7 @@ public final class ColdReads {
       int index = i;
       long startNanos = dueNanos;
       client
-          .getAsync(TABLE, createRowKey(random.nextInt(rowCount)))
+          .getAsync(TABLE, keys.get(index))
           .whenComplete(
               (row, failure) -> {
                 latencyNanos[index] = System.nanoTime() - startNanos;
@@ -123,7 +146,8 @@ public final class ColdReads {
     completions.await();
     long[] sorted = Arrays.stream(latencyNanos).skip(rate * WARM_UP_SECONDS).sorted().toArray();
     System.out.printf(
-        "gets: p50 %.2f ms, p90 %.2f ms, p99 %.2f ms, max %.1f ms, %d requests for %d gets, %d failed, %d wrong%n",
+        "gets: %.0f/s, p50 %.2f ms, p90 %.2f ms, p99 %.2f ms, max %.1f ms, %d requests for %d gets, %d failed, %d wrong%n",
+        (latencyNanos.length - failureCount.get()) * 1e9 / (System.nanoTime() - firstNanos),
         sorted[sorted.length / 2] / 1e6,
         sorted[(int) (sorted.length * 0.9)] / 1e6,
         sorted[(int) (sorted.length * 0.99)] / 1e6,
