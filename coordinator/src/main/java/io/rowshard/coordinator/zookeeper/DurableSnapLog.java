@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * its transactions, although Linux reports a lost write only once.
  */
 final class DurableSnapLog extends FileTxnSnapLog {
+  /** Snapshots thus add at most a quarter to the bytes that the log writes. */
+  private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+
   private final Consumer<IOException> failureHandler;
+  private volatile long snapshotBytes;
   private volatile @Nullable IOException failure;
 
   /** {@code failureHandler} receives the log's first failure, on a thread of ZooKeeper. */
@@ -32,6 +36,18 @@ final class DurableSnapLog extends FileTxnSnapLog {
     this.failureHandler = failureHandler;
     syncDirectory(directory.toFile());
     repairNewestLog();
+    File snapshot = findMostRecentSnapshot();
+    snapshotBytes = snapshot == null ? 0 : snapshot.length();
+  }
+
+  /**
+   * Returns the log since the last snapshot, less an allowance in proportion to that snapshot.
+   * ZooKeeper compares this with a fixed limit to start the next one. Disk use and restart time are
+   * therefore in proportion to the metadata, in a cluster of any size.
+   */
+  @Override
+  public long getTotalLogSize() {
+    return Math.max(0, super.getTotalLogSize() - LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
   }
 
   @Override
@@ -40,6 +56,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
       throws IOException {
     File snapshot = super.save(tree, sessionTimeouts, /* syncSnap= */ true);
     syncDirectory(getSnapDir());
+    snapshotBytes = snapshot.length();
     return snapshot;
   }
 

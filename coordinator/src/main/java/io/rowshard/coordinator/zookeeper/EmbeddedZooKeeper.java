@@ -73,9 +73,10 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           // A candidate whose voter rejects the result gives up after this many milliseconds.
           Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "1500"),
           Map.entry("zookeeper.cnxTimeout", "1000"),
-          // A snapshot after about this much log bounds both disk use and restart time.
-          Map.entry("zookeeper.snapSizeLimitInKb", "262144"),
-          Map.entry("zookeeper.preAllocSize", "8192"),
+          // A snapshot follows at most this much log beyond the allowance of DurableSnapLog.
+          Map.entry("zookeeper.snapSizeLimitInKb", "2048"),
+          // Preallocated bytes count as log.
+          Map.entry("zookeeper.preAllocSize", "256"),
           Map.entry("zookeeper.digest.enabled", "false"),
           // There is one client, with one request outstanding.
           Map.entry("zookeeper.nio.numSelectorThreads", "1"),
@@ -184,7 +185,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   }
 
   /** ZooKeeper's own purge runs hourly at most, and a large cluster logs gigabytes in an hour. */
-  private static void purgeFiles(File directory) {
+  static void purgeFiles(File directory) {
     try {
       PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +29,9 @@ class UntrustedDiskTest {
   private static final int B = 1;
   private static final int C = 2;
   private static final ByteString VALUE = ByteString.copyFromUtf8("committed");
+
+  private static final int LARGE_BYTES = 100_000;
+  private static final int LARGE_BATCH_COUNT = 300;
 
   /** Longer than the wait for unanimous servers and an election together. */
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(4);
@@ -90,6 +95,30 @@ class UntrustedDiskTest {
     } else {
       Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(B));
     }
+    assertNoQuorumUntilMemberAReturns();
+  }
+
+  @Test
+  void oldDiskCatchesUpAfterTheLogOfTheBatchWasPurged() throws Exception {
+    ensemble.start(A, B);
+    ensemble.waitUntilJoined(A, B);
+    Activation activation = ensemble.acquireTerm();
+    List<Write> batch = List.of(new Write("large", ByteString.copyFrom(new byte[LARGE_BYTES])));
+    for (int index = 0; index < LARGE_BATCH_COUNT; index++) {
+      publishVersion(servers.subList(0, 1), ensemble.commit(activation, batch));
+    }
+    ensemble.stop(A, B);
+    EmbeddedZooKeeper.purgeFiles(ensemble.getDirectory(A).toFile());
+    try (Stream<Path> paths = Files.walk(ensemble.getDirectory(A))) {
+      assertThat(paths.mapToLong(path -> path.toFile().length()).sum())
+          .isLessThan(LARGE_BATCH_COUNT * LARGE_BYTES / 2);
+    }
+
+    Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(B));
+    assertNoQuorumUntilMemberAReturns();
+  }
+
+  private void assertNoQuorumUntilMemberAReturns() throws Exception {
     ensemble.start(B, C);
     long endNanos = System.nanoTime() + OBSERVATION_PERIOD.toNanos();
     Ensemble.waitUntil(() -> ensemble.hasQuorum() || System.nanoTime() > endNanos);
