@@ -41,6 +41,9 @@ final class GroupCommitter {
   /** The waiters of each group and barrier that the log has not completed, oldest first. */
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
+  /** The waiters that need only a barrier, oldest first. */
+  private final Deque<Waiter> barrierWaiters = new ArrayDeque<>();
+
   private long dueNanos = NOT_DUE;
   private EventLoop.@Nullable Timer dueTimer;
   private int lastGroupBytes;
@@ -103,6 +106,12 @@ final class GroupCommitter {
   void holdForAppendedGroups(Waiter waiter) {
     heldWaiters.add(List.of(waiter));
     log.confirmOwnership(this::releaseOldestWaiters);
+  }
+
+  /** Holds a reply that reveals only committed records, for a barrier alone. */
+  void holdForBarrier(Waiter waiter) {
+    barrierWaiters.add(waiter);
+    log.confirmOwnershipOnly(() -> barrierWaiters.remove().onCommit());
   }
 
   /** Appends the open group now, unless it is empty. */
@@ -181,5 +190,7 @@ final class GroupCommitter {
     heldWaiters.add(groupWaiters);
     heldWaiters.forEach(waiters -> waiters.forEach(Waiter::onAbort));
     heldWaiters.clear();
+    barrierWaiters.forEach(Waiter::onAbort);
+    barrierWaiters.clear();
   }
 }

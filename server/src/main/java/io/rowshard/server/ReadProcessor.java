@@ -132,7 +132,10 @@ final class ReadProcessor {
     }
 
     void holdResponse(Range range, long rowMask) {
-      if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
+      RangeLogPosition position = range.getLogPosition();
+      if (!position.hasUncommittedRecord(groups.getCommittedLsn(), rowMask)) {
+        groups.holdForBarrier(this);
+      } else if (position.isWrittenIn(groups.getOpenLsn(), rowMask)) {
         groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
       } else {
         groups.holdForAppendedGroups(this);

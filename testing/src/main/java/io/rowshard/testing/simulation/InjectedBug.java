@@ -59,8 +59,8 @@ enum InjectedBug {
           replaceUses(
               "server.ReadProcessor$Read",
               "holdResponse",
-              "holdForAppendedGroups",
-              "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
+              "holdForBarrier",
+              "$1.onCommit();");
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->
