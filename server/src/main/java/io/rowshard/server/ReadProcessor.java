@@ -13,50 +13,66 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves gets and scan pages. A read takes its snapshot at once, and is held until that state is
- * committed and the log's replicas have confirmed that this server still owns it. No lease or clock
- * is involved.
+ * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until that
+ * state is committed and the log's replicas have confirmed that this server still owns it. No lease
+ * or clock is involved.
  */
 final class ReadProcessor {
   private static final int GET_COST_BYTES = 16 << 10;
   private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int QUEUED_READ_BYTES = 512;
+
+  /** A page takes one more slot of the scheduler for each multiple of this size. */
+  private static final int BYTES_PER_SLOT = 1 << 20;
+
   private static final long ALL_ROWS = -1L;
   private static final String OVERLOAD_MESSAGE = "the server is overloaded: reads are behind";
+
+  /** What a read addresses. {@code key} is its row, or the start of its page. */
+  @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
+  private record Target(long rangeId, int epoch, byte[] key, long rowMask) {}
 
   private final ServerContext context;
   private final RangeTable ranges;
   private final GroupCommitter groups;
+  private final ReadScheduler scheduler;
   private long reservedBytes;
 
   ReadProcessor(ServerContext context, RangeTable ranges, GroupCommitter groups) {
     this.context = context;
     this.ranges = ranges;
     this.groups = groups;
+    scheduler = new ReadScheduler(context.loop(), context.config().getMaxQueueBytes() / 8);
   }
 
   void handleGet(GetRequest request, Responder<ByteBuf> responder) {
-    readRow(request, responder, RangeStore::get);
+    readRow(request, request.getSerializedSize(), responder, RangeStore::get);
   }
 
   void handleGetRowPart(GetRowPartRequest request, Responder<ByteBuf> responder) {
     byte[] cursor = request.getCursor().toByteArray();
-    readRow(request.getRow(), responder, (store, key) -> store.getRowPart(key, cursor));
+    readRow(
+        request.getRow(),
+        request.getSerializedSize(),
+        responder,
+        (store, key) -> store.getRowPart(key, cursor));
   }
 
   private void readRow(
       GetRequest request,
+      int requestBytes,
       Responder<ByteBuf> responder,
-      BiFunction<RangeStore, byte[], CompletableFuture<ByteBuf>> read) {
+      BiFunction<RangeStore, byte[], CompletableFuture<ByteBuf>> evaluator) {
     byte[] key = request.getRowKey().toByteArray();
-    Range range = admitRead(request.getRangeId(), request.getEpoch(), key, responder);
-    if (range != null) {
-      long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-      new Read(responder, GET_COST_BYTES, read.apply(range.getStore(), key))
-          .holdResponse(range, rowMask);
-    }
+    long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
+    Target target = new Target(request.getRangeId(), request.getEpoch(), key, rowMask);
+    submitRead(
+        new Read(target, responder, GET_COST_BYTES, store -> evaluator.apply(store, key)),
+        requestBytes);
   }
 
   void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
@@ -68,55 +84,86 @@ final class ReadProcessor {
       return;
     }
     byte[] startKey = request.getStartKey().toByteArray();
-    Range range = admitRead(request.getRangeId(), request.getEpoch(), startKey, responder);
-    if (range != null) {
-      int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
-      int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
-      CompletableFuture<ByteBuf> page =
-          range
-              .getStore()
-              .scan(startKey, request.getEndKey().toByteArray(), request.getRowLimit(), byteLimit);
-      new Read(responder, costBytes, page).holdResponse(range, ALL_ROWS);
-    }
+    byte[] endKey = request.getEndKey().toByteArray();
+    int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
+    int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
+    Target target = new Target(request.getRangeId(), request.getEpoch(), startKey, ALL_ROWS);
+    submitRead(
+        new Read(
+            target,
+            responder,
+            costBytes,
+            store -> store.scan(startKey, endKey, request.getRowLimit(), byteLimit)),
+        request.getSerializedSize());
   }
 
-  /** Returns the range to read, or answers with a failure and returns null. */
-  private @Nullable Range admitRead(
-      long rangeId, int epoch, byte[] key, Responder<ByteBuf> responder) {
+  private void submitRead(Read read, int requestBytes) {
     context.metrics().reads.increment();
-    Range range = ranges.find(rangeId, epoch);
-    if (range == null) {
-      responder.fail(
-          Code.WRONG_OWNER, "this server does not own range " + rangeId + " in epoch " + epoch);
-      return null;
-    }
-    String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
-    if (denial != null) {
-      responder.fail(Code.PERMISSION_DENIED, denial);
-    } else if (!range.containsKey(key)) {
-      responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
-    } else if (!range.isReadable()) {
-      responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
-    } else if (reservedBytes + context.engine().getReadBytes() > context.config().getMaxQueueBytes()
-        || responder.isBacklogged()) {
-      responder.fail(Code.UNAVAILABLE, OVERLOAD_MESSAGE);
-    } else {
-      return range;
-    }
-    return null;
+    scheduler.submit(
+        read, 1 + read.costBytes / BYTES_PER_SLOT, QUEUED_READ_BYTES + 2 * requestBytes);
   }
 
   /** One read, whose evaluation and barrier run concurrently. */
-  private final class Read implements GroupCommitter.Waiter {
+  private final class Read implements ReadScheduler.Task, GroupCommitter.Waiter {
+    private final Target target;
     private final Responder<ByteBuf> responder;
-    private final CompletableFuture<ByteBuf> result;
+    private final Function<RangeStore, CompletableFuture<ByteBuf>> evaluator;
+    private CompletableFuture<ByteBuf> result =
+        CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
     private int costBytes;
 
-    Read(Responder<ByteBuf> responder, int costBytes, CompletableFuture<ByteBuf> result) {
+    Read(
+        Target target,
+        Responder<ByteBuf> responder,
+        int costBytes,
+        Function<RangeStore, CompletableFuture<ByteBuf>> evaluator) {
+      this.target = target;
       this.responder = responder;
       this.costBytes = costBytes;
-      reservedBytes += costBytes;
-      this.result = result.thenCompose(this::reserveBody);
+      this.evaluator = evaluator;
+    }
+
+    @Override
+    public CompletableFuture<?> start() {
+      Range range = findReadableRange();
+      if (range != null) {
+        reservedBytes += costBytes;
+        result = evaluator.apply(range.getStore()).thenCompose(this::reserveBody);
+        holdResponse(range, target.rowMask);
+      }
+      return result;
+    }
+
+    @Override
+    public void refuse(int retryAfterMillis) {
+      context.metrics().refusedReads.increment();
+      responder.failAsOverloaded(retryAfterMillis, OVERLOAD_MESSAGE);
+    }
+
+    /** Returns the range to read, or answers with a failure and returns null. */
+    private @Nullable Range findReadableRange() {
+      Range range = ranges.find(target.rangeId, target.epoch);
+      if (range == null) {
+        responder.fail(
+            Code.WRONG_OWNER,
+            "this server does not own range " + target.rangeId + " in epoch " + target.epoch);
+        return null;
+      }
+      String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
+      if (denial != null) {
+        responder.fail(Code.PERMISSION_DENIED, denial);
+      } else if (!range.containsKey(target.key)) {
+        responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
+      } else if (!range.isReadable()) {
+        responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
+      } else if (reservedBytes + context.engine().getReadBytes()
+              > context.config().getMaxQueueBytes()
+          || responder.isBacklogged()) {
+        refuse(scheduler.allocateRetryMillis());
+      } else {
+        return range;
+      }
+      return null;
     }
 
     /** Replaces the estimate with the real size, or drops a body for which there is no memory. */
@@ -131,7 +178,7 @@ final class ReadProcessor {
       return CompletableFuture.completedFuture(body);
     }
 
-    void holdResponse(Range range, long rowMask) {
+    private void holdResponse(Range range, long rowMask) {
       RangeLogPosition position = range.getLogPosition();
       if (!position.hasUncommittedRecord(groups.getCommittedLsn(), rowMask)) {
         groups.holdForBarrier(this);

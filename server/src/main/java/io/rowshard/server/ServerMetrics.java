@@ -20,6 +20,7 @@ final class ServerMetrics {
   final Counter parkedBatches;
   final Counter resolves;
   final Counter reads;
+  final Counter refusedReads;
   final Counter mapRequests;
   final Counter logGroups;
   final Counter logBytes;
@@ -54,6 +55,7 @@ final class ServerMetrics {
     parkedBatches = createCounter("write.parks", "Batches that waited for a run read");
     resolves = createCounter("write.resolves", "Resolve operations answered");
     reads = createCounter("read.requests", "Gets and scan pages received");
+    refusedReads = createCounter("read.refusals", "Reads refused because of overload");
     mapRequests = createCounter("map.requests", "Location requests received");
     logGroups = createCounter("log.groups", "Groups appended to the log");
     logBytes = createCounter("log.bytes", "Bytes appended to the log");

@@ -35,6 +35,9 @@ final class Operation<T> {
 
   private @Nullable Address owner;
 
+  /** While the attempt is suspended: removes it from the queue in which it waits. */
+  private @Nullable Runnable dequeue;
+
   /** Creates an operation; each run of {@code attempt} must end in a call of this object. */
   Operation(
       ClientContext context,
@@ -82,6 +85,16 @@ final class Operation<T> {
   void setTarget(@Nullable Address owner, BooleanSupplier hasMoved) {
     this.owner = owner;
     this.hasMoved = hasMoved;
+  }
+
+  /** Stops the attempt's clock while it waits in a queue. {@code dequeue} runs if it ends there. */
+  void suspendAttempt(Runnable dequeue) {
+    setTimer(Long.MAX_VALUE, this::expire);
+    this.dequeue = dequeue;
+  }
+
+  void resumeAttempt() {
+    setTimer(context.tuning().lateNanos(), this::handleLateAttempt);
   }
 
   void handleMapChange() {
@@ -142,7 +155,9 @@ final class Operation<T> {
     }
     long stallNanos = context.getNowNanos() - startNanos;
     boolean isOpening = code == Code.UNAVAILABLE && owner != null;
-    if (hasMoved != null && (!isOpening || stallNanos >= context.getRefusalWatchNanos())) {
+    if (hasMoved != null
+        && code != Code.OVERLOADED
+        && (!isOpening || stallNanos >= context.getRefusalWatchNanos())) {
       if (owner != null && code != Code.WRONG_OWNER) {
         locator.avoidServer(owner);
       }
@@ -173,6 +188,9 @@ final class Operation<T> {
 
   private void expire() {
     String cause = lastFailure;
+    if (cause == null && dequeue != null) {
+      cause = "earlier reads of server=" + owner + " have not finished";
+    }
     if (cause == null) {
       cause = owner == null ? locator.getLastFailure() : "no reply from server=" + owner;
     }
@@ -182,10 +200,15 @@ final class Operation<T> {
             .formatted(context.describeDeliveryTimeout(), attemptCount, cause));
   }
 
+  /** Also ends a suspension. */
   private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
       timer = null;
+    }
+    if (dequeue != null) {
+      dequeue.run();
+      dequeue = null;
     }
   }
 }

@@ -34,11 +34,13 @@ final class RowReader {
   private final ClientContext context;
   private final Cluster cluster;
   private final Operations operations;
+  private final ReadWindows windows;
 
   RowReader(ClientContext context, Cluster cluster, Operations operations) {
     this.context = context;
     this.cluster = cluster;
     this.operations = operations;
+    windows = new ReadWindows(context.loop());
   }
 
   CompletableFuture<Optional<Row>> get(String table, byte[] key, long deadlineNanos) {
@@ -219,19 +221,28 @@ final class RowReader {
       Method<Q, ByteBuf> method,
       Q request,
       Function<ByteBuf, T> decoder) {
-    context.counters().readRequestCount.incrementAndGet();
-    operation.await(
-        channel.call(method, request, operation.getRequestTimeoutNanos()),
-        body -> {
-          T value;
-          try {
-            value = decoder.apply(body);
-          } catch (IndexOutOfBoundsException e) {
-            operation.handleFailure(
-                new IOException("truncated response from " + channel.getAddress(), e));
-            return;
-          }
-          operation.complete(value);
+    windows.submit(
+        channel.getAddress(),
+        operation,
+        () -> {
+          context.counters().readRequestCount.incrementAndGet();
+          CompletableFuture<ByteBuf> response =
+              channel.call(method, request, operation.getRequestTimeoutNanos());
+          operation.await(response, body -> decodeResponse(operation, channel, body, decoder));
+          return response;
         });
+  }
+
+  private static <T> void decodeResponse(
+      Operation<T> operation, RpcChannel channel, ByteBuf body, Function<ByteBuf, T> decoder) {
+    T value;
+    try {
+      value = decoder.apply(body);
+    } catch (IndexOutOfBoundsException e) {
+      operation.handleFailure(
+          new IOException("truncated response from " + channel.getAddress(), e));
+      return;
+    }
+    operation.complete(value);
   }
 }

@@ -1,7 +1,5 @@
 package io.rowshard.coordinator.zookeeper;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,10 +10,12 @@ import io.rowshard.coordinator.ModelServer;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import java.io.IOException;
 /**
  * The header of every frame: {@code length:u32 version:u8 tag:u8 callId:u32}, then the body. A
  * request's tag is its method. A response's tag is {@link #OK}, or an error code whose body is a
- * UTF-8 message.
+ * UTF-8 message. For {@code OVERLOADED}, {@code retryAfterMillis:u16} precedes the message.
  */
 final class Frames {
   static final int OK = 0;

@@ -2,6 +2,7 @@ package io.rowshard.protocol.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.PeerIdentity;
@@ -43,7 +44,11 @@ public final class Responder<R> {
   }
 
   public void fail(Code code, String message) {
-    peer.send(code.id, callId, Codec.RAW, Unpooled.wrappedBuffer(message.getBytes(UTF_8)));
+    if (code == Code.OVERLOADED) {
+      failAsOverloaded(0, message);
+    } else {
+      peer.send(code.id, callId, Codec.RAW, Unpooled.wrappedBuffer(message.getBytes(UTF_8)));
+    }
   }
 
   /** Forwards a failure. A nested call's transport failure becomes {@link Code#UNAVAILABLE}. */
@@ -55,6 +60,12 @@ public final class Responder<R> {
           default -> code;
         },
         String.valueOf(failure.getMessage()));
+  }
+
+  public void failAsOverloaded(int retryAfterMillis, String message) {
+    ByteBuf body =
+        Unpooled.buffer().writeShort(retryAfterMillis).writeBytes(message.getBytes(UTF_8));
+    peer.send(Code.OVERLOADED.id, callId, Codec.RAW, body);
   }
 
   /** Closes the connection, which leaves the outcome of all its calls indeterminate. */

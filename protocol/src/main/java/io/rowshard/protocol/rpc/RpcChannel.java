@@ -189,7 +189,9 @@ public final class RpcChannel {
         calls.remove(call.callId);
         call.complete(response);
       } else {
-        RpcException failure = new RpcException(Code.fromId(tag), body.toString(UTF_8));
+        Code code = Code.fromId(tag);
+        int retryAfterMillis = code == Code.OVERLOADED ? body.readUnsignedShort() : 0;
+        RpcException failure = new RpcException(code, body.toString(UTF_8), null, retryAfterMillis);
         calls.remove(call.callId);
         call.completeExceptionally(failure);
       }

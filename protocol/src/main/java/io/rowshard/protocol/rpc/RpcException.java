@@ -36,7 +36,9 @@ public final class RpcException extends IOException {
     /** Any other I/O error on the peer. */
     IO_ERROR(15),
     /** The row at the request's key does not fit in one response, and must be read in parts. */
-    ROW_TOO_LARGE(16);
+    ROW_TOO_LARGE(16),
+    /** The server has too many reads. See {@link RpcException#getRetryAfterMillis}. */
+    OVERLOADED(17);
 
     final int id;
 
@@ -55,14 +57,20 @@ public final class RpcException extends IOException {
   }
 
   private final Code code;
+  private final int retryAfterMillis;
 
   public RpcException(Code code, String message) {
     this(code, message, null);
   }
 
   public RpcException(Code code, String message, @Nullable Throwable cause) {
+    this(code, message, cause, 0);
+  }
+
+  RpcException(Code code, String message, @Nullable Throwable cause, int retryAfterMillis) {
     super(message, cause);
     this.code = code;
+    this.retryAfterMillis = retryAfterMillis;
   }
 
   /** Returns the code of {@code failure}, which is {@link Code#IO_ERROR} for other exceptions. */
@@ -72,6 +80,11 @@ public final class RpcException extends IOException {
 
   public Code getCode() {
     return code;
+  }
+
+  /** Returns how long an overloaded server asks to be left alone, or 0 for any other failure. */
+  public int getRetryAfterMillis() {
+    return retryAfterMillis;
   }
 
   @Override

@@ -57,10 +57,7 @@ enum InjectedBug {
               "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
       case NO_READ_BARRIER ->
           replaceUses(
-              "server.ReadProcessor$Read",
-              "holdResponse",
-              "holdForBarrier",
-              "$1.onCommit();");
+              "server.ReadProcessor$Read", "holdResponse", "holdForBarrier", "$1.onCommit();");
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->

@@ -1,0 +1,64 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.Row;
+import io.rowshard.client.internal.ClientCore;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Reads beyond a server's capacity wait in their clients, and all succeed in the end. */
+final class ReadOverloadScenarioTest {
+  private List<CompletableFuture<Optional<Row>>> gets = List.of();
+
+  private void startGets(ClientCore client, int getCount) {
+    gets = Stream.generate(() -> client.get(TABLE, KEY)).limit(getCount).toList();
+  }
+
+  private void assertGetsSucceed(Scenario scenario) {
+    assertThat(gets.stream().map(scenario.simulation::await)).allMatch(Optional::isPresent);
+  }
+
+  @Test
+  void burstOfOneClientCausesNoRefusal() {
+    Scenario scenario = new Scenario(Collections.nCopies(4, ""), 256 << 20);
+    startGets(scenario.client, 5_000);
+
+    assertGetsSucceed(scenario);
+    assertThat(scenario.getCount("server.read.requests")).isEqualTo(5_000);
+  }
+
+  /** This server's memory holds about 16 reads in progress. */
+  @Test
+  void clientSendsNoReadUntilTheTimeThatARefusalNames() {
+    Scenario scenario = new Scenario();
+    startGets(scenario.client, 500);
+    scenario.simulation.runUntil(() -> scenario.getCount("server.read.refusals") > 0);
+    scenario.simulation.runFor(Duration.ofMillis(20));
+    long requestCount = scenario.client.getMetrics().getReadRequestCount();
+
+    scenario.save(Scenario.createPut("second"));
+    scenario.simulation.runFor(Duration.ofMillis(10));
+
+    assertThat(scenario.client.getMetrics().getReadRequestCount()).isEqualTo(requestCount);
+    assertGetsSucceed(scenario);
+  }
+
+  @Test
+  void queuedReadsFollowTheirRangeAfterACrash() {
+    Scenario scenario = new Scenario(Collections.nCopies(5, ""), 256 << 20);
+    Node owner = scenario.getOwner();
+    owner.getMachine().cutPower();
+    startGets(scenario.client, 1_000);
+
+    assertGetsSucceed(scenario);
+    assertThat(scenario.getOwner()).isNotEqualTo(owner);
+  }
+}
