@@ -9,6 +9,7 @@ import io.rowshard.cli.node.ConfigFile;
 import io.rowshard.cli.node.NodeConfig;
 import io.rowshard.cli.node.NodeRole;
 import io.rowshard.cli.node.Ports;
+import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.PeerIdentity.Role;
@@ -45,7 +46,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   private static final String LAYOUT_FILE = "cluster.conf";
   private static final String SETTINGS_FILE = "rowshard.conf";
-  private static final int MIN_SERVER_COUNT = 3;
+  private static final int MIN_SERVER_COUNT = Limits.REPLICA_COUNT;
   private static final int MAX_SERVER_COUNT = Ports.PEER_OFFSET;
   private static final int COORDINATOR_COUNT = 3;
   private static final int COORDINATOR_PORT_OFFSET = 1500;

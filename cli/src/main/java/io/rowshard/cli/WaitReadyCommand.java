@@ -1,8 +1,8 @@
 package io.rowshard.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.cli.node.DurationConverter;
 import io.rowshard.cli.node.NodeState;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.TlsCredentials;
@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,25 +25,29 @@ final class WaitReadyCommand implements Callable<Integer> {
 
   @Option(
       names = "--timeout",
-      paramLabel = "SECONDS",
-      defaultValue = "120",
-      description = "Default: ${DEFAULT-VALUE}.")
-  private int timeoutSeconds;
+      paramLabel = "DURATION",
+      defaultValue = "2min",
+      converter = TimeoutConverter.class,
+      description = "Such as 30s; a number without a unit is seconds. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout = Duration.ZERO;
 
-  @Option(names = "--tls-dir", paramLabel = "DIR", description = "Holds an admin or node identity.")
+  @Option(
+      names = "--tls-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:ROWSHARD_TLS_DIR}",
+      description = "Holds an admin or node identity. Default: ROWSHARD_TLS_DIR, or no TLS.")
   private @Nullable Path tlsDirectory;
 
   private String lastFailure = "";
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(timeoutSeconds >= 0, "--timeout=%s must not be negative", timeoutSeconds);
     Address target = Address.parse(requireNonNull(address));
     TlsCredentials credentials = tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory);
-    if (!Polling.waitUntil(
-        Duration.ofSeconds(timeoutSeconds), () -> isReady(target, credentials))) {
+    if (!Polling.waitUntil(timeout, () -> isReady(target, credentials))) {
       throw new IOException(
-          "%s is not ready after %d s: %s".formatted(target, timeoutSeconds, lastFailure));
+          "%s is not ready after %s: %s"
+              .formatted(target, DurationConverter.format(timeout), lastFailure));
     }
     return ExitCode.OK;
   }
@@ -54,6 +59,14 @@ final class WaitReadyCommand implements Callable<Integer> {
     } catch (IOException e) {
       lastFailure = String.valueOf(e.getMessage());
       return false;
+    }
+  }
+
+  /** Parses a duration whose unit defaults to seconds. */
+  static final class TimeoutConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return new DurationConverter().convert(text.matches("\\d+") ? text + "s" : text);
     }
   }
 }

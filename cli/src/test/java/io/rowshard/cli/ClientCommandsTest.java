@@ -177,6 +177,7 @@ final class ClientCommandsTest {
   void exportRoundTripsAndHoldsNoFormula(String format) throws IOException {
     runSuccessfully("put", table, "@key", "a==1+1", "b='=quoted", "c=-5", "d= two\nlines ", "e=-x");
     runSuccessfully("increment", table, "@key", "n=7");
+    runSuccessfully("put", table, "other", "_error=a cell", "a=ends with an em space\u2003");
     Path file = directory.resolve("out." + format);
 
     assertFailure(run("export", table, file), 2, "--counter n");
@@ -187,7 +188,7 @@ final class ClientCommandsTest {
     if (format.equals("csv")) {
       assertThat(Files.readString(file))
           .startsWith("\uFEFFkey,")
-          .contains("'@key,'=1+1,''=quoted,-5,", ",'-x,7");
+          .contains("'@key,,'=1+1,''=quoted,-5,", ",'-x,7");
     }
     runSuccessfully("table", "create", table + "-copy");
     runSuccessfully("import", table + "-copy", file, "--counter", "n");

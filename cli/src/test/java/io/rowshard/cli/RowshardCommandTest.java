@@ -31,6 +31,8 @@ final class RowshardCommandTest {
           cluster start --dir DIR --base-port 65000   | 2 | --base-port is 65000
           cluster start --dir DIR --set colour=red    | 2 | unknown setting 'colour'
           cluster stop --dir DIR                      | 2 | holds no cluster
+          wait-ready 127.0.0.1:1 --timeout 200ms      | 1 | is not ready after 200ms
+          wait-ready 127.0.0.1:1 --timeout 1          | 1 | is not ready after 1s
           server --data-dir DIR                       | 2 | needs --coordinators
           server --config DIR/absent.conf             | 1 | absent.conf: no such file
           coordinator --data-dir DIR --index 3 --coordinators localhost:1,localhost:2,localhost:3 | 2 | index=3 must be below

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.RegistrationRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A server's records, and what the active coordinator knows about it only in memory. */
 final class Server {
   /** Every file has a replica on this many machines. */
-  static final int MIN_MACHINE_COUNT = 3;
+  static final int MIN_MACHINE_COUNT = Limits.REPLICA_COUNT;
 
   final int id;
   ServerInfo info;

@@ -2,6 +2,9 @@ package io.rowshard.protocol;
 
 /** The stated limits. Clients refuse input beyond them at once, and servers check them again. */
 public final class Limits {
+  /** Every file has a replica on this many machines, so writes need as many. */
+  public static final int REPLICA_COUNT = 3;
+
   public static final int MAX_ROW_KEY_BYTES = 4 << 10;
   public static final int MAX_COLUMN_NAME_BYTES = 1 << 10;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 1 << 10;

@@ -1,6 +1,7 @@
 package io.rowshard.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -10,7 +11,9 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -20,10 +23,16 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private final EventLoop loop;
   private final List<RpcChannel> channels;
   private int activeIndex;
+
+  /** The last failure of each coordinator since the last response of any. */
+  private final Map<Address, String> failures = new LinkedHashMap<>();
+
+  private long nextWarningNanos;
 
   CoordinatorClient(EventLoop loop, Network network, List<Address> addresses) {
     this.loop = loop;
@@ -45,14 +54,30 @@ final class CoordinatorClient {
     RpcChannel channel = channels.get(index);
     loop.observe(
         channel.call(method, request, timeoutNanos),
-        onResponse,
+        response -> {
+          failures.clear();
+          onResponse.accept(response);
+        },
         failure -> {
+          recordFailure(channel.getAddress(), failure);
           if (index == activeIndex
               && (!channel.isOpen() || RpcException.getCode(failure) == Code.NOT_ACTIVE)) {
             activeIndex = (index + 1) % channels.size();
           }
           onFailure.accept(failure);
         });
+  }
+
+  private void recordFailure(Address address, IOException failure) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (failures.isEmpty()) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+    }
+    failures.put(address, String.valueOf(failure.getMessage()));
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOG.warn("No active coordinator responds; the last failures are {}", failures);
+    }
   }
 
   /** Repeats a call until it succeeds, as long as {@code needed} holds. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import java.io.CharArrayReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,6 +37,9 @@ final class CsvRecordReader implements RecordReader {
   private final Iterator<CSVRecord> records;
   private final List<String> header;
 
+  /** The leading columns that hold the causes of earlier rejections, and are not imported. */
+  private final int errorColumnCount;
+
   CsvRecordReader(Reader source, FileOptions options, PrintWriter warnings) throws IOException {
     this.options = options;
     PushbackReader reader = new PushbackReader(source, HEADER_SEARCH_CHARS);
@@ -58,7 +62,8 @@ final class CsvRecordReader implements RecordReader {
       }
       fields = readFields();
     }
-    header = parseHeader(requireNonNull(fields));
+    errorColumnCount = (int) requireNonNull(fields).stream().takeWhile(ERROR_FIELD::equals).count();
+    header = parseHeader(fields);
   }
 
   @Override
@@ -137,7 +142,7 @@ final class CsvRecordReader implements RecordReader {
     boolean hasExactKeyColumn = fields.contains(options.keyColumn);
     for (String field : fields) {
       String name = !hasExactKeyColumn && isKeyColumn(field) ? options.keyColumn : unescape(field);
-      if (!name.isEmpty() && !name.equals(ERROR_FIELD) && names.contains(name)) {
+      if (!name.isEmpty() && Iterables.contains(Iterables.skip(names, errorColumnCount), name)) {
         throw new IOException(
             "the header on line %d has two columns named '%s'"
                 .formatted(parser.getCurrentLineNumber(), name));
@@ -186,7 +191,7 @@ final class CsvRecordReader implements RecordReader {
     @Override
     public Map<String, String> parseFields() {
       Map<String, String> values = new LinkedHashMap<>();
-      for (int i = 0; i < fields.size(); i++) {
+      for (int i = errorColumnCount; i < fields.size(); i++) {
         if (!fields.get(i).isEmpty()) {
           checkArgument(
               i < header.size() && !header.get(i).isEmpty(),

@@ -9,15 +9,20 @@ import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,6 +72,10 @@ public final class ExportCommand extends FileCommand {
         }
         rowCount = exportRows(format, writer);
       }
+      // Without the sync, a power loss could replace the previous export with an empty file.
+      try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+        channel.force(false);
+      }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
@@ -85,7 +94,7 @@ public final class ExportCommand extends FileCommand {
       if (format == FileOptions.Format.CSV) {
         header.add(options.keyColumn);
         header.addAll(selectedColumns.isEmpty() ? findColumns(client) : selectedColumns);
-        csv.printRecord(writer, header.stream().map(this::escape).toArray());
+        printRecord(csv, writer, header.stream());
       }
       try (RowScanner scanner = interval.openScanner(client, table, keys)) {
         for (Row row : scanner) {
@@ -93,9 +102,7 @@ public final class ExportCommand extends FileCommand {
           if (format == FileOptions.Format.JSONL) {
             writer.append(Output.formatJson(fields)).append('\n');
           } else if (header.containsAll(fields.keySet())) {
-            csv.printRecord(
-                writer,
-                header.stream().map(name -> escape(fields.getOrDefault(name, ""))).toArray());
+            printRecord(csv, writer, header.stream().map(name -> fields.getOrDefault(name, "")));
           } else {
             throw new IOException(
                 "row "
@@ -168,7 +175,15 @@ public final class ExportCommand extends FileCommand {
     return text;
   }
 
-  private Object escape(Object field) {
-    return field instanceof String text && !options.isRaw ? FormulaEscaping.escape(text) : field;
+  private void printRecord(CSVFormat csv, Writer writer, Stream<?> fields) throws IOException {
+    List<String> texts =
+        fields
+            .map(String::valueOf)
+            .map(text -> options.isRaw ? text : FormulaEscaping.escape(text))
+            .toList();
+    // Import trims any whitespace from unquoted fields, and the library quotes only for ASCII.
+    boolean needsQuotes = texts.stream().anyMatch(text -> !text.strip().equals(text.trim()));
+    (needsQuotes ? csv.builder().setQuoteMode(QuoteMode.ALL).get() : csv)
+        .printRecord(writer, texts.toArray());
   }
 }

@@ -156,7 +156,7 @@ public final class ImportCommand extends FileCommand {
     Put put = new Put(table, keys.getEncoding().parse("key", key));
     fields.forEach(
         (column, text) -> {
-          if (!column.equals(options.keyColumn) && !column.equals(RecordReader.ERROR_FIELD)) {
+          if (!column.equals(options.keyColumn)) {
             put.add(cells.columnEncoding.parse("column", column), cells.parseValue(column, text));
           }
         });

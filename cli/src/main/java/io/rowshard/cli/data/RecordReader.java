@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of an import file. */
 interface RecordReader {
-  /** The field that a file of rejected rows adds. Import ignores it. */
+  /** The field that a file of rejected rows adds before all others. */
   String ERROR_FIELD = "_error";
 
   /** One record, which may be malformed. */

@@ -54,10 +54,21 @@ public final class WriteCommands {
               "", Output.createObject("status", failure.getStatus(), "code", failure.getCode()));
         }
         output.getErrorWriter().println("error: " + failure.getMessage());
-        return failure.getStatus() == WriteStatus.UNKNOWN ? EXIT_OUTCOME_UNKNOWN : 1;
+        if (failure.getStatus() != WriteStatus.UNKNOWN) {
+          return 1;
+        }
+        output.getErrorWriter().println(describeRepetition(mutation));
+        return EXIT_OUTCOME_UNKNOWN;
       }
       printResult(result.join());
       return 0;
+    }
+
+    /** The session ends with this process, so the client's advice to call resolve cannot help. */
+    private String describeRepetition(Mutation mutation) {
+      return this instanceof ReadModifyWriteCommand && mutation.getIdempotencyKey() == null
+          ? "Repeating this command may apply it twice; --idempotency-key prevents that."
+          : "Repeating this command is safe.";
     }
 
     final byte[] parseColumn(String column) {

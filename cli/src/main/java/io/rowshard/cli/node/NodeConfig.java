@@ -123,12 +123,19 @@ public final class NodeConfig {
   /** Fails with the address of the first port that cannot be opened. */
   public void checkPortsFree() throws IOException {
     for (int port : getPorts()) {
+      boolean isZooKeeperClientPort =
+          role == NodeRole.COORDINATOR
+              && port == getAddress().port() + CoordinatorProcess.LOOPBACK_PORT_OFFSET;
+      String host =
+          isZooKeeperClientPort
+              ? InetAddress.getLoopbackAddress().getHostAddress()
+              : getListenHost();
       try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(getListenHost(), port));
+        socket.bind(new InetSocketAddress(host, port));
       } catch (SocketException e) {
         throw new BindException(
             "a %s cannot listen on %s: %s"
-                .formatted(role, new Address(getListenHost(), port), e.getMessage()));
+                .formatted(role, new Address(host, port), e.getMessage()));
       }
     }
   }
@@ -161,6 +168,12 @@ public final class NodeConfig {
       options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
+      }
+      if (Runtime.version().feature() < 22) {
+        // LZ4's native calls block collections. By default, an allocation that is blocked three
+        // times throws OutOfMemoryError, even if the heap is mostly garbage. Later JDKs pin arrays.
+        options.add("-XX:+UnlockDiagnosticVMOptions");
+        options.add("-XX:GCLockerRetryAllocationCount=100");
       }
     } else {
       // In a small cluster the optimizing compiler costs more CPU than it saves. Above about 500

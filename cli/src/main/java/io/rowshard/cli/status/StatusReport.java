@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.rowshard.cli.data.ByteEncoding;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
@@ -74,7 +75,7 @@ public record StatusReport(
             .toList();
     return new StatusReport(
         status.getClusterId(),
-        findProblems(status, servers),
+        findProblems(status),
         status.getCoordinatorAddressesList(),
         status.getActiveCoordinatorAddress(),
         tableNames.values().stream().sorted().toList(),
@@ -117,10 +118,14 @@ public record StatusReport(
         status.getCompactionBacklogBytes());
   }
 
+  private static boolean isDown(ServerStatus status) {
+    return !status.getServer().getLive() || status.getUnreachable();
+  }
+
   private static String describeState(ServerStatus status) {
     ServerInfo server = status.getServer();
     if (server.getState() != ServerInfo.State.DECOMMISSIONED) {
-      if (!server.getLive() || status.getUnreachable()) {
+      if (isDown(status)) {
         return "down";
       } else if (server.getDiskFull()) {
         return "disk full";
@@ -131,8 +136,23 @@ public record StatusReport(
     return server.getState().name().toLowerCase(Locale.ROOT);
   }
 
-  private static List<String> findProblems(ClusterStatus status, List<Server> servers) {
+  private static List<String> findProblems(ClusterStatus status) {
+    List<ServerStatus> servers =
+        status.getServersList().stream()
+            .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONED)
+            .toList();
     List<String> problems = new ArrayList<>();
+    long machineCount =
+        servers.stream()
+            .filter(server -> !isDown(server))
+            .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONING)
+            .map(server -> server.getServer().getMachine())
+            .distinct()
+            .count();
+    if (machineCount < Limits.REPLICA_COUNT) {
+      problems.add(
+          "writes need " + Limits.REPLICA_COUNT + " machines, but " + machineCount + " are up");
+    }
     if (status.getUnavailableRangeCount() > 0) {
       problems.add(
           status.getUnavailableRangeCount()
@@ -141,7 +161,7 @@ public record StatusReport(
               + " ranges unavailable");
     }
     for (String state : PROBLEM_STATES) {
-      long count = servers.stream().filter(server -> server.state().equals(state)).count();
+      long count = servers.stream().filter(server -> describeState(server).equals(state)).count();
       if (count > 0) {
         problems.add(count + " of " + servers.size() + " servers " + state);
       }

@@ -40,6 +40,15 @@ final class NodeConfigTest {
   }
 
   @Test
+  void serverRetriesAllocationsThatNativeCallsBlockWhereTheJvmHasThatOption() {
+    assertThat(
+            resolve(SERVER, Map.of(), Map.of())
+                .getJavaOptions()
+                .contains("-XX:GCLockerRetryAllocationCount=100"))
+        .isEqualTo(Runtime.version().feature() < 22);
+  }
+
+  @Test
   void portsFollowTheAddress() {
     assertThat(resolve(SERVER, Map.of("port", "100"), Map.of()).getPorts())
         .containsExactly(100, 600, 1100);

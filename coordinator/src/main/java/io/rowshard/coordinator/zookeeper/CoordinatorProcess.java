@@ -23,6 +23,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** A coordinator uses this many consecutive ports, starting with the one in its address. */
   public static final int PORT_COUNT = 4;
 
+  /** The offset of ZooKeeper's client port, which is open only on loopback. */
+  public static final int LOOPBACK_PORT_OFFSET = 3;
+
   private final EventLoop loop;
   private final ZooKeeperStore store;
   private final Coordinator coordinator;

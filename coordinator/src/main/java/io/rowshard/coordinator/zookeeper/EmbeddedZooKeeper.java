@@ -44,7 +44,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   // ZooKeeper's ports follow the coordinator's own.
   private static final int QUORUM_PORT_OFFSET = 1;
   private static final int ELECTION_PORT_OFFSET = 2;
-  private static final int CLIENT_PORT_OFFSET = 3;
 
   private static final int TICK_MILLIS = 500;
   private static final int SILENCE_TICKS = 5;
@@ -108,7 +107,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     this.peer = peer;
     this.clientAddress =
         new InetSocketAddress(
-            InetAddress.getLoopbackAddress(), config.getAddress().port() + CLIENT_PORT_OFFSET);
+            InetAddress.getLoopbackAddress(),
+            config.getAddress().port() + CoordinatorProcess.LOOPBACK_PORT_OFFSET);
     Map<Long, QuorumServer> members = new HashMap<>();
     for (Address address : config.coordinators()) {
       long memberId = members.size() + 1L;

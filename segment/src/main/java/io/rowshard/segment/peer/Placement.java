@@ -3,6 +3,7 @@ package io.rowshard.segment.peer;
 import static java.util.Comparator.comparingInt;
 
 import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * four copysets for each server, so three random failures rarely share a file.
  */
 public final class Placement {
-  public static final int REPLICA_COUNT = 3;
+  public static final int REPLICA_COUNT = Limits.REPLICA_COUNT;
 
   private static final int SCATTER_WIDTH = 8;
   private static final int INACTIVE_PENALTY = 2;
