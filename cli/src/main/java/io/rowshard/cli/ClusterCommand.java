@@ -3,6 +3,7 @@ package io.rowshard.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.cli.node.NodeRole;
+import io.rowshard.cli.node.Version;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -16,6 +16,7 @@ import io.rowshard.cli.data.WriteCommands;
 import io.rowshard.cli.node.ConfigException;
 import io.rowshard.cli.node.CoordinatorCommand;
 import io.rowshard.cli.node.ServerCommand;
+import io.rowshard.cli.node.Version;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import java.io.FileDescriptor;

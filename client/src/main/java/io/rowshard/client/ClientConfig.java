@@ -3,8 +3,8 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.Limits;
+import io.rowshard.runtime.Address;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -107,8 +107,9 @@ public final class ClientConfig {
 
     /** Validates the settings; an {@link IllegalArgumentException} names the one at fault. */
     public ClientConfig build() {
-      checkArgument(!bootstrapServers.isBlank(), "bootstrapServers is required: host:port,...");
-      ClientCore.parseAddresses(bootstrapServers);
+      checkArgument(
+          !Address.parseList(bootstrapServers).isEmpty(),
+          "bootstrapServers is required: host:port,...");
       checkArgument(!linger.isNegative(), "linger=%s must not be negative", linger);
       checkArgument(
           deliveryTimeout.compareTo(linger) > 0

@@ -116,6 +116,10 @@ public final class RowshardClient implements AutoCloseable {
   /**
    * Sends all earlier writes at once, and waits until their futures are done.
    *
+   * <p>Each failure is reported once, to the first flush of any thread. A normal return therefore
+   * proves that all earlier writes are saved only if no other flush has thrown. Threads that share
+   * a client and checkpoint independently must check their own futures.
+   *
    * @throws FlushException for the failed writes that no earlier flush reported
    */
   public void flush() {
@@ -157,8 +161,8 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
-   * Settles an increment or append of this client whose status is {@link WriteStatus#UNKNOWN}. This
-   * works for at least 10 minutes after the failure.
+   * Determines the outcome of an increment or append of this client whose status is {@link
+   * WriteStatus#UNKNOWN}. This works for at least 10 minutes after the failure.
    *
    * @return {@code SAVED} or {@code NOT_APPLIED}, both final; or {@code UNKNOWN} for a put, a
    *     delete, an expired outcome, or a range that is still unreachable
@@ -206,7 +210,7 @@ public final class RowshardClient implements AutoCloseable {
     }
   }
 
-  /** Waits for room in the buffer, and for slow callbacks, whose queue would otherwise grow. */
+  /** Waits for space in the buffer, and for slow callbacks, whose queue would otherwise grow. */
   private void awaitCapacity(CompletableFuture<Void> writable) {
     long startNanos = System.nanoTime();
     long timeoutNanos = config.getDeliveryTimeout().toNanos();

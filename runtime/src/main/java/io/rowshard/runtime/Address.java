@@ -1,6 +1,8 @@
 package io.rowshard.runtime;
 
+import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import java.util.List;
 
 /** A TCP endpoint. The host is resolved at each connection attempt. */
 public record Address(String host, int port) {
@@ -15,6 +17,16 @@ public record Address(String host, int port) {
       throw new IllegalArgumentException("address '" + text + "' must have the form host:port");
     }
     return new Address(parsed.getHost(), parsed.getPort());
+  }
+
+  /** Parses {@code host:port,host:port}, and ignores empty elements. */
+  public static List<Address> parseList(String text) {
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(text)
+        .map(Address::parse)
+        .toList();
   }
 
   @Override

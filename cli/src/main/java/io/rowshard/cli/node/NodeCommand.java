@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.rowshard.cli.Version;
 import io.rowshard.cli.status.StatusPage;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.FileDisk;

@@ -130,7 +130,7 @@ record ValueType<T>(String label, Function<String, T> parser) {
   }
 
   private static List<Address> parseAddresses(String text) {
-    List<Address> addresses = Splitter.on(',').splitToStream(text).map(Address::parse).toList();
+    List<Address> addresses = Address.parseList(text);
     checkArgument(
         addresses.size() >= 3 && addresses.stream().distinct().count() == addresses.size(),
         "must list at least 3 different addresses");

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.base.Splitter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ClientMetrics;
 import io.rowshard.client.ErrorCode;
@@ -20,7 +19,6 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -62,29 +60,14 @@ public final class ClientCore {
     failureLog = new FailureLog(context.counters());
     cluster =
         Cluster.create(
-            context, network, parseAddresses(config.getBootstrapServers()), this::handleMapChange);
+            context,
+            network,
+            Address.parseList(config.getBootstrapServers()),
+            this::handleMapChange);
     pipeline = new WritePipeline(context, cluster, dispatcher, failureLog);
     operations = new Operations(context, cluster.locator());
     reader = new RowReader(context, cluster, operations);
     admin = new AsyncAdmin(context, cluster, operations);
-  }
-
-  /**
-   * Parses {@code host:port,host:port}.
-   *
-   * @throws IllegalArgumentException if an address is malformed or there is none
-   */
-  public static List<Address> parseAddresses(String text) {
-    List<Address> addresses =
-        Splitter.on(',')
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToStream(text)
-            .map(Address::parse)
-            .toList();
-    checkArgument(
-        !addresses.isEmpty(), "bootstrapServers='%s' must have the form host:port,host:port", text);
-    return addresses;
   }
 
   /**

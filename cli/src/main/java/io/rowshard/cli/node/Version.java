@@ -1,4 +1,4 @@
-package io.rowshard.cli;
+package io.rowshard.cli.node;
 
 import java.util.Objects;
 import picocli.CommandLine.IVersionProvider;
