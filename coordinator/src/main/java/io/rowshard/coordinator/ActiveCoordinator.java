@@ -35,6 +35,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final EvictionPolicy evictionPolicy;
   private final FailureDetector failureDetector;
   private final SlowServerDetector slowServerDetector;
+  private final OpenFailurePolicy openFailurePolicy;
   private final Drainer drainer;
   private final Balancer balancer;
   private final MembershipService membership;
@@ -68,11 +69,13 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             evictionPolicy,
             address -> new RpcChannel(processLoop, network, address));
     slowServerDetector = new SlowServerDetector(loop, config, metadata, evictionPolicy);
+    openFailurePolicy = new OpenFailurePolicy(loop, config, metadata, assigner, metrics);
     drainer = new Drainer(metadata, assigner);
     balancer = new Balancer(loop, config, metadata, assigner);
-    membership = new MembershipService(metadata, committer, assigner, failureDetector);
+    membership =
+        new MembershipService(metadata, committer, assigner, failureDetector, openFailurePolicy);
     commits = new CommitService(metadata, committer, assigner, metrics);
-    watches = new WatchService(loop, clock, metadata, committer);
+    watches = new WatchService(loop, clock, config, metadata, committer);
     admin = new AdminService(loop, clock, config, metadata, committer, assigner);
   }
 
@@ -87,6 +90,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     evictionPolicy.evaluateServers();
     slowServerDetector.sampleLatencies();
     assigner.cancelStaleMoves();
+    openFailurePolicy.removeResolvedFailures();
     drainer.drainServers();
     balancer.balanceIfDue();
     admin.advanceCommands();

@@ -14,17 +14,21 @@ import java.util.List;
  * @param index this coordinator's position in {@code coordinators}
  * @param coordinators the addresses that servers call, in the same order on every coordinator
  * @param listenHost the interface to bind
- * @param evictionEnabled whether a dead, silent or slow server loses its ranges
+ * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
+ *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
  * @param silenceTimeoutNanos how long a server may send no heartbeat, or its log may stall
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
  * @param slowTimeoutNanos how long a server may be slow before its ranges move
  * @param quarantineNanos how long a server that was silent or slow receives no range; each
  *     repetition doubles it
+ * @param openTimeoutNanos how long an owner may fail to open a range before it moves; each move
+ *     doubles it
  * @param balanceIntervalNanos the time between rounds of balancing moves
  * @param commitIntervalNanos the least time before a routine manifest update starts another
  *     transaction
  * @param adminWaitNanos how long an administrative command waits for its effect
+ * @param mapBytesPerSecond the rate of map updates beyond which servers fetch them from each other
  */
 public record CoordinatorConfig(
     int index,
@@ -36,9 +40,11 @@ public record CoordinatorConfig(
     long startupGraceNanos,
     long slowTimeoutNanos,
     long quarantineNanos,
+    long openTimeoutNanos,
     long balanceIntervalNanos,
     long commitIntervalNanos,
-    long adminWaitNanos) {
+    long adminWaitNanos,
+    int mapBytesPerSecond) {
   public CoordinatorConfig {
     coordinators = List.copyOf(coordinators);
   }
@@ -60,9 +66,11 @@ public record CoordinatorConfig(
         .startupGraceNanos(SECONDS.toNanos(10))
         .slowTimeoutNanos(SECONDS.toNanos(10))
         .quarantineNanos(SECONDS.toNanos(10))
+        .openTimeoutNanos(SECONDS.toNanos(5))
         .balanceIntervalNanos(SECONDS.toNanos(2))
         .commitIntervalNanos(MILLISECONDS.toNanos(20))
-        .adminWaitNanos(SECONDS.toNanos(5));
+        .adminWaitNanos(SECONDS.toNanos(5))
+        .mapBytesPerSecond(8 << 20);
   }
 
   public Address getAddress() {
@@ -90,11 +98,15 @@ public record CoordinatorConfig(
 
     Builder quarantineNanos(long value);
 
+    Builder openTimeoutNanos(long value);
+
     Builder balanceIntervalNanos(long value);
 
     Builder commitIntervalNanos(long value);
 
     Builder adminWaitNanos(long value);
+
+    Builder mapBytesPerSecond(int value);
 
     CoordinatorConfig build();
   }

@@ -16,6 +16,7 @@ final class CoordinatorMetrics {
   final Counter terms;
   final Counter evictions;
   final Counter moves;
+  final Counter failedOpenMoves;
   final Counter splits;
   final Counter invalidCommits;
   private final Counter writtenRecords;
@@ -40,6 +41,9 @@ final class CoordinatorMetrics {
     terms = createCounter(registry, "terms", "Times this coordinator became active");
     evictions = createCounter(registry, "evictions", "Servers that lost their log and ranges");
     moves = createCounter(registry, "moves", "Ranges released and assigned again");
+    failedOpenMoves =
+        createCounter(
+            registry, "moves.unopened", "Moves of ranges that their owner could not open");
     splits = createCounter(registry, "splits", "Ranges split");
     invalidCommits =
         createCounter(registry, "commits.invalid", "Commits refused as a defect of the server");

@@ -21,6 +21,11 @@ final class Log {
   /** The cluster map version that the server named in its latest watch. */
   long appliedMapVersion;
 
+  /** Whether other servers may be referred to this one for the map, and how many now are. */
+  boolean isMapSource;
+
+  int mapTransferCount;
+
   Log(Server server, LogRecord record) {
     this.id = record.getLogId();
     this.server = server;

@@ -28,13 +28,19 @@ final class MembershipService {
   private final GroupCommitter committer;
   private final Assigner assigner;
   private final FailureDetector detector;
+  private final OpenFailurePolicy openFailurePolicy;
 
   MembershipService(
-      Metadata metadata, GroupCommitter committer, Assigner assigner, FailureDetector detector) {
+      Metadata metadata,
+      GroupCommitter committer,
+      Assigner assigner,
+      FailureDetector detector,
+      OpenFailurePolicy openFailurePolicy) {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
     this.detector = detector;
+    this.openFailurePolicy = openFailurePolicy;
   }
 
   /** Returns whether the request is valid, and otherwise fails it. */
@@ -102,6 +108,7 @@ final class MembershipService {
       Server server = log.server;
       detector.recordHeartbeat(server, request);
       detector.watchConnection(server, responder);
+      openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
       if (request.getRangeLoadsCount() > 0) {
         recordLoads(log, request.getRangeLoadsList());
       }

@@ -1,8 +1,6 @@
 package io.rowshard.coordinator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.rowshard.protocol.proto.WatchRequest;
@@ -20,39 +18,34 @@ import java.util.Set;
 final class WatchService {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
-  /** Bounds the send buffers when every server needs megabytes of the map at once. */
-  private static final long MAX_TRANSFER_BYTES = 32 << 20;
-
-  private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
   private record Watch(
       WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
-
-  private record Transfer(int sizeBytes, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ReferenceClock clock;
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final MapPages pages;
+  private final MapDistributor distributor;
   private final Map<Log, Watch> watches = new LinkedHashMap<>();
 
-  /** Logs whose watch waits for one of the large transfers to finish. */
+  /** Logs whose watch waits for a transfer of the map to end. */
   private final Set<Log> queuedLogs = new LinkedHashSet<>();
-
-  /** The large pages in transit. The log's next watch acknowledges one. */
-  private final Map<Log, Transfer> transfers = new LinkedHashMap<>();
-
-  private long transferBytes;
 
   private long notifiedMapVersion;
 
-  WatchService(EventLoop loop, ReferenceClock clock, Metadata metadata, GroupCommitter committer) {
+  WatchService(
+      EventLoop loop,
+      ReferenceClock clock,
+      CoordinatorConfig config,
+      Metadata metadata,
+      GroupCommitter committer) {
     this.loop = loop;
     this.clock = clock;
     this.metadata = metadata;
     this.committer = committer;
     this.pages = new MapPages(metadata.getMap());
+    this.distributor = new MapDistributor(loop, config, metadata);
     this.notifiedMapVersion = metadata.getMap().getVersion();
   }
 
@@ -64,12 +57,19 @@ final class WatchService {
       respondClosed(watch);
       return;
     }
-    log.appliedMapVersion = request.getMapVersion();
+    if (!request.getPendingMap()) {
+      log.appliedMapVersion = request.getMapVersion();
+    }
+    log.isMapSource = request.getAcceptsReferral();
     Watch replaced = watches.put(log, watch);
     if (replaced != null) {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
     }
-    endTransfer(log);
+    distributor.endTransfer(log);
+    // A server with part of an update goes first, since it becomes a source when it has the rest.
+    if (request.getPendingMap()) {
+      evaluateWatch(log);
+    }
     resumeQueuedWatches();
     evaluateWatch(log);
   }
@@ -88,10 +88,7 @@ final class WatchService {
   void expireWatches() {
     long nowNanos = loop.getMonotonicNanos();
     pages.expirePages(nowNanos);
-    transfers.keySet().stream()
-        .filter(log -> requireNonNull(transfers.get(log)).deadlineNanos() <= nowNanos)
-        .toList()
-        .forEach(this::endTransfer);
+    distributor.expireTransfers();
     resumeQueuedWatches();
     watches.entrySet().stream()
         .filter(entry -> entry.getValue().deadlineNanos() <= nowNanos)
@@ -100,56 +97,62 @@ final class WatchService {
         .forEach(this::evaluateWatch);
   }
 
-  private void endTransfer(Log log) {
-    Transfer transfer = transfers.remove(log);
-    if (transfer != null) {
-      transferBytes -= transfer.sizeBytes();
-    }
-  }
-
   private void resumeQueuedWatches() {
-    while (transferBytes < MAX_TRANSFER_BYTES && !queuedLogs.isEmpty()) {
+    while (!queuedLogs.isEmpty()) {
       Log log = queuedLogs.iterator().next();
-      queuedLogs.remove(log);
       evaluateWatch(log);
+      if (queuedLogs.contains(log)) {
+        return;
+      }
     }
   }
 
   private void evaluateWatch(Log log) {
     Watch watch = watches.get(log);
-    if (watch == null) {
+    if (watch != null && !log.isClosed() && !tryRespond(log, watch)) {
+      queuedLogs.add(log);
       return;
     }
-    if (log.isClosed()) {
+    queuedLogs.remove(log);
+    if (watch != null && log.isClosed()) {
       watches.remove(log);
       respondClosed(watch);
-      return;
     }
+  }
+
+  /**
+   * Answers a watch if there is a reason to. Returns false if that needs a free source of the map.
+   */
+  private boolean tryRespond(Log log, Watch watch) {
     WatchRequest request = watch.request();
-    long nowNanos = loop.getMonotonicNanos();
-    boolean expired = nowNanos >= watch.deadlineNanos();
+    boolean expired = loop.getMonotonicNanos() >= watch.deadlineNanos();
     MapPages.Page page = pages.getPage(request.getMapVersion());
-    if (page.isLarge()) {
-      if (transferBytes < MAX_TRANSFER_BYTES) {
-        transfers.put(log, new Transfer(page.encoding().size(), nowNanos + TRANSFER_TIMEOUT_NANOS));
-        transferBytes += page.encoding().size();
-      } else {
-        queuedLogs.add(log);
-        if (!expired) {
-          return;
-        }
+    WatchResponse.Builder response = WatchResponse.newBuilder();
+    boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
+    if (!isMapCurrent) {
+      MapDistributor.Transfer transfer =
+          distributor.startTransfer(log, request, page, watches.keySet());
+      if (transfer == null && !expired) {
+        return false;
+      }
+      if (transfer == null || transfer.peer() != null) {
         page = MapPages.createEmptyPage(request.getMapVersion());
       }
+      if (transfer != null && transfer.peer() != null) {
+        response.setMapSource(transfer.peer().server.info.getPeerAddress());
+      }
     }
-    WatchResponse.Builder response = WatchResponse.newBuilder();
-    long tag = AssignmentLists.computeTag(log);
-    if (page.complete() && tag != request.getAssignmentTag()) {
-      response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
-    } else if (!expired && request.getMapVersion() == metadata.getMap().getVersion()) {
-      return;
+    if (page.complete()) {
+      long tag = AssignmentLists.computeTag(log);
+      if (tag != request.getAssignmentTag()) {
+        response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
+      } else if (isMapCurrent && !expired && !request.getPendingMap()) {
+        return true;
+      }
     }
     watches.remove(log);
     sendResponse(watch, response, page);
+    return true;
   }
 
   private void respondClosed(Watch watch) {

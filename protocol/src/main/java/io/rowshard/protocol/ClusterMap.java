@@ -1,6 +1,5 @@
 package io.rowshard.protocol;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -13,8 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMap {
   private static final int PAGE_BYTES = 4 << 20;
 
+  /** The servers and tables. */
   private final Long2ObjectSortedMap<MessageLite> entriesByVersion = new Long2ObjectRBTreeMap<>();
+
   private final Int2ObjectMap<ServerInfo> servers = new Int2ObjectAVLTreeMap<>();
   private final Int2ObjectMap<TableInfo> tables = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<Map<ByteString, RangeRoute>> routes = new Int2ObjectOpenHashMap<>();
+  private RouteIndex routes = new RouteIndex(0);
   private long version;
 
   public long getVersion() {
@@ -56,29 +56,35 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(tables.values());
   }
 
+  /** Returns the route of a range, or null if it has been split or dropped. */
+  public @Nullable RangeRoute findRoute(long rangeId) {
+    return routes.findRoute(rangeId);
+  }
+
   /** Applies a complete update, or the merge of an update's pages, that starts at this version. */
   public void apply(MapUpdate update) {
     for (ServerInfo server : update.getServersList()) {
       ServerInfo previous = servers.put(server.getServerId(), server);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), server.getMapVersion(), server);
     }
-    for (RangeRoute route : update.getRoutesList()) {
-      RangeRoute previous =
-          routes
-              .computeIfAbsent(route.getTableId(), tableId -> new HashMap<>())
-              .put(route.getStartKey(), route);
-      reindexEntry(previous == null ? 0 : previous.getMapVersion(), route.getMapVersion(), route);
+    if (routes.getFreeRowCount() < update.getRoutesCount()) {
+      routes = routes.copy(update.getRoutesCount(), tableId -> true);
     }
+    update.getRoutesList().forEach(routes::put);
     for (TableInfo table : update.getTablesList()) {
       TableInfo previous = tables.put(table.getTableId(), table);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);
-      if (table.getDropped() && routes.containsKey(table.getTableId())) {
-        for (RangeRoute route : routes.remove(table.getTableId()).values()) {
-          entriesByVersion.remove(route.getMapVersion());
-        }
-      }
+    }
+    if (update.getTablesList().stream().anyMatch(TableInfo::getDropped)
+        || routes.isMostlyUnused()) {
+      routes = routes.copy(0, tableId -> !isDropped(tableId));
     }
     version = Math.max(version, update.getVersion());
+  }
+
+  private boolean isDropped(int tableId) {
+    TableInfo table = tables.get(tableId);
+    return table != null && table.getDropped();
   }
 
   private void reindexEntry(long previousVersion, long newVersion, MessageLite entry) {
@@ -88,26 +94,55 @@ public final class ClusterMap {
 
   /** Returns a page of the entries above {@code sinceVersion}, with the selected tables' routes. */
   public MapUpdate getUpdate(long sinceVersion, Predicate<TableInfo> includeRoutes) {
+    if (!routes.isSorted()) {
+      routes = routes.copy(0, tableId -> true);
+    }
     MapUpdate.Builder update = MapUpdate.newBuilder();
+    long endVersion = addRoutes(update, sinceVersion, includeRoutes);
     int sizeBytes = 0;
     for (var indexed : entriesByVersion.tailMap(sinceVersion + 1).long2ObjectEntrySet()) {
-      if (sizeBytes >= PAGE_BYTES) {
-        return update.setVersion(indexed.getLongKey() - 1).build();
+      if (indexed.getLongKey() > endVersion) {
+        break;
       }
-      MessageLite entry = indexed.getValue();
-      if (entry instanceof RangeRoute route) {
-        TableInfo table = tables.get(route.getTableId());
-        if (table == null || !includeRoutes.test(table)) {
-          continue;
-        }
-        update.addRoutes(route);
-      } else if (entry instanceof ServerInfo server) {
+      if (sizeBytes >= PAGE_BYTES) {
+        endVersion = indexed.getLongKey() - 1;
+        removeRoutesAbove(update, endVersion);
+        break;
+      }
+      if (indexed.getValue() instanceof ServerInfo server) {
         update.addServers(server);
       } else {
-        update.addTables((TableInfo) entry);
+        update.addTables((TableInfo) indexed.getValue());
       }
-      sizeBytes += entry.getSerializedSize();
+      sizeBytes += indexed.getValue().getSerializedSize();
     }
-    return update.setVersion(version).setComplete(true).build();
+    return update.setVersion(endVersion).setComplete(endVersion == version).build();
+  }
+
+  /** Adds a page of routes, and returns the version up to which none is missing. */
+  private long addRoutes(
+      MapUpdate.Builder update, long sinceVersion, Predicate<TableInfo> includeRoutes) {
+    int sizeBytes = 0;
+    for (int row = routes.findRowAfter(sinceVersion); row < routes.getRowCount(); row++) {
+      TableInfo table = tables.get(routes.getTableId(row));
+      if (routes.isReplaced(row) || table == null || !includeRoutes.test(table)) {
+        continue;
+      }
+      if (sizeBytes >= PAGE_BYTES) {
+        return routes.getVersion(row) - 1;
+      }
+      RangeRoute route = routes.getRoute(row);
+      update.addRoutes(route);
+      sizeBytes += route.getSerializedSize();
+    }
+    return version;
+  }
+
+  private static void removeRoutesAbove(MapUpdate.Builder update, long endVersion) {
+    List<RangeRoute> kept =
+        update.getRoutesList().stream()
+            .takeWhile(route -> route.getMapVersion() <= endVersion)
+            .toList();
+    update.clearRoutes().addAllRoutes(kept);
   }
 }

@@ -6,6 +6,8 @@ import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FetchMapRequest;
+import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.FlushRangesRequest;
 import io.rowshard.protocol.proto.FlushRangesResponse;
@@ -162,6 +164,14 @@ public final class Methods {
           Role.NODE,
           Codec.of(ProbeRequest.parser()),
           Codec.of(ProbeResponse.parser()));
+
+  public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
+      new Method<>(
+          34,
+          "FetchMap",
+          Role.NODE,
+          Codec.of(FetchMapRequest.parser()),
+          Codec.of(FetchMapResponse.parser()));
 
   private Methods() {}
 }

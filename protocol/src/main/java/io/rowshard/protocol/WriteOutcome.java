@@ -28,7 +28,10 @@ public enum WriteOutcome {
   REJECTED(2),
   /** Only for a resolve: the original's outcome may have expired. */
   UNKNOWN(3),
-  /** A refusal: the server does not own the range in that epoch. Either map may be the older. */
+  /**
+   * A refusal: the server does not own the range in that epoch. Either map may be the older. If the
+   * server knows a later epoch, the payload of the batch's first entry is a {@link Redirect}.
+   */
   WRONG_OWNER(4),
   /**
    * A refusal: the range is opening, closing or overloaded, or an earlier mutation of the batch was

@@ -34,8 +34,11 @@ final class Heartbeater {
     lastRowCount = context.metrics().writeRows.count();
   }
 
-  /** Sends a heartbeat, with the load of {@code measuredRanges}. */
-  void send(List<Range> measuredRanges) {
+  /**
+   * Sends a heartbeat, with the open failures of {@code ranges} and the load of {@code
+   * measuredRanges}.
+   */
+  void send(List<Range> ranges, List<Range> measuredRanges) {
     if (!measuredRanges.isEmpty()) {
       unsentLoads = measuredRanges.stream().map(Heartbeater::describeLoad).toList();
     }
@@ -58,6 +61,8 @@ final class Heartbeater {
             .setDiskFull(disk.full())
             .setRoundTripMillis(toMillis(roundTripNanos))
             .addAllRangeLoads(unsentLoads)
+            .addAllFailedRangeIds(
+                ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
             .setRepairBacklogRunCount(context.engine().getRepairBacklogRunCount())
             .setCompactionBacklogBytes(context.engine().getCompactionBacklogBytes())
             .setRowsPerSecond(

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnknownFieldSet;
+import io.rowshard.protocol.proto.FetchMapRequest;
+import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -76,6 +78,24 @@ final class MapService {
               request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build(),
               responder));
     }
+  }
+
+  /** Serves a server that the coordinator has referred here. */
+  void handleFetch(FetchMapRequest request, Responder<FetchMapResponse> responder) {
+    String clusterId = context.identity().getClusterId();
+    long version = context.map().getVersion();
+    if (!request.getClusterId().equals(clusterId) || request.getVersion() >= version) {
+      responder.fail(
+          Code.UNAVAILABLE,
+          "the request has cluster_id=%s version=%d, but this server has cluster_id=%s version=%d"
+              .formatted(request.getClusterId(), request.getVersion(), clusterId, version));
+      return;
+    }
+    responder.respond(
+        FetchMapResponse.newBuilder()
+            .setMap(context.map().getUpdate(request.getVersion(), table -> true))
+            .setMetadataVersion(context.identity().getMetadataVersion())
+            .build());
   }
 
   void onMapChanged() {

@@ -4,11 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Network;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,16 +21,22 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int WATCH_WAIT_MILLIS = 10_000;
+
+  /** A new log always has news, so this bounds only the wait for a source of the map. */
+  private static final int JOIN_WAIT_MILLIS = 1_000;
+
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final ServerContext context;
+  private final Network network;
   private final long incarnation;
   private final Runnable onMapChanged;
   private @Nullable Registration registration;
   private volatile @Nullable RangeHost host;
 
-  Membership(ServerContext context, long incarnation, Runnable onMapChanged) {
+  Membership(ServerContext context, Network network, long incarnation, Runnable onMapChanged) {
     this.context = context;
+    this.network = network;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
   }
@@ -77,7 +84,7 @@ final class Membership {
   private final class Registration {
     private final int serverId;
     private final int logId;
-    private final MapUpdate.Builder mapPages = MapUpdate.newBuilder();
+    private final MapReceiver mapReceiver = new MapReceiver(context, network, onMapChanged);
     private long assignmentTag;
 
     Registration(int serverId, int logId) {
@@ -90,14 +97,17 @@ final class Membership {
     }
 
     void watchCoordinator() {
-      // A coordinator below highest_metadata_version does not answer, so responses never go back in
-      // time, and pages from different coordinators may be merged.
+      if (!isCurrent()) {
+        return;
+      }
       WatchRequest request =
           WatchRequest.newBuilder()
               .setLogId(logId)
-              .setMapVersion(Math.max(context.map().getVersion(), mapPages.getVersion()))
+              .setMapVersion(mapReceiver.getReceivedVersion())
+              .setPendingMap(mapReceiver.hasPendingPages())
+              .setAcceptsReferral(mapReceiver.acceptsReferral())
               .setAssignmentTag(assignmentTag)
-              .setWaitMillis(host == null ? 0 : WATCH_WAIT_MILLIS)
+              .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS)
               .setHighestMetadataVersion(context.identity().getMetadataVersion())
               .build();
       long timeoutNanos = MILLISECONDS.toNanos(request.getWaitMillis()) + TIMEOUT_NANOS;
@@ -122,11 +132,7 @@ final class Membership {
       if (response.getReferenceClockMillis() != 0) {
         context.engine().setReferenceClock(response.getReferenceClockMillis());
       }
-      mapPages.mergeFrom(response.getMap());
-      if (mapPages.getComplete()) {
-        applyMap(mapPages.build());
-        mapPages.clear();
-      }
+      mapReceiver.addCoordinatorPage(response.getMap());
       if (response.getLogClosed()) {
         handleLogClosed();
         return;
@@ -143,16 +149,10 @@ final class Membership {
           current.applyAssignments(response.getAssignments());
         }
       }
-      watchCoordinator();
-    }
-
-    private void applyMap(MapUpdate update) {
-      if (update.getVersion() > context.map().getVersion()) {
-        context.map().apply(update);
-        if (update.getServersCount() > 0) {
-          context.segments().onServersChanged();
-        }
-        onMapChanged.run();
+      if (response.getMapSource().isEmpty()) {
+        watchCoordinator();
+      } else {
+        mapReceiver.fetchFromPeer(Address.parse(response.getMapSource()), this::watchCoordinator);
       }
     }
 

@@ -41,6 +41,7 @@ final class Range {
   private State state = State.RECOVERING;
   private @Nullable RangeStore store;
   private boolean storeOpen;
+  private boolean hasUnreportedFailure;
   private @Nullable RangeSessions sessions;
   private String unavailableReason = "is opening";
   private ByteString splitKey = ByteString.EMPTY;
@@ -152,8 +153,17 @@ final class Range {
     this.splitKey = splitKey;
   }
 
+  /** Records why an attempt to open the range failed. */
   void setUnavailableReason(String reason) {
     unavailableReason = reason;
+    hasUnreportedFailure = true;
+  }
+
+  /** Returns whether an attempt to open the range has failed since the previous call. */
+  boolean takeOpenFailure() {
+    boolean hasFailed = hasUnreportedFailure;
+    hasUnreportedFailure = false;
+    return hasFailed && isRecovering();
   }
 
   String describeUnavailability() {

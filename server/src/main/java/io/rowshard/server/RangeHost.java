@@ -158,7 +158,7 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     flusher.poll();
     unflushedLogBytes = flusher.getUnflushedLogBytes();
     garbageCollector.poll();
-    heartbeater.send(phase == 0 ? openRanges : List.of());
+    heartbeater.send(ranges.getAll(), phase == 0 ? openRanges : List.of());
   }
 
   private void expireSessions(List<Range> openRanges, int phase) {

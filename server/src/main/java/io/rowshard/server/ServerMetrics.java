@@ -30,6 +30,7 @@ final class ServerMetrics {
   final Counter releasedRanges;
   final Counter splitRanges;
   final Counter closedLogs;
+  final Counter peerMapPages;
   final Counter expiredSessions;
   final Counter deletedFiles;
 
@@ -65,6 +66,7 @@ final class ServerMetrics {
     releasedRanges = createCounter("range.releases", "Ranges released for a move");
     splitRanges = createCounter("range.splits", "Ranges released for a split");
     closedLogs = createCounter("log.closures", "Times that this server lost its log and ranges");
+    peerMapPages = createCounter("map.peer.pages", "Pages of the map fetched from other servers");
     expiredSessions = createCounter("session.expirations", "Session entries dropped");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }

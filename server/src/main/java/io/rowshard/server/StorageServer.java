@@ -56,7 +56,7 @@ public final class StorageServer {
             new ServerMetrics(registry));
     MapService mapService = new MapService(context);
     AdminService admin = new AdminService(context, network, registry, incarnation);
-    Membership membership = new Membership(context, incarnation, mapService::onMapChanged);
+    Membership membership = new Membership(context, network, incarnation, mapService::onMapChanged);
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
@@ -78,6 +78,7 @@ public final class StorageServer {
         (request, responder) -> admin.flushRanges(membership.getHost(), request, responder));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
+    peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
     context

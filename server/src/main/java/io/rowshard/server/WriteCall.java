@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.PeerIdentity;
@@ -56,7 +59,10 @@ final class WriteCall implements GroupCommitter.Waiter {
   void refuseRemainder(WriteBatch batch, MutationView view, Refusal refusal) {
     retryAfterMillis = Math.max(retryAfterMillis, refusal.retryAfterMillis());
     WriteOutcome outcome = refusal.outcome();
-    byte[] payload = refusal.reason().getBytes(UTF_8);
+    byte[] payload =
+        outcome == WriteOutcome.WRONG_OWNER
+            ? encodeRedirect(batch)
+            : refusal.reason().getBytes(UTF_8);
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
       outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
       context.metrics().refusedRows.increment();
@@ -67,6 +73,17 @@ final class WriteCall implements GroupCommitter.Waiter {
         payload = NO_PAYLOAD;
       }
     }
+  }
+
+  private byte[] encodeRedirect(WriteBatch batch) {
+    RangeRoute route = context.map().findRoute(batch.getRangeId());
+    if (route == null || route.getEpoch() <= batch.getEpoch()) {
+      return NO_PAYLOAD;
+    }
+    TableInfo table = context.map().getTable(route.getTableId());
+    return table != null && Grants.canLocate(getCaller(), table)
+        ? new Redirect(route.getEpoch(), route.getServerId()).encode()
+        : NO_PAYLOAD;
   }
 
   void addPart() {

@@ -6,11 +6,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
-/** A file's content, as readers see it and as the device holds it. Pages are immutable. */
+/**
+ * A file's content, as readers see it and as the device holds it. Pages are immutable, and stored
+ * without their trailing zeros, since log groups are mostly padding.
+ */
 final class Inode {
   private static final int PAGE_BYTES = Disk.BLOCK_BYTES;
   private static final int SECTOR_BYTES = 512;
-  private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
+  private static final byte[] ZERO_PAGE = new byte[0];
 
   private final BitSet dirtyPages = new BitSet();
   private byte[][] pages = new byte[0][];
@@ -36,7 +39,7 @@ final class Inode {
     for (long position = offset, end = offset + totalBytes; position < end; ) {
       int pageOffset = (int) (position % PAGE_BYTES);
       int count = (int) Math.min(PAGE_BYTES - pageOffset, end - position);
-      target.put(pages[getPageIndex(position)], pageOffset, count);
+      target.put(expandPage(pages[getPageIndex(position)]), pageOffset, count);
       position += count;
     }
     return totalBytes;
@@ -49,9 +52,9 @@ final class Inode {
       int index = getPageIndex(position);
       int pageOffset = (int) (position % PAGE_BYTES);
       int count = (int) Math.min(PAGE_BYTES - pageOffset, end - position);
-      byte[] page = pages[index].clone();
+      byte[] page = expandPage(pages[index]);
       source.get(page, pageOffset, count);
-      pages[index] = Arrays.equals(page, ZERO_PAGE) ? ZERO_PAGE : page;
+      pages[index] = trimPage(page);
       dirtyPages.set(index);
       position += count;
     }
@@ -87,14 +90,15 @@ final class Inode {
       if (validBytes == 0) {
         pages[index] = ZERO_PAGE;
       } else if (pages[index] != durablePages[index]) {
-        byte[] page = durablePages[index].clone();
+        byte[] page = expandPage(durablePages[index]);
+        byte[] unsyncedPage = expandPage(pages[index]);
         for (int start = 0; start < PAGE_BYTES; start += SECTOR_BYTES) {
           if (random.nextDouble() < survivalProbability) {
-            System.arraycopy(pages[index], start, page, start, SECTOR_BYTES);
+            System.arraycopy(unsyncedPage, start, page, start, SECTOR_BYTES);
           }
         }
         Arrays.fill(page, (int) Math.min(validBytes, PAGE_BYTES), PAGE_BYTES, (byte) 0);
-        pages[index] = page;
+        pages[index] = trimPage(page);
       }
     }
     durablePages = pages.clone();
@@ -104,7 +108,7 @@ final class Inode {
 
   void flipBit(long offset, int bitIndex) {
     int index = getPageIndex(offset);
-    byte[] page = pages[index].clone();
+    byte[] page = expandPage(pages[index]);
     page[(int) (offset % PAGE_BYTES)] ^= (byte) (1 << bitIndex);
     if (durablePages[index] == pages[index]) {
       durablePages[index] = page;
@@ -133,6 +137,18 @@ final class Inode {
       Arrays.fill(pages, oldCount, newCount, ZERO_PAGE);
       Arrays.fill(durablePages, oldCount, newCount, ZERO_PAGE);
     }
+  }
+
+  private static byte[] expandPage(byte[] page) {
+    return Arrays.copyOf(page, PAGE_BYTES);
+  }
+
+  private static byte[] trimPage(byte[] page) {
+    int length = page.length;
+    while (length > 0 && page[length - 1] == 0) {
+      length--;
+    }
+    return length == 0 ? ZERO_PAGE : Arrays.copyOf(page, length);
   }
 
   private static int getPageIndex(long offset) {

@@ -89,6 +89,7 @@ public final class SimulatedProcess implements EventLoop {
     if (isAlive) {
       isAlive = false;
       deferredEvents.clear();
+      simulation.removeEvents(this);
       network.closeAll();
     }
   }

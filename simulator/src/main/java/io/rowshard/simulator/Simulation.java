@@ -165,6 +165,11 @@ public final class Simulation {
     return event;
   }
 
+  /** Drops the events of a process that has ended, which would keep its state on the heap. */
+  void removeEvents(SimulatedProcess process) {
+    events.removeIf(event -> event.process == process);
+  }
+
   void addToTrace(long value) {
     traceHash = Long.rotateLeft(traceHash ^ value, 23) * 0x9E3779B97F4A7C15L;
   }

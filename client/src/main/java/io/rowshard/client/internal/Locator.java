@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -69,6 +70,8 @@ final class Locator {
   private final List<Waiter> waiters = new ArrayList<>();
   private @Nullable Fetch fetch;
   private EventLoop.@Nullable Timer timer;
+  private EventLoop.@Nullable Timer redirectTimer;
+  private long redirectVersion;
   private @Nullable Address lastSource;
   private String lastFailure = "no server has answered";
   private long minVersion;
@@ -132,6 +135,47 @@ final class Locator {
     }
   }
 
+  /**
+   * Applies the new location that the refusal of {@code write} names, and returns whether it is
+   * usable. Moves come in series, so the map follows only after a delay, with one request for many.
+   *
+   * @param mapVersion the version of the refusing server's map
+   */
+  boolean followRedirect(RangeQueue queue, PendingWrite write, Redirect redirect, long mapVersion) {
+    TableRoutes routes = cache.getRoutes(queue.table);
+    if (routes == null
+        || cache.getAddress(redirect.serverId()) == null
+        || !routes.applyRedirect(routes.findRange(write), queue.rangeId, redirect)) {
+      return false;
+    }
+    context
+        .loop()
+        .execute(
+            () -> {
+              if (!isClosed) {
+                changeListener.run();
+              }
+            });
+    redirectVersion = Math.max(redirectVersion, mapVersion);
+    if (redirectTimer == null) {
+      long delayNanos = context.tuning().longPollNanos();
+      redirectTimer =
+          context
+              .loop()
+              .schedule(
+                  context.loop().getRandom().nextLong(delayNanos, 3 * delayNanos),
+                  this::catchUpWithRedirects);
+    }
+    return true;
+  }
+
+  private void catchUpWithRedirects() {
+    redirectTimer = null;
+    if (cache.getOldestVersion() < redirectVersion) {
+      watchMap();
+    }
+  }
+
   /** Stops relying on a server that failed or is late. */
   void avoidServer(Address address) {
     channels.avoidServer(address);
@@ -154,6 +198,9 @@ final class Locator {
     waiters.clear();
     if (timer != null) {
       timer.cancel();
+    }
+    if (redirectTimer != null) {
+      redirectTimer.cancel();
     }
   }
 

@@ -1,6 +1,8 @@
 package io.rowshard.client.internal;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.proto.RangeRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +39,10 @@ final class TableRoutes {
 
   int getRangeCount() {
     return rangeIds.length;
+  }
+
+  int findRange(PendingWrite write) {
+    return findRange(write.getEncoding(), MutationView.HEADER_BYTES, write.getKeyLength());
   }
 
   int findRange(byte[] key) {
@@ -85,6 +91,18 @@ final class TableRoutes {
 
   byte[] getEndKey(int index) {
     return index + 1 == getRangeCount() ? UNBOUNDED : getStartKey(index + 1);
+  }
+
+  /**
+   * Moves a range ahead of {@link #version}. Returns false if that has been done, or it has split.
+   */
+  boolean applyRedirect(int index, long rangeId, Redirect redirect) {
+    if (rangeIds[index] != rangeId || epochs[index] >= redirect.epoch()) {
+      return false;
+    }
+    epochs[index] = redirect.epoch();
+    serverIds[index] = redirect.serverId();
+    return true;
   }
 
   /** Applies routes in version order. A move costs one search; new ranges cost one array copy. */
@@ -160,6 +178,9 @@ final class TableRoutes {
   }
 
   private void setRoute(int index, RangeRoute route) {
+    if (rangeIds[index] == route.getRangeId() && epochs[index] > route.getEpoch()) {
+      return; // A redirect has overtaken the map.
+    }
     rangeIds[index] = route.getRangeId();
     epochs[index] = route.getEpoch();
     serverIds[index] = route.getServerId();

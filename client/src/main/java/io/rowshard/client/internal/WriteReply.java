@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -68,7 +69,15 @@ final class WriteReply {
   }
 
   String getMessage(int index) {
-    return body.toString(getPayloadOffset(index), getPayloadLength(index), UTF_8);
+    return outcomes[index] == WriteOutcome.WRONG_OWNER
+        ? ""
+        : body.toString(getPayloadOffset(index), getPayloadLength(index), UTF_8);
+  }
+
+  @Nullable Redirect findRedirect(int index) {
+    return outcomes[index] == WriteOutcome.WRONG_OWNER
+        ? Redirect.decode(body, getPayloadOffset(index), getPayloadLength(index))
+        : null;
   }
 
   /** Returns the result of a saved write. */

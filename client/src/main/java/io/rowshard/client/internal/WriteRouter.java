@@ -1,7 +1,6 @@
 package io.rowshard.client.internal;
 
 import io.rowshard.client.ErrorCode;
-import io.rowshard.protocol.MutationView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -52,7 +51,7 @@ final class WriteRouter {
       (unlocated == null ? startLookup(table) : unlocated).add(write);
       return;
     }
-    RangeQueue queue = getQueue(table, routes, findRange(routes, write));
+    RangeQueue queue = getQueue(table, routes, routes.findRange(write));
     queue.add(write);
     health.enforceShare(write);
     if (!write.isFinished()) {
@@ -100,7 +99,7 @@ final class WriteRouter {
     PendingWrite head = queue.getHead();
     int index;
     if (head != null) {
-      index = findRange(routes, head);
+      index = routes.findRange(head);
     } else if (!queue.getUnknownWrites().isEmpty()) {
       index = routes.findRange(queue.getUnknownWrites().iterator().next().key);
     } else {
@@ -170,9 +169,5 @@ final class WriteRouter {
       queue.remove(write);
       target.add(write);
     }
-  }
-
-  private static int findRange(TableRoutes routes, PendingWrite write) {
-    return routes.findRange(write.getEncoding(), MutationView.HEADER_BYTES, write.getKeyLength());
   }
 }

@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -354,8 +355,15 @@ final class WriteSender {
     }
     WriteOutcome refusal = reply.getOutcome(retryIndex);
     queue.recordRefusal((refusal + " " + reply.getMessage(retryIndex)).strip(), nowNanos);
+    Redirect redirect = reply.findRedirect(retryIndex);
+    boolean isRedirected =
+        redirect != null
+            && locator.followRedirect(
+                queue, call.writes.get(retryIndex), redirect, reply.mapVersion);
     boolean isMapStale =
-        refusal == WriteOutcome.WRONG_OWNER && reply.mapVersion >= cache.getOldestVersion();
+        refusal == WriteOutcome.WRONG_OWNER
+            && !isRedirected
+            && reply.mapVersion >= cache.getOldestVersion();
     health.recordRefusal(queue, isMapStale, nowNanos);
     return false;
   }

@@ -102,6 +102,13 @@ final class FleetSimulation {
     measurePhase("Steady load", () -> issueLoad(Set.of(), LOAD_PERIOD, ROWS_PER_CLIENT_AND_PERIOD));
     List<Node> servers = cluster.getServers();
     measureFault("One server is killed", servers.subList(0, 1), Node::kill);
+    measurePhase("It returns, and ranges move to it", () -> returnServer(servers.get(0)));
+    measurePhase(
+        "The active coordinator is killed",
+        () -> {
+          requireNonNull(cluster.findActiveCoordinator()).kill();
+          issueLoad(Set.of(), LOAD_PERIOD, ROWS_PER_CLIENT_AND_PERIOD);
+        });
     measureFault("One server loses power", servers.subList(1, 2), FleetSimulation::cutPower);
     measureFault(
         "One server replies 500 ms late",
@@ -114,12 +121,7 @@ final class FleetSimulation {
             .mapToObj(servers::get)
             .toList();
     measureFault("A rack of 10% loses power", rack, FleetSimulation::cutPower);
-    measurePhase(
-        "The active coordinator is killed",
-        () -> {
-          requireNonNull(cluster.findActiveCoordinator()).kill();
-          issueLoad(Set.of(), LOAD_PERIOD, ROWS_PER_CLIENT_AND_PERIOD);
-        });
+
     measurePhase("The whole cluster restarts", this::restartCluster);
   }
 
@@ -144,6 +146,26 @@ final class FleetSimulation {
     SimulatedMachine machine = simulation.addMachine("client-" + clients.size());
     clients.add(
         new FleetClient(machine, bootstrapServers, tables.get(clients.size() % tables.size())));
+  }
+
+  /**
+   * Keeps every client writing to the server's ranges, until the balancer has stopped adding to
+   * them.
+   */
+  private void returnServer(Node server) {
+    server.start();
+    Set<String> hosts = Set.of(server.getMachine().getHost());
+    int rangeCount = 0;
+    int previousCount;
+    long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+    do {
+      previousCount = rangeCount;
+      for (int second = 0; second < LOAD_PERIOD.toSeconds(); second++) {
+        issueLoad(hosts, Duration.ofSeconds(1), 1);
+      }
+      rangeCount = listKeys(hosts, true).size();
+    } while ((rangeCount == 0 || rangeCount > previousCount)
+        && simulation.getNowNanos() < deadlineNanos);
   }
 
   private void restartCluster() {

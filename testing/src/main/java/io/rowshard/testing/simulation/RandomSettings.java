@@ -42,7 +42,9 @@ final class RandomSettings {
         .slowTimeoutNanos(choices.chooseNanos(2_000, 10_000))
         .quarantineNanos(choices.chooseNanos(500, 10_000))
         .balanceIntervalNanos(choices.chooseNanos(300, 2_000))
-        .commitIntervalNanos(choices.chooseNanos(1, 100));
+        .commitIntervalNanos(choices.chooseNanos(1, 100))
+        .openTimeoutNanos(choices.chooseNanos(100, 5_000))
+        .mapBytesPerSecond(choices.chooseInt(1, 64 << 10));
   }
 
   private static void configureServer(ServerConfig.Builder builder, Choices choices) {

@@ -33,6 +33,16 @@ final class FleetSimulationTest {
     }
   }
 
+  @Test
+  void seriesOfMovesCostsAClientOneLocationRequestInFiveSecondsAtMost() {
+    FleetPhase phase =
+        runFleet(new Shape(10, 2_000, 1, 50)).get("It returns, and ranges move to it");
+
+    assertThat(phase.duration()).isGreaterThan(Duration.ofSeconds(20));
+    assertThat(phase.maxLocationRequestCount()).isBetween(1L, phase.duration().toSeconds() / 5);
+    assertThat(phase.maxAffectedLatency()).isLessThan(Duration.ofMillis(250));
+  }
+
   private static Map<String, FleetPhase> runFleet(Shape shape) {
     Map<String, FleetPhase> phases = new HashMap<>();
     new FleetSimulation(shape, 1, phase -> phases.put(phase.name(), phase)).run();

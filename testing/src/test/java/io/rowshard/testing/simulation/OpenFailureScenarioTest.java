@@ -1,0 +1,72 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.createAppend;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.WriteResult;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Servers that are healthy, but cannot recover a range. Durations are virtual. */
+class OpenFailureScenarioTest {
+  private final Scenario scenario = new Scenario(Collections.nCopies(6, ""));
+
+  @Test
+  void rangeMovesOffAnOwnerThatCannotOpenIt() {
+    scenario.save(createAppend("a"));
+    failFences(machine -> true);
+    Node failingOwner = killOwner();
+    failFences(machine -> machine == failingOwner.getMachine());
+    CompletableFuture<WriteResult> write = scenario.client.write(createAppend("b"));
+
+    // Each attempt fails after 5 s, and the second one exceeds the open timeout.
+    scenario.simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(write).isCompleted();
+    assertThat(scenario.getOwner()).isNotSameAs(failingOwner);
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+    assertThat(scenario.getCount("coordinator.moves.unopened")).isEqualTo(1);
+    assertThat(scenario.getCount("coordinator.evictions")).isEqualTo(1);
+  }
+
+  @Test
+  void rangeThatNoServerCanOpenMovesRarelyAndOpensWhenTheCauseEnds() {
+    scenario.save(createAppend("a"));
+    failFences(machine -> true);
+    killOwner();
+
+    // The owners have 5, 10, 20, 40, 80 and 160 s.
+    scenario.simulation.runFor(Duration.ofSeconds(250));
+    assertThat(scenario.getCount("coordinator.moves.unopened")).isEqualTo(5);
+
+    failFences(machine -> false);
+    scenario.simulation.runFor(Duration.ofSeconds(4));
+    assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange())).isTrue();
+    assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  /** Returns the next owner. */
+  private Node killOwner() {
+    Node owner = scenario.getOwner();
+    owner.kill();
+    scenario.simulation.runUntil(() -> scenario.getOwner() != owner);
+    return scenario.getOwner();
+  }
+
+  /** Resets the connections on which the selected machines fence or read a log. */
+  private void failFences(Predicate<SimulatedMachine> selector) {
+    List<Integer> methodIds = List.of(SegmentMethods.FENCE.id(), SegmentMethods.READ_SEGMENT.id());
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            selector.test(source) && methodIds.contains(Scenario.getMethodId(content))
+                ? Verdict.RESET
+                : Verdict.DELIVER);
+  }
+}
