@@ -51,6 +51,27 @@ class BatchingTest {
   }
 
   @Test
+  void rowsShareRequestsWhileAllRepliesAreLate() {
+    test.cluster.createTable(
+        "u", IntStream.range(1, 100).mapToObj("%02d"::formatted).toArray(String[]::new));
+    ClientCore client = test.warmUp(test.connect(test.configure().linger(ofMillis(50))));
+    test.cluster.servers.forEach(server -> server.replyDelay = ofSeconds(1));
+    long startRequestCount = 0;
+    for (int index = 0; index < 300; index++) {
+      if (index == 200) {
+        startRequestCount = client.getMetrics().getWriteRequestCount();
+      }
+      var unused =
+          client.write(new Put("u", encode("%02d".formatted(index % 100))).add("c", encode("x")));
+      test.simulation.runFor(ofMillis(100));
+    }
+
+    // In 10 s, each of the two servers answers ten consecutive requests.
+    assertThat(client.getMetrics().getWriteRequestCount() - startRequestCount).isBetween(18L, 22L);
+    test.await(client.flush());
+  }
+
+  @Test
   void zeroLingerSendsAtOnce() {
     ClientCore client = test.warmUp(test.connect(test.configure().linger(Duration.ZERO)));
 

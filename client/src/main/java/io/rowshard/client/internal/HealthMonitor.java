@@ -75,6 +75,13 @@ final class HealthMonitor {
     return unhealthyTotal.sizeBytes > 0;
   }
 
+  /**
+   * Returns whether replies are slow on average, as when this process or its network is saturated.
+   */
+  boolean isCongested() {
+    return meanLatencyNanos >= lateNanos / 2;
+  }
+
   /** Fails {@code write}, the newest of its queue, if an unhealthy share cannot hold it. */
   void enforceShare(PendingWrite write) {
     RangeQueue queue = write.queue;

@@ -148,8 +148,12 @@ final class WriteSender {
   }
 
   private boolean canSend(ServerQueue server) {
+    // In congestion, rows that nobody awaits share requests, which lowers the request rate.
+    boolean isCoalescing = health.isCongested() && !isAwaited(server);
     int maxCallCount =
-        server.failureCount > 0 || server.isOverloaded ? 1 : context.tuning().maxInFlightRequests();
+        server.failureCount > 0 || server.isOverloaded || isCoalescing
+            ? 1
+            : context.tuning().maxInFlightRequests();
     return !server.readyRanges.isEmpty()
         && !server.isBackingOff
         && server.calls.size() < maxCallCount
