@@ -15,9 +15,9 @@ public enum ErrorCode {
   /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
   INVALID_ARGUMENT,
   PERMISSION_DENIED,
-  /** The cluster is out of disk space or memory. */
+  /** A row does not fit in the client's heap. */
   RESOURCE_EXHAUSTED,
-  /** The cluster refused the operation in its current state. */
+  /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
   REFUSED,
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,

@@ -64,6 +64,17 @@ final class IoLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** Netty only logs an error that ends its thread, and the process would continue without I/O. */
+  @Override
+  protected void run() {
+    try {
+      super.run();
+    } catch (Throwable failure) {
+      failureHandler.accept(failure);
+      throw failure;
+    }
+  }
+
   @Override
   protected boolean hasTasks() {
     return !submittedTasks.isEmpty() || super.hasTasks();

@@ -1,0 +1,26 @@
+package io.rowshard.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class IoLoopTest {
+  @Test
+  void errorThatEndsTheThreadReachesTheFailureHandler() throws Exception {
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    Error error = new OutOfMemoryError("thrown outside any task");
+    IoLoop loop = new IoLoop("test", failure::complete);
+    loop.start();
+
+    loop.executeAfterIo(
+        () ->
+            loop.setPollDelay(
+                () -> {
+                  throw error;
+                }));
+
+    assertThat(failure.get(60, SECONDS)).isSameAs(error);
+  }
+}
