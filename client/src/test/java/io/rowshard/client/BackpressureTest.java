@@ -8,9 +8,13 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,12 +25,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow server must not block the writing thread, and a busy cluster must. */
 class BackpressureTest {
   private static final int SERVER_COUNT = 6;
+  private static final Duration MAX_BLOCK = ofMillis(600);
   private static final String VALUE = "x".repeat(1_000);
 
   private final ClientSimulation test = new ClientSimulation(SERVER_COUNT);
@@ -91,13 +97,76 @@ class BackpressureTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, SERVER_COUNT})
-  void bulkLoadIsBlockedAndSeesNoErrorThroughAPause(int rangeCount) {
+  void bulkLoadIsBlockedAndSeesNoErrorThroughALogStall(int rangeCount) {
     ClientCore client = test.connect(config);
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
-    test.simulation.schedule(ofMillis(300), test.getProcess(0)::pause);
-    test.simulation.schedule(ofMillis(1_800), test.getProcess(0)::resume);
+    test.simulation.schedule(ofMillis(300), () -> test.getServer(0).replyDelay = ofMillis(1_500));
+    test.simulation.schedule(ofMillis(1_800), () -> test.getServer(0).replyDelay = ofMillis(50));
 
     writeInBulk(client, rangeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, server, 350", "6, server, 350", "6, client, 1500"})
+  void bulkLoadSeesNoErrorThroughAShortServerPauseOrAClientPause(
+      int rangeCount, String pausedRole, int pauseMillis) {
+    ClientCore client = test.connect(config);
+    SimulatedProcess paused =
+        pausedRole.equals("server") ? test.getProcess(0) : test.getLastClientProcess();
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(300));
+    test.simulation.schedule(ofMillis(1_100), paused::pause);
+    test.simulation.schedule(ofMillis(1_100 + pauseMillis), paused::resume);
+
+    writeInBulk(client, rangeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 20", "256, 150", "8192, 20", "8192, 150"})
+  void silentServerBlocksABulkLoadForABoundedTime(int bufferKibibytes, int replyMillis) {
+    ClientCore client = test.connect(config.bufferBytes(bufferKibibytes << 10));
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(replyMillis));
+    measureLongestBlock(client, 20_000);
+
+    test.getProcess(0).pause();
+
+    assertThat(measureLongestBlock(client, 60_000)).isLessThan(MAX_BLOCK);
+    assertThat(client.getMetrics().getUnhealthyServers()).containsExactly("server-0:7400");
+  }
+
+  @Test
+  void rangeInRecoveryBlocksABulkLoadForABoundedTime() {
+    ClientCore client = test.connect(config);
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(20));
+    measureLongestBlock(client, 2_000);
+    FakeServer newOwner = test.getServer(1);
+    newOwner.admission =
+        batch -> {
+          MutationView row = batch.peek(new MutationView());
+          return row.getBuffer().getByte(row.getKeyOffset()) == 'a' ? WriteOutcome.RETRY : null;
+        };
+
+    test.getProcess(0).kill();
+    test.simulation.schedule(ofMillis(100), () -> test.cluster.moveRange("t", "a", newOwner.id));
+
+    assertThat(measureLongestBlock(client, 60_000)).isLessThan(MAX_BLOCK);
+    assertThat(client.getMetrics().getUnhealthyServers()).isEmpty();
+  }
+
+  @Test
+  void writerWithRoomInItsBufferRequestsNoKeepAlive() {
+    ClientCore client = test.warmUp(test.connect(config.bufferBytes(32 << 20)));
+    test.getServer(0).replyDelay = ofSeconds(1);
+    List<Integer> frameSizes = new ArrayList<>();
+    test.simulation
+        .getNetwork()
+        .setFrameFilter(
+            (source, target, content) -> {
+              frameSizes.add(content.remaining());
+              return Verdict.DELIVER;
+            });
+
+    assertHealthy(writeAtSteadyPace(client));
+    assertThat(frameSizes).isNotEmpty().doesNotContain(1);
   }
 
   @ParameterizedTest
@@ -253,6 +322,21 @@ class BackpressureTest {
     List<Long> nanos = latencies.stream().map(test::await).toList();
     return new HealthyRows(
         Duration.ofNanos(Collections.max(nanos)), Collections.frequency(nanos, -1L));
+  }
+
+  /** Writes to all servers as fast as the client allows; only the first server's rows may fail. */
+  private Duration measureLongestBlock(ClientCore client, int rowCount) {
+    Duration longestBlock = Duration.ZERO;
+    List<CompletableFuture<WriteResult>> healthyWrites = new ArrayList<>();
+    for (int i = 0; i < rowCount; i++) {
+      var write = client.write(createPut(getRangeKey(i % SERVER_COUNT), VALUE));
+      if (i % SERVER_COUNT != 0) {
+        healthyWrites.add(write);
+      }
+      longestBlock = Comparators.max(longestBlock, test.measureWait(client.whenWritable()));
+    }
+    healthyWrites.forEach(test::await);
+    return longestBlock;
   }
 
   private void writeInBulk(ClientCore client, int rangeCount) {

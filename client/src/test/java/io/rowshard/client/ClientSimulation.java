@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
@@ -11,6 +12,8 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -20,7 +23,7 @@ import java.util.stream.IntStream;
 final class ClientSimulation {
   final Simulation simulation;
   final FakeCluster cluster = new FakeCluster();
-  private int clientCount;
+  private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
 
   ClientSimulation(int serverCount) {
     this(1, serverCount);
@@ -67,6 +70,10 @@ final class ClientSimulation {
     return (SimulatedProcess) getServer(index).loop;
   }
 
+  SimulatedProcess getLastClientProcess() {
+    return Iterables.getLast(clientProcesses);
+  }
+
   long getCounter(String key) {
     byte[] value = cluster.getCell("t", key, "n");
     return value == null ? 0 : Longs.fromByteArray(value);
@@ -89,7 +96,9 @@ final class ClientSimulation {
   }
 
   ClientCore connect(ClientConfig.Builder config, ClientTuning tuning) {
-    SimulatedProcess process = simulation.addMachine("client-" + clientCount++).startProcess();
+    SimulatedProcess process =
+        simulation.addMachine("client-" + clientProcesses.size()).startProcess();
+    clientProcesses.add(process);
     return new ClientCore(
         config.build(),
         tuning,

@@ -1,12 +1,20 @@
 package io.rowshard.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 
 /** An ordered stream of frames in each direction. Any suffix of either stream may be lost. */
 public interface Connection {
   /** The size of the big-endian length that precedes each frame's content. */
   int LENGTH_BYTES = 4;
+
+  /** The only byte of a keep-alive frame's content. */
+  byte KEEP_ALIVE_VERSION = 1;
+
+  static boolean isKeepAlive(ByteBuf frame) {
+    return frame.readableBytes() == 1 && frame.getByte(frame.readerIndex()) == KEEP_ALIVE_VERSION;
+  }
 
   /** Receives one connection's events. No method is called from within a call to the connection. */
   interface Handler {
@@ -33,6 +41,13 @@ public interface Connection {
    * bytes hold the length of the rest. A closed connection discards the frame.
    */
   void send(ByteBuf frame);
+
+  /** Sends a keep-alive frame, unless it would wait behind other frames. */
+  default void sendKeepAlive() {
+    if (getPendingBytes() == 0) {
+      send(Unpooled.buffer(LENGTH_BYTES + 1).writeInt(1).writeByte(KEEP_ALIVE_VERSION));
+    }
+  }
 
   /** Returns the bytes passed to {@link #send} that the operating system has not accepted yet. */
   long getPendingBytes();

@@ -34,7 +34,8 @@ public interface Network {
   /**
    * As {@link #listen}, for a port with thousands of connections. A frame may be delivered as much
    * as {@code maxDelayNanos} late, together with others, but never after a later frame of its
-   * connection. That function runs on any thread, and must not change the frame.
+   * connection. That function runs on any thread, and must not change the frame. The network may
+   * answer a keep-alive frame itself, and send further ones while the loop is behind.
    */
   default Listener listenForClients(
       Address address,

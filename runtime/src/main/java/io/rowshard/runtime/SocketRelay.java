@@ -48,6 +48,7 @@ final class SocketRelay {
 
   // Confined to the relay's thread.
   private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private final KeepAliveSender keepAlives;
   private long releaseCount;
   private long releaseNanos = NEVER;
   private EventLoop.@Nullable Timer releaseTimer;
@@ -56,9 +57,10 @@ final class SocketRelay {
 
   SocketRelay(String threadName, EventLoop owner) {
     relayLoop = new NettyEventLoop(threadName, owner::abort);
+    keepAlives = new KeepAliveSender(relayLoop);
     toOwner = new TaskBatcher(relayLoop, owner);
     toRelay = new TaskBatcher(owner, relayLoop);
-    relayLoop.execute(() -> relayLoop.getIoLoop().setPollDelay(this::getPollDelayNanos));
+    relayLoop.execute(() -> relayLoop.getIoLoop().setPollDelay(this::computePollDelayNanos));
   }
 
   NettyEventLoop getLoop() {
@@ -80,6 +82,11 @@ final class SocketRelay {
 
       @Override
       public void onFrame(ByteBuf frame) {
+        if (Connection.isKeepAlive(frame)) {
+          keepAlives.addReceiver(socket);
+          socket.sendKeepAlive();
+          return;
+        }
         boolean small = frame.readableBytes() <= SMALL_FRAME_BYTES;
         long delayNanos = small ? maxDelayNanos.applyAsLong(frame) : 0;
         Runnable delivery =
@@ -91,12 +98,14 @@ final class SocketRelay {
           heldReleaseCount = releaseCount;
           holdDelivery(delivery, delayNanos);
         } else {
+          keepAlives.addReceiver(socket);
           forwardInOrder(delivery);
         }
       }
 
       @Override
       public void onClose(IOException cause) {
+        keepAlives.removeReceiver(socket);
         forwardInOrder(() -> connection.reportClose(cause));
       }
 
@@ -153,8 +162,9 @@ final class SocketRelay {
     }
   }
 
-  private long getPollDelayNanos() {
+  private long computePollDelayNanos() {
     if (inboundBytes.get() > MAX_INBOUND_BYTES) {
+      keepAlives.scheduleKeepAlives();
       return FULL_PAUSE_NANOS;
     }
     return deferrableShare < MIN_DEFERRABLE_SHARE
@@ -217,7 +227,11 @@ final class SocketRelay {
     @Override
     public void close() {
       closed = true;
-      toRelay.add(socket::close);
+      toRelay.add(
+          () -> {
+            keepAlives.removeReceiver(socket);
+            socket.close();
+          });
     }
   }
 }

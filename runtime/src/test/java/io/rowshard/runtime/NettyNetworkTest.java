@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ConnectException;
@@ -16,7 +18,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,9 +40,7 @@ final class NettyNetworkTest {
 
   @BeforeEach
   void startEchoServer() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
+    address = findFreeAddress();
     listener = runtime.call(() -> network.listen(address, MAX_FRAME_BYTES, EchoHandler::new));
   }
 
@@ -137,6 +139,52 @@ final class NettyNetworkTest {
       assertThat(pendingBytes).isGreaterThan(32 << 20);
       socket.getInputStream().skipNBytes(64L * ((1 << 20) + Connection.LENGTH_BYTES));
       assertThat(runtime.call(peer::getPendingBytes)).isZero();
+    }
+  }
+
+  @Test
+  void clientPortSendsKeepAlivesWhileItsLoopIsBlocked() throws Exception {
+    Address clientAddress = findFreeAddress();
+    runtime.call(
+        () ->
+            network.listenForClients(clientAddress, MAX_FRAME_BYTES, frame -> 0, EchoHandler::new));
+    byte[] keepAlive = {0, 0, 0, 1, Connection.KEEP_ALIVE_VERSION};
+    Semaphore unblocked = new Semaphore(0);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), clientAddress.port())) {
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      accepted.take();
+      CountDownLatch blocked = new CountDownLatch(1);
+      runtime
+          .getEventLoop()
+          .execute(
+              () -> {
+                blocked.countDown();
+                unblocked.acquireUninterruptibly();
+              });
+      blocked.await();
+
+      output.write(keepAlive);
+      assertThat(input.readNBytes(keepAlive.length))
+          .as("the answer to a keep-alive")
+          .isEqualTo(keepAlive);
+
+      for (int i = 0; i < 2; i++) {
+        output.writeInt(MAX_FRAME_BYTES);
+        output.write(new byte[MAX_FRAME_BYTES]);
+      }
+      assertThat(input.readNBytes(keepAlive.length))
+          .as("a keep-alive from a full relay")
+          .isEqualTo(keepAlive);
+      assertThat(input.readNBytes(keepAlive.length)).as("the next one").isEqualTo(keepAlive);
+    } finally {
+      unblocked.release();
+    }
+  }
+
+  private static Address findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
     }
   }
 

@@ -47,6 +47,11 @@ record ClientContext(
     return stepNanos == 0 ? nanos : nanos - nanos % stepNanos;
   }
 
+  /** Returns the interval at which a client reassesses the servers that it waits for. */
+  long getHealthCheckIntervalNanos() {
+    return tuning.lateNanos() / 8;
+  }
+
   /** Returns the ready bytes that end a server's linger early. */
   long getBatchBytes() {
     return Math.min(tuning.batchBytes(), bufferBytes / 4);

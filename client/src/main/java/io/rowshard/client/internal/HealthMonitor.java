@@ -4,21 +4,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a slow server from a busy cluster, and keeps a slow server from filling the buffer.
  *
  * <p>A server is a <em>suspect</em> while a request to it has failed or is late; the client then
  * watches the map. An <em>unhealthy</em> server's rows are refused beyond its share, an equal part
- * of half the buffer. A server is unhealthy at once if its port is closed, and otherwise after a
- * stall. The stall may be short if the application writes at a steady pace and other servers answer
- * promptly. It must be long under a bulk load, where blocking the writer is the right response.
+ * of half the buffer. A server is unhealthy at once if its port is closed, and under any load once
+ * the {@link SilenceDetector} reports it. A server that responds but saves nothing is unhealthy
+ * after a stall. The stall may be short if the application writes at a steady pace and other
+ * servers answer promptly. It must be long under a bulk load, where blocking the writer is the
+ * right response.
  */
 final class HealthMonitor {
   /** This many waiting bytes indicate a bulk load. */
@@ -36,12 +41,14 @@ final class HealthMonitor {
   /** The number of replies over which the mean latency decays. */
   private static final int MEAN_LATENCY_WINDOW = 16;
 
-  private static final int CHECKS_PER_LATE_PERIOD = 8;
+  /** How long after a server's failure a range that refuses writes is taken to be in recovery. */
+  private static final long RECOVERY_NANOS = SECONDS.toNanos(10);
 
   private final ClientContext context;
   private final LocationCache cache;
   private final Locator locator;
   private final WriteLedger ledger;
+  private final SilenceDetector silenceDetector;
   private final long lateNanos;
   private final BufferShare.UnhealthyTotal unhealthyTotal = new BufferShare.UnhealthyTotal();
   private final BufferShare refusingRanges = new BufferShare(unhealthyTotal);
@@ -55,19 +62,32 @@ final class HealthMonitor {
   private long lastPromptReplyNanos;
   private long meanLatencyNanos;
   private long bulkUntilNanos;
+  private long recoveryUntilNanos;
   private boolean needsShedding;
 
-  HealthMonitor(ClientContext context, Cluster cluster, WriteLedger ledger) {
+  HealthMonitor(ClientContext context, Cluster cluster, WriteLedger ledger, Runnable pollTask) {
     this.context = context;
     this.cache = cluster.cache();
     this.locator = cluster.locator();
     this.ledger = ledger;
+    silenceDetector =
+        new SilenceDetector(
+            context,
+            server -> {
+              recordSilence(server);
+              pollTask.run();
+            });
     lateNanos = context.tuning().lateNanos();
     refusingRanges.setUnhealthy(true);
   }
 
-  BufferShare createShare() {
-    return new BufferShare(unhealthyTotal);
+  /** Returns the state of a new server. A null {@code channel} stands for no known owner. */
+  ServerQueue createServer(@Nullable RpcChannel channel) {
+    ServerQueue server = new ServerQueue(channel, new BufferShare(unhealthyTotal));
+    if (channel != null) {
+      silenceDetector.addServer(server, channel);
+    }
+    return server;
   }
 
   /** Returns whether new rows may have to be refused, and so must reach the loop at once. */
@@ -120,9 +140,17 @@ final class HealthMonitor {
     }
   }
 
-  void recordFailure(ServerQueue server, long nowNanos) {
+  void recordFailure(ServerQueue server, IOException failure, long nowNanos) {
+    if (RpcException.getCode(failure) == Code.DISCONNECTED) {
+      recoveryUntilNanos = nowNanos + RECOVERY_NANOS;
+    }
     suspects.add(server);
     assessServer(server, nowNanos, /* hasReplied= */ false);
+  }
+
+  private void recordSilence(ServerQueue server) {
+    suspects.add(server);
+    setUnhealthy(server, true);
   }
 
   /** Records that a range made no progress; {@code isMapStale} if it may have a new owner. */
@@ -133,6 +161,9 @@ final class HealthMonitor {
     }
     if (queue.getShare() != refusingRanges
         && (stallNanos >= OVERLOAD_FACTOR * context.tuning().unhealthyNanos()
+            || (nowNanos < recoveryUntilNanos
+                && stallNanos >= lateNanos
+                && !queue.server.isOverloaded)
             || isLateAmongPeers(stallNanos, queue.server.share, nowNanos))) {
       queue.setShare(refusingRanges);
       needsShedding = true;
@@ -167,9 +198,13 @@ final class HealthMonitor {
       }
     }
     if (!suspects.isEmpty() && nowNanos >= nextSuspectCheckNanos) {
-      nextSuspectCheckNanos = nowNanos + lateNanos / CHECKS_PER_LATE_PERIOD;
+      nextSuspectCheckNanos = nowNanos + context.getHealthCheckIntervalNanos();
       List.copyOf(suspects)
           .forEach(server -> assessServer(server, nowNanos, /* hasReplied= */ false));
+    }
+    silenceDetector.scheduleCheck();
+    if (!unhealthyServers.isEmpty()) {
+      recoveryUntilNanos = nowNanos + RECOVERY_NANOS;
     }
     if (needsShedding) {
       needsShedding = false;

@@ -34,7 +34,7 @@ final class WritePipeline {
     buffer = new WriteBuffer(context, this::poll);
     ledger =
         new WriteLedger(context, dispatcher, failureLog, cluster.clock(), this::removeIfUnused);
-    health = new HealthMonitor(context, cluster, ledger);
+    health = new HealthMonitor(context, cluster, ledger, this::poll);
     sender = new WriteSender(context, cluster, ledger, health, this::removeIfUnused, this::poll);
     router = new WriteRouter(context, locator, ledger, health, sender, this::poll);
   }

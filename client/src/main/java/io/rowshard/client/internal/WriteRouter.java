@@ -39,7 +39,7 @@ final class WriteRouter {
     this.health = health;
     this.sender = sender;
     this.pollTask = pollTask;
-    unlocatedOwner = new ServerQueue(null, health.createShare());
+    unlocatedOwner = health.createServer(null);
   }
 
   /** Queues {@code write}. Writes must be routed in sequence order. */

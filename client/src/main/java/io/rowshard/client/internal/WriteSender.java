@@ -82,9 +82,7 @@ final class WriteSender {
     ServerQueue server = servers.get(serverId);
     if (server == null) {
       Address address = cache.getAddress(serverId);
-      server =
-          new ServerQueue(
-              address == null ? null : channels.getChannel(address), health.createShare());
+      server = health.createServer(address == null ? null : channels.getChannel(address));
       servers.put(serverId, server);
     }
     return server;
@@ -290,6 +288,8 @@ final class WriteSender {
     server.timeoutCount = 0;
     server.lastLatencyNanos = nowNanos - call.sendNanos;
     clock.addSample(channel.getAddress(), reply.wallClockMillis, server.lastLatencyNanos);
+    String overloadReason = reply.findOverloadReason();
+    server.isOverloaded = overloadReason != null;
     List<RangeQueue> refusedRanges = new ArrayList<>(0);
     int firstIndex = 0;
     for (RangeQueue queue : call.ranges) {
@@ -301,9 +301,7 @@ final class WriteSender {
       }
       firstIndex = endIndex;
     }
-    String overloadReason = refusedRanges.isEmpty() ? null : reply.findOverloadReason();
-    server.isOverloaded = overloadReason != null;
-    if (overloadReason != null) {
+    if (overloadReason != null && !refusedRanges.isEmpty()) {
       recordOverload(server, overloadReason, nowNanos);
       refusedRanges.forEach(this::resumeRange);
       server.sortReadyRanges();
@@ -431,7 +429,7 @@ final class WriteSender {
 
   private void backOff(ServerQueue server, IOException failure, long sendNanos) {
     server.recordFailure(failure, sendNanos);
-    health.recordFailure(server, loop.getMonotonicNanos());
+    health.recordFailure(server, failure, loop.getMonotonicNanos());
     if (!server.isBackingOff) {
       pauseServer(server, Backoff.computeAfterFailure(loop.getRandom(), server.failureCount));
     }

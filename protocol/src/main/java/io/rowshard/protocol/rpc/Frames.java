@@ -9,6 +9,8 @@ import java.io.IOException;
  * The header of every frame: {@code length:u32 version:u8 tag:u8 callId:u32}, then the body. A
  * request's tag is its method. A response's tag is {@link #OK}, or an error code whose body is a
  * UTF-8 message. For {@code OVERLOADED}, {@code retryAfterMillis:u16} precedes the message.
+ *
+ * <p>A frame with only the version is a keep-alive, which a server answers with another.
  */
 final class Frames {
   static final int OK = 0;

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Calls one peer over at most one connection, which opens on demand. Requests are sent in call
  * order and never repeated. Confined to the event loop.
  *
- * <p>If a call times out and nothing has arrived since it was sent, the connection is closed and
- * its other calls fail, so that a dead connection is never reused.
+ * <p>If a call times out and no response has arrived since it was sent, the connection is closed
+ * and its other calls fail, so that a dead connection is never reused.
  */
 public final class RpcChannel {
   private static final long LOCAL_STALL_NANOS = MILLISECONDS.toNanos(100);
@@ -34,7 +34,8 @@ public final class RpcChannel {
   private @Nullable Connection connection;
   private boolean open;
   private int nextCallId;
-  private long receivedFrameCount;
+  private long responseCount;
+  private long keepAliveCount;
 
   // One timer serves all calls and is left to expire, so a prompt response costs no timer
   // operation.
@@ -45,13 +46,13 @@ public final class RpcChannel {
     final int callId;
     final Method<?, R> method;
     final long deadlineNanos;
-    final long receivedFrameCountAtSend;
+    final long responseCountAtSend;
 
-    Call(int callId, Method<?, R> method, long deadlineNanos, long receivedFrameCountAtSend) {
+    Call(int callId, Method<?, R> method, long deadlineNanos, long responseCountAtSend) {
       this.callId = callId;
       this.method = method;
       this.deadlineNanos = deadlineNanos;
-      this.receivedFrameCountAtSend = receivedFrameCountAtSend;
+      this.responseCountAtSend = responseCountAtSend;
     }
   }
 
@@ -70,6 +71,23 @@ public final class RpcChannel {
     return open;
   }
 
+  /** Returns the number of responses and keep-alives received so far, over all connections. */
+  public long getReceivedFrameCount() {
+    return responseCount + keepAliveCount;
+  }
+
+  /** Asks for a keep-alive, which a server sends however busy it is. Opens no connection. */
+  public void requestKeepAlive() {
+    if (connection != null && open) {
+      connection.sendKeepAlive();
+    }
+  }
+
+  /** Returns the bytes of requests that the operating system has not accepted yet. */
+  public long getPendingBytes() {
+    return connection == null ? 0 : connection.getPendingBytes();
+  }
+
   /**
    * Sends {@code request}, which is encoded before this returns. The future completes later, with
    * the response or an {@link RpcException}.
@@ -79,7 +97,7 @@ public final class RpcChannel {
       connection = network.connect(address, new ResponseHandler());
     }
     long deadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
-    Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, receivedFrameCount);
+    Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, responseCount);
     calls.put(call.callId, call);
     connection.send(
         Frames.encode(
@@ -152,7 +170,7 @@ public final class RpcChannel {
       }
       calls.remove(call.callId);
       Code code = open ? Code.TIMEOUT : Code.UNREACHABLE;
-      if (call.receivedFrameCountAtSend == receivedFrameCount) {
+      if (call.responseCountAtSend == responseCount) {
         disconnect(new IOException("the peer is silent"));
       }
       call.completeExceptionally(new RpcException(code, describeCall(call) + " timed out"));
@@ -171,7 +189,11 @@ public final class RpcChannel {
 
     @Override
     public void onFrame(ByteBuf frame) {
-      receivedFrameCount++;
+      if (Connection.isKeepAlive(frame)) {
+        keepAliveCount++;
+        return;
+      }
+      responseCount++;
       try {
         int tag = Frames.readTag(frame);
         Call<?> call = calls.get(frame.readInt());

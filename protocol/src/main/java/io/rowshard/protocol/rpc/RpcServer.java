@@ -79,6 +79,10 @@ public final class RpcServer {
 
     @Override
     public void onFrame(ByteBuf frame) {
+      if (Connection.isKeepAlive(frame)) {
+        connection.sendKeepAlive();
+        return;
+      }
       int methodId;
       int callId;
       try {
