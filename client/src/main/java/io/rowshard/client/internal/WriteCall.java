@@ -50,14 +50,44 @@ final class WriteCall {
     return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
   }
 
-  void addRange(RangeQueue queue) {
+  /** Adds the oldest writes of {@code queue}: at least one, and more up to {@code limitBytes}. */
+  void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
+    addRange(queue);
+    long predecessorMillis = 0;
+    long queueTimeNanos = 0;
+    int retriedCount = 0;
+    PendingWrite write = queue.getHead();
+    while (write != null && (queue.sentCount == 0 || hasRoom(limitBytes))) {
+      if (write.attemptCount == 0) {
+        long ageNanos = sendNanos - write.enqueueNanos;
+        queueTimeNanos += ageNanos;
+        write.deadlineMillis =
+            clock.assignDeadline(
+                sendNanos, context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
+      } else {
+        retriedCount++;
+      }
+      predecessorMillis = write.deadlineMillis;
+      addWrite(queue, write);
+      write = write.nextInRange;
+    }
+    if (write != null) {
+      maxDelayMicros = 0; // The rest of the range's backlog waits for this reply.
+    }
+    context.counters().queueTimeNanos.addAndGet(queueTimeNanos);
+    if (retriedCount > 0) {
+      context.counters().retriedRowCount.addAndGet(retriedCount);
+    }
+  }
+
+  private void addRange(RangeQueue queue) {
     ranges.add(queue);
     queue.sentCount = 0;
     sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
   }
 
   /** Adds the next write of the range that was added last. */
-  void addWrite(RangeQueue queue, PendingWrite write) {
+  private void addWrite(RangeQueue queue, PendingWrite write) {
     writes.add(write);
     queue.sentCount++;
     sizeBytes += write.getEncoding().length;

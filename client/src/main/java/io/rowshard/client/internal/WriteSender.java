@@ -1,9 +1,6 @@
 package io.rowshard.client.internal;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.client.ErrorCode;
-import io.rowshard.protocol.Redirect;
-import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -15,8 +12,6 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -24,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drains the range queues into one request per server, and handles the replies.
+ * Drains the range queues into one request per server, and schedules their retries.
  *
  * <p>A range is in at most one request, which carries a prefix of its queue. That is what lets a
  * server deduplicate and order writes by a single high-water mark.
@@ -39,9 +34,8 @@ final class WriteSender {
   private final EventLoop loop;
   private final LocationCache cache;
   private final ServerChannels channels;
-  private final Locator locator;
   private final ClusterClock clock;
-  private final WriteLedger ledger;
+  private final OutcomeProcessor outcomes;
   private final HealthMonitor health;
   private final Consumer<RangeQueue> idleListener;
   private final Runnable pollTask;
@@ -55,8 +49,6 @@ final class WriteSender {
   /** Someone waits for the writes up to this sequence, so they do not linger. */
   private long urgentSequence;
 
-  private boolean isClockRefreshing;
-
   WriteSender(
       ClientContext context,
       Cluster cluster,
@@ -65,15 +57,14 @@ final class WriteSender {
       Consumer<RangeQueue> idleListener,
       Runnable pollTask) {
     this.context = context;
-    this.ledger = ledger;
     this.health = health;
     this.idleListener = idleListener;
     this.pollTask = pollTask;
     loop = context.loop();
     cache = cluster.cache();
     channels = cluster.channels();
-    locator = cluster.locator();
     clock = cluster.clock();
+    outcomes = new OutcomeProcessor(context, cluster, ledger, health);
     session = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     maxInFlightBytes = Math.min(context.tuning().maxInFlightBytes(), context.bufferBytes() / 4);
   }
@@ -234,42 +225,13 @@ final class WriteSender {
         resumeRange(queue);
       } else {
         server.readyBytes -= queue.getSizeBytes();
-        addPrefix(call, queue, limitBytes);
+        call.addPrefix(queue, limitBytes, context, clock);
       }
     }
     if (server.readyRanges.isEmpty()) {
       server.resetReadyWrites();
     }
     return call;
-  }
-
-  private void addPrefix(WriteCall call, RangeQueue queue, long limitBytes) {
-    call.addRange(queue);
-    long predecessorMillis = 0;
-    long queueTimeNanos = 0;
-    int retriedCount = 0;
-    PendingWrite write = queue.getHead();
-    while (write != null && (queue.sentCount == 0 || call.hasRoom(limitBytes))) {
-      if (write.attemptCount == 0) {
-        long ageNanos = call.sendNanos - write.enqueueNanos;
-        queueTimeNanos += ageNanos;
-        write.deadlineMillis =
-            clock.assignDeadline(
-                call.sendNanos, context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
-      } else {
-        retriedCount++;
-      }
-      predecessorMillis = write.deadlineMillis;
-      call.addWrite(queue, write);
-      write = write.nextInRange;
-    }
-    if (write != null) {
-      call.maxDelayMicros = 0; // The rest of the range's backlog waits for this reply.
-    }
-    context.counters().queueTimeNanos.addAndGet(queueTimeNanos);
-    if (retriedCount > 0) {
-      context.counters().retriedRowCount.addAndGet(retriedCount);
-    }
   }
 
   private void handleResponse(WriteCall call, RpcChannel channel, ByteBuf body) {
@@ -294,7 +256,7 @@ final class WriteSender {
     int firstIndex = 0;
     for (RangeQueue queue : call.ranges) {
       int endIndex = firstIndex + queue.sentCount;
-      if (applyOutcomes(call, reply, queue, firstIndex, nowNanos)) {
+      if (outcomes.applyOutcomes(call, reply, queue, firstIndex, nowNanos)) {
         resumeRange(queue);
       } else {
         refusedRanges.add(queue);
@@ -302,10 +264,11 @@ final class WriteSender {
       firstIndex = endIndex;
     }
     if (overloadReason != null && !refusedRanges.isEmpty()) {
-      recordOverload(server, overloadReason, nowNanos);
+      outcomes.recordOverload(server, overloadReason, nowNanos);
       refusedRanges.forEach(this::resumeRange);
       server.sortReadyRanges();
-      pauseServer(server, computeRetryDelayNanos(refusedRanges, reply.retryAfterNanos, nowNanos));
+      pauseServer(
+          server, outcomes.computeRetryDelayNanos(refusedRanges, reply.retryAfterNanos, nowNanos));
     } else if (!refusedRanges.isEmpty()) {
       scheduleRetry(refusedRanges, reply.retryAfterNanos, nowNanos);
     }
@@ -313,93 +276,14 @@ final class WriteSender {
     pollTask.run();
   }
 
-  /**
-   * Counts an overload as a refusal of every ready range. They all wait, because new rows would
-   * otherwise take the server's capacity whenever the refused ones are backing off.
-   */
-  private void recordOverload(ServerQueue server, String reason, long nowNanos) {
-    for (RangeQueue queue : server.readyRanges) {
-      queue.recordRefusal(reason, nowNanos);
-      health.recordRefusal(queue, /* isMapStale= */ false, nowNanos);
-    }
-  }
-
-  /** Applies one range's entries, and returns false if some of its writes must be retried. */
-  private boolean applyOutcomes(
-      WriteCall call, WriteReply reply, RangeQueue queue, int firstIndex, long nowNanos) {
-    int retryIndex = -1;
-    for (int index = firstIndex; index < firstIndex + queue.sentCount; index++) {
-      PendingWrite write = call.writes.get(index);
-      write.unansweredCount--;
-      WriteOutcome outcome = reply.getOutcome(index);
-      // A previous owner's refusal says nothing about the write's new queue.
-      if (write.isFinished() || (outcome.isRefusal() && write.queue != queue)) {
-        continue;
-      }
-      switch (outcome) {
-        case SAVED -> ledger.completeAsSaved(write, reply.getResult(index));
-        case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
-        case UNKNOWN -> ledger.fail(write, ErrorCode.REFUSED, "the outcome has expired");
-        case REFUSED -> {
-          ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
-          refreshClockIfWrong(reply.wallClockMillis);
-        }
-        case WRONG_OWNER, RETRY, OVERLOADED -> retryIndex = retryIndex < 0 ? index : retryIndex;
-      }
-    }
-    if (retryIndex != firstIndex && queue.refusalCount > 0) {
-      queue.refusalCount = 0;
-      queue.lastRefusal = null;
-      queue.setShare(queue.server.share);
-    }
-    if (retryIndex < 0) {
-      return true;
-    }
-    WriteOutcome refusal = reply.getOutcome(retryIndex);
-    queue.recordRefusal((refusal + " " + reply.getMessage(retryIndex)).strip(), nowNanos);
-    Redirect redirect = reply.findRedirect(retryIndex);
-    boolean isRedirected =
-        redirect != null
-            && locator.followRedirect(
-                queue, call.writes.get(retryIndex), redirect, reply.mapVersion);
-    boolean isMapStale =
-        refusal == WriteOutcome.WRONG_OWNER
-            && !isRedirected
-            && reply.mapVersion >= cache.getOldestVersion();
-    health.recordRefusal(queue, isMapStale, nowNanos);
-    return false;
-  }
-
-  /** Gets a second server's clock, which a client that writes to one server would never see. */
-  private void refreshClockIfWrong(long serverClockMillis) {
-    if (!isClockRefreshing && !clock.agreesWith(serverClockMillis)) {
-      isClockRefreshing = true;
-      Runnable allowNext =
-          () -> loop.schedule(context.tuning().lateNanos(), () -> isClockRefreshing = false);
-      loop.observe(
-          locator.refreshMap(null, context.getNowNanos()),
-          unused -> allowNext.run(),
-          failure -> allowNext.run());
-    }
-  }
-
   /** Retries the ranges that one reply refused together, so that they share a request again. */
   private void scheduleRetry(List<RangeQueue> ranges, long retryAfterNanos, long nowNanos) {
     loop.schedule(
-        computeRetryDelayNanos(ranges, retryAfterNanos, nowNanos),
+        outcomes.computeRetryDelayNanos(ranges, retryAfterNanos, nowNanos),
         () -> {
           ranges.forEach(this::resumeRange);
           pollTask.run();
         });
-  }
-
-  private long computeRetryDelayNanos(
-      List<RangeQueue> ranges, long retryAfterNanos, long nowNanos) {
-    RangeQueue latest =
-        Collections.max(ranges, Comparator.comparingLong(queue -> queue.firstRefusalNanos));
-    return Math.min(retryAfterNanos, context.tuning().unhealthyNanos())
-        + Backoff.computeAfterRefusal(
-            loop.getRandom(), latest.refusalCount, nowNanos - latest.firstRefusalNanos);
   }
 
   private void handleFailure(WriteCall call, IOException failure) {

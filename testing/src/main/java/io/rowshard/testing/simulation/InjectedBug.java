@@ -71,7 +71,7 @@ enum InjectedBug {
           replaceBody("server.session.RangeSessions", "isExpired", "return false;");
       case NO_PREFIX_RULE ->
           replaceUses(
-              "client.internal.WriteSender",
+              "client.internal.WriteCall",
               "addPrefix",
               "getHead",
               "$_ = $proceed(); if ($_.attemptCount == 1 && $_.nextInRange != null) { $_.attemptCount++; $_ = $_.nextInRange; }");
