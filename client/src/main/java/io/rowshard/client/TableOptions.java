@@ -2,6 +2,7 @@ package io.rowshard.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.rowshard.protocol.Limits;
 import java.time.Duration;
 
 /**
@@ -12,7 +13,8 @@ import java.time.Duration;
  */
 public record TableOptions(Duration timeToLive, Duration idempotencyKeyRetention) {
   /** Cells are kept forever and idempotency keys for 24 hours. */
-  public static final TableOptions DEFAULT = new TableOptions(Duration.ZERO, Duration.ofHours(24));
+  public static final TableOptions DEFAULT =
+      new TableOptions(Duration.ZERO, Duration.ofMillis(Limits.DEFAULT_KEY_RETENTION_MILLIS));
 
   public TableOptions {
     checkArgument(

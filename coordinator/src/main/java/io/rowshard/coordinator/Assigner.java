@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses owners, and carries out assignments, moves and splits. */
 final class Assigner {
-  /** Enough servers to recover a log in parallel, and few enough that its holders keep up. */
-  private static final int MAX_RECOVERY_SERVER_COUNT = 32;
-
   /** A server that holds a range's runs may exceed the others by this share of its ranges. */
   private static final double RUN_HOLDER_ALLOWANCE = 0.03;
 
@@ -117,7 +115,7 @@ final class Assigner {
     List<Server> targets =
         listCandidates().stream()
             .sorted(preferHolders(allHolderIds))
-            .limit(MAX_RECOVERY_SERVER_COUNT)
+            .limit(Limits.MAX_RECOVERY_SERVER_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
     // An empty server would otherwise take every range, and recover them alone.
     int maxShare = 2 * (ranges.size() / targets.size() + 1);

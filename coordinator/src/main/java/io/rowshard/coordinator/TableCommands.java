@@ -1,7 +1,5 @@
 package io.rowshard.coordinator;
 
-import static java.util.concurrent.TimeUnit.HOURS;
-
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -22,7 +20,6 @@ final class TableCommands {
   private static final Pattern TABLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,255}");
   private static final int MAX_SPLIT_KEY_COUNT = 250_000;
   private static final int MAX_OPTIONS_BYTES = 64 << 10;
-  private static final long DEFAULT_KEY_RETENTION_MILLIS = HOURS.toMillis(24);
 
   private final ReferenceClock clock;
   private final Metadata metadata;
@@ -159,7 +156,7 @@ final class TableCommands {
 
   private static TableOptions validateOptions(TableOptions.Builder builder) throws RpcException {
     if (builder.getIdempotencyKeyRetentionMillis() == 0) {
-      builder.setIdempotencyKeyRetentionMillis(DEFAULT_KEY_RETENTION_MILLIS);
+      builder.setIdempotencyKeyRetentionMillis(Limits.DEFAULT_KEY_RETENTION_MILLIS);
     }
     TableOptions options = builder.build();
     requireValid(

@@ -1,6 +1,6 @@
 package io.rowshard.protocol;
 
-/** The stated limits. Clients refuse input beyond them at once, and servers check them again. */
+/** The limits that clients, servers and coordinators must agree on. */
 public final class Limits {
   /** Every file has a replica on this many machines, so writes need as many. */
   public static final int REPLICA_COUNT = 3;
@@ -30,6 +30,15 @@ public final class Limits {
 
   /** How long an unacknowledged outcome is kept past its mutation's deadline. */
   public static final long OUTCOME_RETENTION_MILLIS = 600_000;
+
+  /** How long an idempotency key is kept if its table sets no retention. */
+  public static final long DEFAULT_KEY_RETENTION_MILLIS = 24 * 3_600_000L;
+
+  /**
+   * The most servers that share a closed log's ranges: enough to recover it in parallel, and few
+   * enough that its holders keep up.
+   */
+  public static final int MAX_RECOVERY_SERVER_COUNT = 32;
 
   private Limits() {}
 }

@@ -1,9 +1,9 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.run.RunSummary;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -13,9 +13,8 @@ import java.util.function.Supplier;
  */
 final class RangeClock {
   /** For a table whose options name no retention. */
-  private static final long DEFAULT_KEY_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
-
   private final ExpiryClock expiryClock;
+
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
@@ -58,6 +57,7 @@ final class RangeClock {
     return new Cutoffs(
         nowMillis,
         rowCutoffMillis,
-        expiryMillis - (retentionMillis > 0 ? retentionMillis : DEFAULT_KEY_RETENTION_MILLIS));
+        expiryMillis
+            - (retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS));
   }
 }
