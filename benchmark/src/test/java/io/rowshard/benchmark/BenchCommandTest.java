@@ -71,10 +71,10 @@ final class BenchCommandTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"all", "sampled"})
-  void acceptsHonestFailures(String mode) throws IOException {
+  void acceptsFailuresConsistentWithTheirEffects(String mode) throws IOException {
     Summary summary =
         runToSummary(
-            new InMemoryStore(Behavior.HONEST_FAILURES, ""), SHORT_RUN + " --verify " + mode);
+            new InMemoryStore(Behavior.CONSISTENT_FAILURES, ""), SHORT_RUN + " --verify " + mode);
     assertThat(summary.writeErrorCount()).isPositive();
     assertThat(summary.verification().unknownCount())
         .isPositive()

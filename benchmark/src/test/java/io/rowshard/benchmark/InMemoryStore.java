@@ -31,8 +31,8 @@ final class InMemoryStore implements Backend, BackendClient {
   /** What happens to one in 50 writes to the benchmark's three tables. */
   enum Behavior {
     CORRECT,
-    /** Writes fail with each honest combination of outcome and effect. */
-    HONEST_FAILURES,
+    /** Writes fail with each valid combination of outcome and effect. */
+    CONSISTENT_FAILURES,
     /** Every write to the first server is refused. */
     FIRST_SERVER_REFUSES,
     /** One in 50 gets of the table of puts fails. */
@@ -247,7 +247,7 @@ final class InMemoryStore implements Backend, BackendClient {
         var unused = apply.getAsLong();
         fail(callback, Outcome.NOT_APPLIED, Outcome.NOT_APPLIED);
       }
-      case HONEST_FAILURES -> {
+      case CONSISTENT_FAILURES -> {
         long variant = affectedCount / 50 % 5;
         if (variant >= 3) {
           var unused = apply.getAsLong();

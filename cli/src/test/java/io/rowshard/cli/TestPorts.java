@@ -3,7 +3,7 @@ package io.rowshard.cli;
 import java.io.IOException;
 import java.net.BindException;
 
-/** Places test clusters on free ports below the ephemeral range. */
+/** Binds test clusters to free ports below the ephemeral range. */
 final class TestPorts {
   private static final int FIRST_BASE_PORT = Integer.getInteger("rowshard.test.basePort", 8_000);
   private static final int STRIDE = 30;

@@ -53,7 +53,7 @@ public interface Admin {
   /** Lets a drained server take ranges again. */
   void undrainServer(String serverAddress);
 
-  /** Moves all ranges and all replicas off a server, so that it can be removed for good. */
+  /** Moves all ranges and all replicas off a server, so that it can be removed permanently. */
   void decommissionServer(String serverAddress);
 
   /** Returns the active coordinator's view of servers, tables and ranges. */

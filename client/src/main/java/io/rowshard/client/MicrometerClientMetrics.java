@@ -16,7 +16,7 @@ public final class MicrometerClientMetrics implements MeterBinder {
   private final ClientMetrics metrics;
   private final Tags tags;
 
-  /** Creates a binder; {@code tags} tell apart the clients that share a registry. */
+  /** Creates a binder; {@code tags} distinguish the clients that share a registry. */
   public MicrometerClientMetrics(ClientMetrics metrics, Iterable<Tag> tags) {
     this.metrics = metrics;
     this.tags = Tags.of(tags);

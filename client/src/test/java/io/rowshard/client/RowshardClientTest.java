@@ -92,7 +92,7 @@ class RowshardClientTest {
   }
 
   @Test
-  void writesRacingCloseEachGetATruthfulOutcome() throws Exception {
+  void writesRacingCloseEachGetACorrectOutcome() throws Exception {
     ConcurrentLinkedQueue<CompletableFuture<WriteResult>> writes = new ConcurrentLinkedQueue<>();
     for (int round = 0; round < 20; round++) {
       RowshardClient client = RowshardClient.connect(config.build());

@@ -88,12 +88,12 @@ final class AdminService {
 
   private boolean advanceCommand(PendingCommand command) {
     try {
-      String obstacle = command.operation().advanceCommand();
-      if (obstacle == null) {
+      String waitReason = command.operation().advanceCommand();
+      if (waitReason == null) {
         respond(command.responder(), AdminResponse.newBuilder());
       } else if (loop.getMonotonicNanos() >= command.deadlineNanos()) {
         command.operation().cancel();
-        command.responder().fail(Code.UNAVAILABLE, obstacle);
+        command.responder().fail(Code.UNAVAILABLE, waitReason);
       } else {
         return false;
       }

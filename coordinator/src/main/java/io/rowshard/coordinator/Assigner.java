@@ -50,7 +50,7 @@ final class Assigner {
     return movingRanges.size();
   }
 
-  /** Returns the servers that nothing speaks against, fewest ranges first. */
+  /** Returns the servers that are eligible for a range, fewest ranges first. */
   List<Server> listHealthyServers() {
     long nowNanos = loop.getMonotonicNanos();
     return listServers(
@@ -92,7 +92,7 @@ final class Assigner {
     ranges.forEach(range -> assignRange(range, range.decodeRecord().toBuilder(), server));
   }
 
-  /** Closes a server's log. Its ranges wait in a log that nobody writes, until it registers. */
+  /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */
   void restartLog(Server server) {
     replaceLog(server, loop.getRandom().nextLong());
   }

@@ -115,14 +115,14 @@ final class Balancer {
       return;
     }
     // The totals ignore earlier rounds' unfinished moves, so their servers sit this round out.
-    List<Share> settledShares =
+    List<Share> stableShares =
         shares.stream()
             .filter(share -> share.server.incomingMoveCount + share.server.outgoingMoveCount == 0)
             .toList();
     balanceCounts(shares);
-    if (settledShares.size() >= 2) {
-      balanceLoad(settledShares);
-      balanceDiskUse(settledShares);
+    if (stableShares.size() >= 2) {
+      balanceLoad(stableShares);
+      balanceDiskUse(stableShares);
     }
   }
 
@@ -184,8 +184,8 @@ final class Balancer {
       return findClosestRange(source, range -> (double) range.storedBytes, 0, range -> true);
     }
     // This rate would even out the load, if all the remaining moves had it.
-    double idealRate = (source.rowsPerSecond - target.rowsPerSecond) / countDifference;
-    return findClosestRange(source, range -> range.rowsPerSecond, idealRate, range -> true);
+    double targetRate = (source.rowsPerSecond - target.rowsPerSecond) / countDifference;
+    return findClosestRange(source, range -> range.rowsPerSecond, targetRate, range -> true);
   }
 
   private void balanceLoad(List<Share> shares) {
@@ -261,13 +261,13 @@ final class Balancer {
   }
 
   private @Nullable Range findClosestRange(
-      Share source, ToDoubleFunction<Range> metric, double idealValue, Predicate<Range> filter) {
+      Share source, ToDoubleFunction<Range> metric, double targetValue, Predicate<Range> filter) {
     long nowNanos = loop.getMonotonicNanos();
     return source.server.getRanges().stream()
         .filter(range -> range.isOpen() && range.request == null && filter.test(range))
         .min(
             Comparator.<Range, Boolean>comparing(range -> range.pinnedUntilNanos > nowNanos)
-                .thenComparingDouble(range -> Math.abs(metric.applyAsDouble(range) - idealValue))
+                .thenComparingDouble(range -> Math.abs(metric.applyAsDouble(range) - targetValue))
                 // Among idle ranges, a pseudorandom choice takes a share of each table.
                 .thenComparingLong(range -> HashCommon.mix(range.id)))
         .orElse(null);

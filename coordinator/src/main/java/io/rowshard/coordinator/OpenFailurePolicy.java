@@ -119,7 +119,7 @@ final class OpenFailurePolicy {
     assigner.requestMove(range, target);
   }
 
-  /** Forgets the ranges that are open or deleted. */
+  /** Removes the ranges that are open or deleted. */
   void removeResolvedFailures() {
     failuresByRange.forEach(
         (range, failures) -> {

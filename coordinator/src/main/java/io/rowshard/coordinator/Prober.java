@@ -39,7 +39,7 @@ final class Prober {
 
   /**
    * Reports {@link Liveness#DEAD} as soon as the registered process is known to have ended, and
-   * {@link Liveness#SILENT} as soon as anyone reaches it. Otherwise it reports {@link
+   * {@link Liveness#SILENT} as soon as any node reaches it. Otherwise it reports {@link
    * Liveness#FAILED} if a witness has confirmed the failure, or {@link Liveness#UNREACHABLE}.
    */
   void probeServer(ServerInfo server, List<Server> witnesses, Consumer<Liveness> onResult) {

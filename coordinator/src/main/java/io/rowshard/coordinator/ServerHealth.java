@@ -12,7 +12,7 @@ final class ServerHealth {
   /** An incident this many initial periods after the last quarantine is unrelated to it. */
   private static final int INCIDENT_MEMORY_PERIODS = 30;
 
-  /** The stages of suspicion. A heartbeat returns a server to the first. */
+  /** The stages of failure detection. A heartbeat returns a server to the first. */
   enum Liveness {
     RESPONSIVE,
     /** Heartbeats are overdue. */
@@ -127,7 +127,7 @@ final class ServerHealth {
     retainedRangeCount = Integer.MAX_VALUE;
   }
 
-  /** Forgets the previous log's symptoms. An evicted server's quarantine counts from its return. */
+  /** Clears the previous log's symptoms. An evicted server's quarantine counts from its return. */
   void resetForNewLog(long nowNanos, boolean evicted) {
     heartbeat = HeartbeatRequest.getDefaultInstance();
     stalledSinceNanos = 0;

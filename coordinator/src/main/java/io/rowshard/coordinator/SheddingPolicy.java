@@ -57,7 +57,7 @@ final class SheddingPolicy {
             .sum();
     double maxDisplacedCount = meanCount * MAX_DISPLACED_SHARE * servers.size();
     for (Server server : slowServers) {
-      // The slowest server has a reserve, so that a new fault is handled despite chronic ones.
+      // The slowest server has a reserve, so that a new fault is handled despite persistent ones.
       double reserveCount =
           server == slowServers.get(0) ? meanCount * Math.min(2, servers.size() / 3) : 0;
       if (displacedCount < maxDisplacedCount + reserveCount) {

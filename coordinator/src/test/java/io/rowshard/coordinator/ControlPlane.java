@@ -47,7 +47,9 @@ final class ControlPlane {
     this(serverCount, rangeCount, UnaryOperator.identity());
   }
 
-  /** Starts a cluster with table 1, unless {@code rangeCount} is 0, and lets it settle. */
+  /**
+   * Starts a cluster with table 1, unless {@code rangeCount} is 0, and waits until it is stable.
+   */
   ControlPlane(
       int serverCount, int rangeCount, UnaryOperator<CoordinatorConfig.Builder> overrides) {
     this.overrides = overrides;

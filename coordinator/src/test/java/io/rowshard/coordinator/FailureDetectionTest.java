@@ -34,7 +34,7 @@ class FailureDetectionTest {
   }
 
   @Test
-  void resetConnectionEvictsNobody() {
+  void resetConnectionEvictsNoServer() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.simulation.getNetwork().resetConnections(cluster.serverMachines.get(0));
     cluster.runForSeconds(5);
@@ -76,7 +76,7 @@ class FailureDetectionTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.8, 1.6, 5, 40})
-  void coordinatorPauseEvictsNobody(double pauseSeconds) {
+  void coordinatorPauseEvictsNoServer(double pauseSeconds) {
     ControlPlane cluster = new ControlPlane(6, 60);
     SimulatedProcess coordinator = cluster.getActiveCoordinator();
     coordinator.pause();
@@ -88,7 +88,7 @@ class FailureDetectionTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {2, 14.9, 40})
-  void coordinatorPartitionEvictsNobody(double partitionSeconds) {
+  void coordinatorPartitionEvictsNoServer(double partitionSeconds) {
     ControlPlane cluster = new ControlPlane(12, 60);
     cluster.simulation.getNetwork().partition(cluster.coordinatorMachines);
     cluster.runForSeconds(partitionSeconds);
@@ -211,7 +211,7 @@ class FailureDetectionTest {
   }
 
   @Test
-  void clusterWideStallEvictsNobody() {
+  void clusterWideStallEvictsNoServer() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.servers.forEach(
         server -> server.health.setLogStallMillis(10_000).setMaxWriteLatencyMillis(10_000));

@@ -33,13 +33,13 @@ import io.rowshard.runtime.PeerIdentity.Role;
 
 /** The calls between clients, servers and coordinators. IDs from 64 belong to the segment store. */
 public final class Methods {
-  /** Room for two row keys. */
+  /** The size limit for two row keys. */
   private static final int MAX_READ_REQUEST_BYTES = 4 * Limits.MAX_ROW_KEY_BYTES;
 
-  /** Room for a cursor that lists every run of a manifest. */
+  /** The size limit for a cursor that lists every run of a manifest. */
   private static final int MAX_ROW_PART_REQUEST_BYTES = 256 << 10;
 
-  /** Room for the names of thousands of tables. */
+  /** The size limit for the names of thousands of tables. */
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
 
   // Served on a server's client port.

@@ -12,7 +12,7 @@ public enum MutationType {
   /** Each value is a suffix. */
   APPEND(4),
   /**
-   * Asks for the outcome of an earlier increment or append, and bars it from applying later. Its
+   * Asks for the outcome of an earlier increment or append, and prevents its later application. Its
    * one cell has an empty name, and holds that mutation's sequence and deadline, 8 bytes each.
    */
   RESOLVE(5);

@@ -34,7 +34,7 @@ final class FrameReader {
       this.maxBytes = maxBytes;
     }
 
-    /** Makes room by failing the readers that have gone longest without receiving a byte. */
+    /** Frees memory by failing the readers that have gone longest without receiving a byte. */
     private void reserve(FrameReader reader, int byteCount) {
       readersByLastProgress.remove(reader);
       usedBytes += byteCount;

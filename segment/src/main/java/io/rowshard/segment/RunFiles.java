@@ -13,7 +13,7 @@ public interface RunFiles {
   interface Writer {
     /**
      * Appends a chunk of any size, preferably about 1 MiB, and releases it. The future completes
-     * when the writer has room for another chunk.
+     * when the writer has capacity for another chunk.
      */
     CompletableFuture<Void> append(ByteBuf chunk);
 
@@ -49,6 +49,6 @@ public interface RunFiles {
    */
   boolean needsRepair(FileInfo file);
 
-  /** Returns whether fewer than three machines have room for a new run because disks are full. */
+  /** Returns whether fewer than three machines have space for a new run because disks are full. */
   boolean isClusterFull();
 }

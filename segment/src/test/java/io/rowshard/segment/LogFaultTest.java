@@ -23,7 +23,7 @@ class LogFaultTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void commitsEverythingOnceFaultsEnd(long seed) {
+  void commitsAllGroupsOnceFaultsEnd(long seed) {
     Scenario scenario = new Scenario(seed);
     scenario.runLoad();
     scenario.heal();

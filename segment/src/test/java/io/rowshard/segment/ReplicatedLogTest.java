@@ -171,7 +171,7 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void doesNotBlameFollowersForItsOwnPause() {
+  void doesNotMarkFollowersLateAfterItsOwnPause() {
     for (int i = 0; i < 12; i++) {
       log.append(10);
       cluster.simulation.runFor(Duration.ofNanos(100_000L * i));

@@ -245,7 +245,9 @@ class RunFilesTest {
     ByteBuf chunk = toBuffer(content, offset, length);
     return length == 0 && offset == content.length
         ? writer.finish(chunk)
-        : writer.append(chunk).thenCompose(room -> writeChunks(writer, content, offset + length));
+        : writer
+            .append(chunk)
+            .thenCompose(writable -> writeChunks(writer, content, offset + length));
   }
 
   private ByteBuf toBuffer(byte[] content, int offset, int length) {

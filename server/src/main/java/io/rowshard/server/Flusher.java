@@ -41,7 +41,7 @@ final class Flusher {
 
   private final Map<Range, List<Runnable>> runningFlushes = new LinkedHashMap<>();
 
-  /** The log offset up to which growth has been paid for with flushes. */
+  /** The log offset up to which growth is covered by flushes. */
   private long pacedLogOffset;
 
   /** The number of overdue ranges at the last {@link #poll}. */
@@ -127,7 +127,7 @@ final class Flusher {
             - dirtyRanges.iterator().next().getLogPosition().getMemtableLogOffset();
   }
 
-  /** Forgets a dropped range, whose flush never completes. */
+  /** Removes a dropped range, whose flush never completes. */
   void remove(Range range) {
     dirtyRanges.remove(range);
     requests.remove(range);

@@ -22,7 +22,7 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int WATCH_WAIT_MILLIS = 10_000;
 
-  /** A new log always has news, so this bounds only the wait for a source of the map. */
+  /** A new log always has an update, so this bounds only the wait for a source of the map. */
   private static final int JOIN_WAIT_MILLIS = 1_000;
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);

@@ -65,7 +65,7 @@ final class RangeReleaser {
         });
   }
 
-  /** Forgets a dropped range. */
+  /** Removes a dropped range. */
   void remove(Range range) {
     preparingRanges.remove(range);
   }

@@ -295,7 +295,7 @@ final class WriteProcessor {
       for (later.advance(); later.getRemainingBytes() > endRemainingBytes; later.advance()) {
         if (later.peek(mutation).getType().isReadModifyWrite()
             && mutation.findViolation() == null) {
-          // A failure is met again, and reported, when that mutation's turn comes.
+          // A failure recurs, and reported, when that mutation's turn comes.
           context.loop().observe(range.getStore().load(mutation), loaded -> {}, failure -> {});
         }
       }

@@ -72,7 +72,7 @@ final class Inode {
   }
 
   /** Marks the dirty pages clean without writing them, as Linux does when a sync fails. */
-  void forgetDirtyPages() {
+  void discardDirtyPages() {
     dirtyPages.clear();
   }
 

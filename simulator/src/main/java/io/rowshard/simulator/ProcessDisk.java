@@ -182,7 +182,7 @@ final class ProcessDisk implements Disk {
       if (isSuccessful || disk.random.nextBoolean()) {
         inode.syncRange(startOffset, endOffset);
       } else {
-        inode.forgetDirtyPages();
+        inode.discardDirtyPages();
       }
       if (!isSuccessful) {
         throw createError(Operation.SYNC, name);

@@ -232,7 +232,7 @@ final class RangeCompactor {
   }
 
   void startCompaction(LongUnaryOperator throttle, Runnable onEnd) {
-    // A merge that waited for many more flushes shows that ingest is outrunning the budget.
+    // A merge that waited for many more flushes shows that ingest exceeds the budget.
     boolean isOverdue = dueInputs.size() > state.engine.config().compactionFanIn() * 3 / 2;
     start(
         new Compaction(

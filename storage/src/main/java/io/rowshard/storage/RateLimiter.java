@@ -14,7 +14,9 @@ final class RateLimiter {
     nanosPerByte = (double) TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
-  /** Charges for {@code byteCount} bytes, and returns the delay until earlier charges are paid. */
+  /**
+   * Charges for {@code byteCount} bytes, and returns the delay until earlier charges fit the rate.
+   */
   long reserve(long byteCount) {
     long nowNanos = loop.getMonotonicNanos();
     long delayNanos = Math.max(0, nextFreeNanos - nowNanos);

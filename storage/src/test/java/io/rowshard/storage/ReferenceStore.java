@@ -96,7 +96,7 @@ final class ReferenceStore {
     return result;
   }
 
-  /** Forgets the rows that a split gave to the other half. */
+  /** Removes the rows that a split gave to the other half. */
   void retainRows(String startKey, String endKey) {
     rows.headMap(startKey).clear();
     if (!endKey.isEmpty()) {

@@ -112,7 +112,7 @@ class RunFormatTest {
     for (int offset = 0; offset < file.length; offset++) {
       byte[] damaged = file.clone();
       damaged[offset] ^= (byte) (1 << (offset % Byte.SIZE));
-      assertThat(readEverything(damaged, summary))
+      assertThat(readAllSections(damaged, summary))
           .as("failures after a flip at offset %d", offset)
           .isNotEmpty()
           .allSatisfy(failure -> assertThat(failure).hasMessageContaining("wrong checksum"));
@@ -134,7 +134,7 @@ class RunFormatTest {
       end = findSectionEnd(start);
       ByteBuffer.wrap(damagedFile).putInt(start, computeChecksum(damagedFile, start, end));
     }
-    assertThat(readEverything(damagedFile, damagedSummary))
+    assertThat(readAllSections(damagedFile, damagedSummary))
         .allSatisfy(failure -> assertThat(failure.getMessage()).startsWith("run "));
   }
 
@@ -153,7 +153,7 @@ class RunFormatTest {
   }
 
   /** Returns the expected failures of all kinds of read. Any other failure fails the test. */
-  private static List<IOException> readEverything(byte[] file, byte[] summary) {
+  private static List<IOException> readAllSections(byte[] file, byte[] summary) {
     StoreFixture fixture = createFixture();
     List<IOException> failures = new ArrayList<>();
     fixture.process.observe(

@@ -150,7 +150,7 @@ public final class TableCommand {
           boolean isConfirmed,
       @Mixin AdminOptions options) {
     checkArgument(
-        isConfirmed, "dropping table %s deletes its data for good; confirm with --yes", table);
+        isConfirmed, "dropping table %s deletes its data permanently; confirm with --yes", table);
     options.apply(admin -> admin.dropTable(table), "dropped table " + table);
   }
 

@@ -159,18 +159,19 @@ public final class ExportCommand extends FileCommand {
     if (cells.counters.contains(column)) {
       return row.getLong(cells.columnEncoding.parse("column", column));
     }
-    String remedy =
+    String suggestedFlags =
         value.length == Long.BYTES
             ? "--counter " + column + " or --value-encoding base64"
             : "--value-encoding base64";
-    return requireText(cells.valueEncoding.format(value), row, "column " + column, remedy);
+    return requireText(cells.valueEncoding.format(value), row, "column " + column, suggestedFlags);
   }
 
-  private static String requireText(@Nullable String text, Row row, String subject, String remedy) {
+  private static String requireText(
+      @Nullable String text, Row row, String subject, String suggestedFlags) {
     if (text == null) {
       throw new IllegalArgumentException(
           "%s of row %s is not text; pass %s"
-              .formatted(subject, RowKeys.abbreviate(row.getKey()), remedy));
+              .formatted(subject, RowKeys.abbreviate(row.getKey()), suggestedFlags));
     }
     return text;
   }

@@ -60,7 +60,7 @@ final class FileOptions {
       case "jsonl", "ndjson", "json" -> Format.JSONL;
       default ->
           throw new IllegalArgumentException(
-              "cannot tell the format of '"
+              "cannot determine the format of '"
                   + file
                   + "'; pass --format csv or --format jsonl (save a workbook as CSV first)");
     };

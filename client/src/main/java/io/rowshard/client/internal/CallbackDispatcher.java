@@ -94,7 +94,7 @@ public final class CallbackDispatcher {
       shouldStart =
           (isIdle || (isStalled && !isWorkerStarting)) && workerThreads.size() < MAX_WORKER_COUNT;
       isWorkerStarting |= shouldStart;
-      // A lone completion on a new worker cannot be held up by another's callback.
+      // A single completion on a new worker cannot be held up by another's callback.
       if (!isIdle || !shouldStart || head != tail) {
         scheduleStallCheck(takenCount);
       }

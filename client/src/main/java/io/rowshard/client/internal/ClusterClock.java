@@ -9,8 +9,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The servers' wall clock, as the median of the three servers heard from last. The local wall clock
- * fills in for missing samples. One wrong clock, local or remote, thus has no effect.
+ * The servers' wall clock, as the median of the three servers that replied last. The local wall
+ * clock fills in for missing samples. One wrong clock, local or remote, thus has no effect.
  */
 final class ClusterClock {
   private static final int SAMPLE_COUNT = 3;

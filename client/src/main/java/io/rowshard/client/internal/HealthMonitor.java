@@ -15,7 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a slow server from a busy cluster, and keeps a slow server from filling the buffer.
+ * Distinguishes a slow server from a busy cluster, and keeps a slow server from filling the buffer.
  *
  * <p>A server is a <em>suspect</em> while a request to it has failed or is late; the client then
  * watches the map. An <em>unhealthy</em> server's rows are refused beyond its share, an equal part

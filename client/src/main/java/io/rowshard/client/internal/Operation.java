@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One read or administrative step, attempted until it succeeds, fails for good or times out. */
+/** One read or administrative step, attempted until it succeeds, fails permanently or times out. */
 final class Operation<T> {
   private final ClientContext context;
   private final Locator locator;
@@ -53,7 +53,7 @@ final class Operation<T> {
     startNanos = context.getNowNanos();
   }
 
-  /** Returns the code of a failure that retries cannot cure, otherwise null. */
+  /** Returns the code of a failure that retries cannot resolve, otherwise null. */
   static @Nullable ErrorCode getPermanentCode(IOException failure) {
     return switch (RpcException.getCode(failure)) {
       case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;

@@ -29,7 +29,9 @@ final class ReadWindows {
     this.loop = loop;
   }
 
-  /** Runs {@code send} when the server's window has room, unless the attempt has ended by then. */
+  /**
+   * Runs {@code send} when the server's window has capacity, unless the attempt has ended by then.
+   */
   void submit(Address server, Operation<?> operation, Supplier<CompletableFuture<?>> send) {
     Window window = windows.computeIfAbsent(server, Window::new);
     if (window.hasRoom() && window.queue.isEmpty()) {

@@ -33,7 +33,7 @@ final class WriteCall {
 
   int sizeBytes = WriteRequest.HEADER_BYTES;
 
-  /** How long the server may delay this request; 0 if someone waits for it. */
+  /** How long the server may delay this request; 0 if a caller waits for it. */
   int maxDelayMicros;
 
   boolean isFinished;

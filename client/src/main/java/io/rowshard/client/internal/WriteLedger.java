@@ -83,7 +83,7 @@ final class WriteLedger {
     }
   }
 
-  /** Finishes a write that a server has barred from ever being applied. */
+  /** Finishes a write that a server has guaranteed never to apply. */
   void completeAsRejected(PendingWrite write, String reason) {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.NOT_APPLIED);

@@ -100,7 +100,7 @@ final class WritePipeline {
     try {
       advanceStages();
     } catch (RuntimeException | Error e) {
-      // The state can no longer be trusted, but every write still gets a truthful outcome.
+      // The state can no longer be trusted, but every write still gets a correct outcome.
       buffer.close();
       close(ErrorCode.INTERNAL, "the client stopped after " + e);
       throw e;

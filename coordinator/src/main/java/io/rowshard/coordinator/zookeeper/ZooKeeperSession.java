@@ -21,7 +21,7 @@ import org.apache.zookeeper.server.ZKDatabase;
  * One term's blocking reads and writes. See {@code docs/formats/metadata.md} for the layout.
  *
  * <p>Reads use the embedded member's database directly. It has applied every transaction up to the
- * last one acknowledged to this session, and nobody else writes during the term.
+ * last one acknowledged to this session, and no other session writes during the term.
  *
  * <p>A batch above the size limit of a transaction is first stored as staged chunks. Creating the
  * marker node commits it, and the chunks are then applied by this term or by the next.

@@ -36,7 +36,10 @@ public final class Placement {
 
   /** What is known about the available servers, for one version of the map. */
   private record Topology(
-      @Nullable ServerInfo local, List<ServerInfo> successors, int machineCount, int roomCount) {}
+      @Nullable ServerInfo local,
+      List<ServerInfo> successors,
+      int machineCount,
+      int machineWithSpaceCount) {}
 
   private final SegmentContext context;
   private final ClusterMap map;
@@ -141,12 +144,12 @@ public final class Placement {
     return nowNanos - downSinceNanos.get(serverId) >= context.config().repairDelayNanos();
   }
 
-  public boolean hasRoomForRun() {
-    return getTopology().roomCount >= REPLICA_COUNT;
+  public boolean hasDiskSpaceForRun() {
+    return getTopology().machineWithSpaceCount >= REPLICA_COUNT;
   }
 
   public boolean isClusterFull() {
-    return !hasRoomForRun() && getTopology().machineCount >= REPLICA_COUNT;
+    return !hasDiskSpaceForRun() && getTopology().machineCount >= REPLICA_COUNT;
   }
 
   /** Relaxes its preferences step by step: first distinct racks, and only then healthy servers. */

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
 
-/** Servers that misbehaved recently. A suspicion expires by itself. */
+/** Servers that failed or were late recently. A suspicion expires by itself. */
 public final class Suspects {
   private final SegmentContext context;
   private final Int2LongMap expiryNanosByServerId = new Int2LongAVLTreeMap();

@@ -241,7 +241,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       abandonSegments();
     }
     if (segment.getDurableLsn() < segment.getFirstLsn()) {
-      // Forgetting it now bounds the manifest while one spare after another fails.
+      // Removing it now bounds the manifest while one spare after another fails.
       unsealedSegments.remove(segment);
       catalog.remove(segment.getFileId());
     }

@@ -21,7 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 /**
  * Learns which replicas of the local ranges' runs are missing or corrupt. It asks each holder in
  * batches, periodically and after each of the holder's restarts. It keeps no list of runs: callers
- * name them repeatedly, and what they stop naming is forgotten.
+ * name them repeatedly, and what they stop naming is removed.
  */
 final class RunHealthMonitor {
   private static final long BATCH_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -58,7 +58,7 @@ final class RunHealthMonitor {
       }
       needed |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
     }
-    return needed && placement.hasRoomForRun();
+    return needed && placement.hasDiskSpaceForRun();
   }
 
   boolean isDamaged(long fileId, int serverId) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one run to three replicas, with a few requests in flight. A replica that fails, or that
- * is late while another server could take its place, fails the whole file.
+ * is late while another server could replace it, fails the whole file.
  */
 final class RunWriter implements RunFiles.Writer {
   private static final int MAX_IN_FLIGHT_COUNT = 4;
@@ -80,13 +80,13 @@ final class RunWriter implements RunFiles.Writer {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
-    CompletableFuture<Void> room = new CompletableFuture<>();
+    CompletableFuture<Void> writable = new CompletableFuture<>();
     if (hasRoom()) {
-      room.complete(null);
+      writable.complete(null);
     } else {
-      blockedAppends.addLast(room);
+      blockedAppends.addLast(writable);
     }
-    return room;
+    return writable;
   }
 
   @Override
@@ -116,7 +116,7 @@ final class RunWriter implements RunFiles.Writer {
         .loop()
         .execute(
             () -> {
-              blockedAppends.forEach(room -> room.completeExceptionally(cause));
+              blockedAppends.forEach(writable -> writable.completeExceptionally(cause));
               result.completeExceptionally(cause);
             });
   }

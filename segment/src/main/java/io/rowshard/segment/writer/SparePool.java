@@ -34,7 +34,10 @@ final class SparePool {
 
   private static final int MAX_DEMAND_COUNT = 12;
 
-  /** Room for spares that exclude a current replica, or that wait for a suspicion to expire. */
+  /**
+   * The allowance for spares that exclude a current replica, or that wait for a suspicion to
+   * expire.
+   */
   private static final int MAX_SURPLUS_COUNT = 5;
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -154,12 +157,12 @@ final class SparePool {
     while (true) {
       List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, excludedIds);
       int penalty = placement.getPenalty(replicas);
-      long goodCount =
+      long usableCount =
           spares.stream()
               .filter(spare -> spare.excludes(excludedIds) && getPenalty(spare) <= penalty)
               .count();
       if (replicas.isEmpty()
-          || goodCount >= targetCount
+          || usableCount >= targetCount
           || (spares.size() >= maxCount && !abandonWorseSpare(penalty))) {
         return;
       }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * outcomes not yet acknowledged. It is logged with each mutation and flushed with the data, so it
  * moves, splits and recovers with the range.
  *
- * <p>Entries expire, and two floors remember how much has been forgotten. A wrong clock can
- * therefore cause a refusal or an unknown outcome, but never a second application.
+ * <p>Entries expire, and two floors record how much has expired. A wrong clock can therefore cause
+ * a refusal or an unknown outcome, but never a second application.
  *
  * <pre>
  * checkpoint: formatVersion:u8 expiredFloorMillis:u64 outcomeFloorMillis:u64 session*
@@ -113,7 +113,10 @@ public final class RangeSessions {
     return index < 0 ? null : retained.get(index);
   }
 
-  /** Returns whether a mutation with this deadline may have been applied and then forgotten. */
+  /**
+   * Returns whether a mutation with this deadline may have been applied by a session that has
+   * expired.
+   */
   public boolean isExpired(long deadlineMillis) {
     return deadlineMillis <= expiredFloorMillis;
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * size of the row and not on how often it was overwritten.
  */
 public final class VersionFold {
-  /** Above the limit on rows, by room for tombstones and cell timestamps. */
+  /** Above the limit on rows, by a margin for tombstones and cell timestamps. */
   private static final int MAX_VERSION_BYTES = Limits.MAX_ROW_BYTES / 3 * 4;
 
   private final long cutoffMillis;

@@ -193,7 +193,7 @@ final class RunReader {
         cause);
   }
 
-  /** Frees the cache's room for the partitions of a run that is no longer used. */
+  /** Evicts from the cache the partitions of a run that is no longer used. */
   void evictPartitions() {
     for (int index = 0; directory != null && index < directory.getCount(); index++) {
       context.cache().partitions.invalidate(getSectionId(directory, index));

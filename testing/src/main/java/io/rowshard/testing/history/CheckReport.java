@@ -12,7 +12,7 @@ public record CheckReport(List<Violation> violations, Statistics statistics) {
    * Counts of operations by outcome.
    *
    * @param unknownWriteCount writes that failed as {@code UNKNOWN} or whose client crashed
-   * @param resolvedWriteCount the {@code UNKNOWN} writes that {@code resolve} settled
+   * @param resolvedWriteCount the {@code UNKNOWN} writes that {@code resolve} decided
    * @param replayedWriteCount writes that repeated an idempotency key
    * @param unverifiedWriteCount saved writes that no later read of their row could have found
    *     missing

@@ -97,7 +97,7 @@ public final class WorkloadClient {
    * Resolves the increments and appends that are still {@code UNKNOWN}, a bounded number per call
    * so that the resolves do not overload a recovering cluster. May run during faults.
    *
-   * @return whether all of them are settled now
+   * @return whether all of them are resolved now
    */
   public CompletableFuture<Boolean> resolveUnknownWrites() {
     List<CompletableFuture<Boolean>> results = new ArrayList<>();
@@ -178,11 +178,11 @@ public final class WorkloadClient {
                       return status != WriteStatus.UNKNOWN;
                     }))
         .thenApply(
-            settled -> {
-              if (!settled) {
+            resolved -> {
+              if (!resolved) {
                 unknownWrites.add(write);
               }
-              return settled;
+              return resolved;
             });
   }
 

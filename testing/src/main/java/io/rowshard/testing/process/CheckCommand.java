@@ -33,7 +33,8 @@ public final class CheckCommand {
   }
 
   /**
-   * Returns the exit code for bad arguments or an unreachable cluster, and rethrows anything else.
+   * Returns the exit code for invalid arguments or an unreachable cluster, and rethrows anything
+   * else.
    */
   private static int reportError(Exception error) throws Exception {
     if (!(error instanceof IllegalArgumentException || error instanceof RowshardException)) {

@@ -49,7 +49,7 @@ final class LoadClient implements AutoCloseable {
     }
   }
 
-  void waitUntilSettled() {
+  void waitUntilWritesResolve() {
     Waits.waitUntil("every request has an outcome", () -> session.getPendingCount() == 0);
     Waits.waitUntil("every unknown write is resolved", () -> session.resolveUnknownWrites().join());
   }
@@ -58,7 +58,7 @@ final class LoadClient implements AutoCloseable {
     Waits.waitUntil("every table is scanned", () -> session.readAllRows().join());
   }
 
-  /** Closes the client at once. Its pending writes must still receive truthful outcomes. */
+  /** Closes the client at once. Its pending writes must still receive correct outcomes. */
   @Override
   public void close() {
     try {

@@ -32,7 +32,7 @@ final class Maintenance {
     }
   }
 
-  /** Three of the original servers leave for good, so no file keeps all its first replicas. */
+  /** Three of the original servers leave permanently, so no file keeps all its first replicas. */
   static void growAndDecommission(FaultRun run) {
     TestCluster cluster = run.getCluster();
     List<LocalNode> leaving = run.chooseOwners(3);

@@ -73,14 +73,14 @@ final class RecordedLoad implements AutoCloseable {
   }
 
   /**
-   * Stops the load, settles every write, reads every row and checks the history.
+   * Stops the load, resolves every write, reads every row and checks the history.
    *
    * @throws AssertionError if the cluster does not become available
    */
   CheckReport finishAndCheck() {
     running = false;
     tasks.forEach(CompletableFuture::join);
-    clients.forEach(LoadClient::waitUntilSettled);
+    clients.forEach(LoadClient::waitUntilWritesResolve);
     clients.get(0).readAllRows();
     return recorder.checkHistory();
   }

@@ -195,7 +195,7 @@ public final class ClusterSimulation {
     cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
   }
 
-  /** Prompt resolves must settle every write. Those near the end of retention need only be true. */
+  /** Prompt resolves must decide every write. Those near the end of retention need only be true. */
   private void resolveUnknownWrites() {
     Function<SimulatedClient, CompletableFuture<Boolean>> resolve =
         client -> client.getWorkloadClient().resolveUnknownWrites();

@@ -53,7 +53,7 @@ final class FaultInjector {
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
-    network.setFrameFilter((source, target, content) -> judgeFrame(source, target));
+    network.setFrameFilter((source, target, content) -> chooseVerdict(source, target));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
   }
@@ -182,11 +182,11 @@ final class FaultInjector {
         slow.setSendDelay(choices.chooseDuration(10, 5_000));
         scheduleRepair(duration, () -> slow.setSendDelay(Duration.ZERO));
       }
-      case CONNECTION_RESETS -> disturbFrames(chooseMachine(machine), Verdict.RESET, duration);
-      case FRAME_LOSS -> disturbFrames(chooseMachine(machine), Verdict.DISCARD_REST, duration);
+      case CONNECTION_RESETS -> injectFrameFault(chooseMachine(machine), Verdict.RESET, duration);
+      case FRAME_LOSS -> injectFrameFault(chooseMachine(machine), Verdict.DISCARD_REST, duration);
       case LATE_FRAMES -> {
         SimulatedMachine source = chooseMachine(choices.chooseElement(clients).getMachine());
-        disturbFrames(source, Verdict.HOLD, duration);
+        injectFrameFault(source, Verdict.HOLD, duration);
         if (choices.isChosen(0.5)) {
           scheduleRepair(
               duration.plus(choices.chooseDuration(500, 10_000)),
@@ -340,7 +340,7 @@ final class FaultInjector {
     scheduleRepair(duration, () -> network.unblock(source, target));
   }
 
-  private void disturbFrames(SimulatedMachine source, Verdict verdict, Duration duration) {
+  private void injectFrameFault(SimulatedMachine source, Verdict verdict, Duration duration) {
     frameFaults.put(source, new FrameFault(verdict, choices.chooseInt(1, 50) / 100.0));
     scheduleRepair(duration, () -> frameFaults.remove(source));
   }
@@ -361,7 +361,7 @@ final class FaultInjector {
     return clients.stream().filter(client -> client.getRole() == role).toList();
   }
 
-  private Verdict judgeFrame(SimulatedMachine source, SimulatedMachine target) {
+  private Verdict chooseVerdict(SimulatedMachine source, SimulatedMachine target) {
     Node server = isCrashAfterReadDue ? cluster.findNode(target.getHost()) : null;
     if (server != null
         && listClients(Role.WRITER).stream().anyMatch(writer -> writer.getMachine() == source)) {

@@ -73,7 +73,7 @@ final class Node {
     }
   }
 
-  /** Removes the machine and its data for good. */
+  /** Removes the machine and its data permanently. */
   void retire() {
     isRetired = true;
     machine.cutPower();

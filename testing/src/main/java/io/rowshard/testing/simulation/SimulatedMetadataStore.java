@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A linearizable store in place of ZooKeeper. A coordinator can use it while it runs and reaches a
- * majority of the coordinators. It takes every liberty that {@link MetadataStore} allows: a failed
+ * majority of the coordinators. It shows every behavior that {@link MetadataStore} allows: a failed
  * commit may apply later, and a deposed coordinator may not be told.
  */
 final class SimulatedMetadataStore {

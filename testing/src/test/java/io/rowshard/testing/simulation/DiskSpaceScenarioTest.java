@@ -54,7 +54,7 @@ class DiskSpaceScenarioTest {
         .allMatch(server -> server.getMachine().getDisk().getUsedBytes() < DISK_BYTES / 3);
   }
 
-  /** Writes until the cluster refuses a row, also after compactions and deletions have settled. */
+  /** Writes until the cluster refuses a row, also after compactions and deletions have finished. */
   private void fillDisks() {
     scenario
         .cluster

@@ -118,7 +118,7 @@ class RetryScenarioTest {
 
   @ParameterizedTest
   @EnumSource
-  void resolveBarsDelayedIncrement(Transition transition) {
+  void resolveFencesDelayedIncrement(Transition transition) {
     List<byte[]> requests = scenario.interceptRequests();
     WriteException failure = scenario.awaitFailure(scenario.client.write(createIncrement(5)));
     scenario.network.setFrameFilter(null);
