@@ -53,6 +53,11 @@ final class LocalClusterTest {
 
       LocalNode coordinator = cluster.findActiveCoordinator().orElseThrow();
       coordinator.kill();
+      CommandResult status =
+          runCommand(
+              "status", "--timeout=60s", "--bootstrap-servers", cluster.getBootstrapServers());
+      assertThat(status.output()).contains("coordinator " + coordinator.getAddress() + " down");
+      assertThat(status.exitCode()).isEqualTo(3);
       MoreFiles.deleteRecursively(
           coordinator.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
       runClusterCommand("start-coordinator", String.valueOf(coordinator.getIndex()));

@@ -76,7 +76,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
         new MembershipService(metadata, committer, assigner, failureDetector, openFailurePolicy);
     commits = new CommitService(metadata, committer, assigner, metrics);
     watches = new WatchService(loop, clock, config, metadata, committer);
-    admin = new AdminService(loop, clock, config, metadata, committer, assigner);
+    admin = new AdminService(loop, clock, config, metadata, committer, assigner, activation.term());
   }
 
   void start(MetadataStore.Term term) {

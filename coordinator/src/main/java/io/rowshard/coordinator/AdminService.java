@@ -35,6 +35,7 @@ final class AdminService {
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final Assigner assigner;
+  private final MetadataStore.Term term;
   private final TableCommands tables;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
@@ -44,8 +45,10 @@ final class AdminService {
       CoordinatorConfig config,
       Metadata metadata,
       GroupCommitter committer,
-      Assigner assigner) {
+      Assigner assigner,
+      MetadataStore.Term term) {
     this.loop = loop;
+    this.term = term;
     this.config = config;
     this.metadata = metadata;
     this.committer = committer;
@@ -58,7 +61,9 @@ final class AdminService {
       respond(
           responder,
           AdminResponse.newBuilder()
-              .setStatus(ClusterReport.buildStatus(config, metadata, assigner.getMoveCount())));
+              .setStatus(
+                  ClusterReport.buildStatus(
+                      config, metadata, assigner.getMoveCount(), term.listMissingMembers())));
       return;
     }
     if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {

@@ -34,7 +34,8 @@ final class ClusterReport {
         && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
   }
 
-  static ClusterStatus buildStatus(CoordinatorConfig config, Metadata metadata, int moveCount) {
+  static ClusterStatus buildStatus(
+      CoordinatorConfig config, Metadata metadata, int moveCount, List<Integer> missingMembers) {
     Collection<Server> servers = metadata.getServers();
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
@@ -45,6 +46,9 @@ final class ClusterReport {
                 servers.stream().mapToInt(ClusterReport::countUnavailableRanges).sum())
             .setMovingRangeCount(moveCount);
     config.coordinators().forEach(address -> status.addCoordinatorAddresses(address.toString()));
+    missingMembers.forEach(
+        index ->
+            status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
     servers.forEach(server -> status.addServers(buildServerStatus(config, server)));
     metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
     Stream<Range> candidates =

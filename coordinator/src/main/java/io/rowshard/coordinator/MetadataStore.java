@@ -43,6 +43,11 @@ public interface MetadataStore {
     /** Returns a future that completes if the store learns that this term has ended. */
     CompletableFuture<Void> getEndFuture();
 
+    /** Returns the indexes of the coordinators that are known not to replicate this term. */
+    default List<Integer> listMissingMembers() {
+      return List.of();
+    }
+
     /** Ends this term, so that any coordinator may acquire the next one. Idempotent. */
     void close();
   }

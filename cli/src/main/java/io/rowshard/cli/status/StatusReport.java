@@ -166,6 +166,9 @@ public record StatusReport(
         problems.add(count + " of " + servers.size() + " servers " + state);
       }
     }
+    status
+        .getMissingCoordinatorAddressesList()
+        .forEach(address -> problems.add("coordinator " + address + " down"));
     return problems;
   }
 }

@@ -2,12 +2,17 @@ package io.rowshard.coordinator.zookeeper;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
@@ -49,6 +54,19 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   boolean isLeading() {
     return isInQuorum() && getPeerState() == ServerState.LEADING;
+  }
+
+  /** Returns the IDs of the members that do not follow this one, in ascending order. */
+  List<Long> listMissingFollowerIds() {
+    Set<Long> memberIds = new TreeSet<>(getView().keySet());
+    memberIds.remove(getMyId());
+    Leader currentLeader = leader;
+    if (currentLeader != null) {
+      for (LearnerHandler follower : currentLeader.getForwardingFollowers()) {
+        memberIds.remove((Long) follower.getLearnerHandlerInfo().get("sid"));
+      }
+    }
+    return List.copyOf(memberIds);
   }
 
   ZKDatabase getDatabase() {

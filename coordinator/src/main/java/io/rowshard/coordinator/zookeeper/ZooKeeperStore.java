@@ -198,6 +198,11 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public List<Integer> listMissingMembers() {
+      return peer.listMissingFollowerIds().stream().map(id -> Math.toIntExact(id - 1)).toList();
+    }
+
+    @Override
     public void close() {
       if (!closed) {
         executor.execute(this::closeSession);

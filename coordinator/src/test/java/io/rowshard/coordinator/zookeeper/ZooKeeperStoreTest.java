@@ -62,6 +62,19 @@ class ZooKeeperStoreTest {
   }
 
   @Test
+  void termListsTheMembersThatDoNotFollow() throws Exception {
+    MetadataStore.Term term = ensemble.acquireTerm().term();
+    int followerIndex = (ensemble.waitForLeader() + 1) % 3;
+    assertThat(term.listMissingMembers()).isEmpty();
+
+    ensemble.stop(followerIndex);
+    Ensemble.waitUntil(() -> term.listMissingMembers().equals(List.of(followerIndex)));
+
+    ensemble.start(followerIndex);
+    Ensemble.waitUntil(() -> term.listMissingMembers().isEmpty());
+  }
+
+  @Test
   void termEndsWhenTheQuorumIsLost() throws Exception {
     Activation activation = ensemble.acquireTerm();
     int leaderIndex = ensemble.waitForLeader();
