@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Endpoint implements Connection {
   private final SimulatedProcess process;
   private final SimulatedNetwork network;
-  private final @Nullable Port acceptingPort;
+  private @Nullable Port acceptingPort;
   private @Nullable Handler handler;
   private @Nullable Stream output;
   private @Nullable Endpoint peer;
@@ -90,7 +90,9 @@ final class Endpoint implements Connection {
       return;
     }
     isClosed = true;
-    handler = null;
+// The peer may refer to this end for long after its process has ended.
+handler = null;
+acceptingPort = null;
     process.getProcessNetwork().removeEndpoint(this);
     if (earlyFrames != null) {
       earlyFrames.forEach(ByteBuf::release);
