@@ -90,9 +90,9 @@ final class Endpoint implements Connection {
       return;
     }
     isClosed = true;
-// The peer may refer to this end for long after its process has ended.
-handler = null;
-acceptingPort = null;
+    // The peer may refer to this end for long after its process has ended.
+    handler = null;
+    acceptingPort = null;
     process.getProcessNetwork().removeEndpoint(this);
     if (earlyFrames != null) {
       earlyFrames.forEach(ByteBuf::release);

@@ -35,6 +35,8 @@ final class Locator {
   /** The answers after which the clock estimate is used although no server agrees with it. */
   private static final int MAX_CLOCK_ANSWERS = 4;
 
+  private static final long NO_KEEP_ALIVE = Long.MAX_VALUE;
+
   /**
    * A caller that needs a map at least as recent as its call.
    *
@@ -49,16 +51,23 @@ final class Locator {
   /**
    * One request and the further pages of its answer.
    *
+   * @param startFrameCount the frames that the channel had received, or -1 if it was not open
    * @param deniedTables those whose routes a page left out, because this client has no grant
    */
   private record Fetch(
       RpcChannel channel,
       GetMapRequest request,
       long startNanos,
+      long startFrameCount,
       MapUpdate.Builder pages,
       Set<String> deniedTables) {
     boolean isLongPoll() {
       return request.getWaitMillis() > 0;
+    }
+
+    /** Returns whether the server has sent a frame or accepted the connection since the start. */
+    boolean isServerResponsive() {
+      return channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount;
     }
   }
 
@@ -74,6 +83,10 @@ final class Locator {
   private long redirectVersion;
   private @Nullable Address lastSource;
   private String lastFailure = "no server has answered";
+
+  /** When the server of the current long poll was asked for a keep-alive. */
+  private long keepAliveNanos = NO_KEEP_ALIVE;
+
   private long minVersion;
   private int answerCount;
   private int retryCount;
@@ -124,6 +137,9 @@ final class Locator {
 
   /** Waits once for a map change, with a long poll. Callers repeat this while they are stalled. */
   void watchMap() {
+    if (fetch != null) {
+      requestKeepAliveIfSilent(fetch);
+    }
     if (fetch != null && isOverdue(fetch)) {
       channels.avoidServer(fetch.channel().getAddress());
       overdueCount++;
@@ -204,13 +220,29 @@ final class Locator {
     }
   }
 
+  /** A keep-alive tells a server that holds the poll from one that has failed. */
+  private void requestKeepAliveIfSilent(Fetch current) {
+    long nowNanos = context.getNowNanos();
+    if (keepAliveNanos == NO_KEEP_ALIVE
+        && current.isLongPoll()
+        && !current.isServerResponsive()
+        && nowNanos - current.startNanos() >= context.tuning().lateNanos()) {
+      keepAliveNanos = nowNanos;
+      current.channel().requestKeepAlive();
+    }
+  }
+
   /** Returns whether a long poll's server may have failed too, as when a whole rack does. */
   private boolean isOverdue(Fetch current) {
-    long waitNanos =
-        current.channel().isOpen() ? MILLISECONDS.toNanos(current.request().getWaitMillis()) : 0;
+    long dueNanos = current.startNanos();
+    if (current.channel().isOpen()) {
+      dueNanos += MILLISECONDS.toNanos(current.request().getWaitMillis());
+      if (!current.isServerResponsive()) {
+        dueNanos = Math.min(dueNanos, keepAliveNanos);
+      }
+    }
     long allowanceNanos = context.tuning().lateNanos() << Math.min(overdueCount / 2, 4);
-    return current.isLongPoll()
-        && context.getNowNanos() - current.startNanos() > waitNanos + allowanceNanos;
+    return current.isLongPoll() && context.getNowNanos() - dueNanos > allowanceNanos;
   }
 
   private boolean isClockKnown() {
@@ -239,21 +271,26 @@ final class Locator {
     if (waiters.isEmpty()) {
       request.setWaitMillis(chooseWaitMillis());
     }
-    RpcChannel channel = channels.chooseChannel(lastSource);
+    RpcChannel channel =
+        overdueCount > 0
+            ? channels.chooseLastResponder(lastSource)
+            : channels.chooseChannel(lastSource);
     lastSource = channel.getAddress();
     fetch =
         new Fetch(
             channel,
             request.build(),
             context.getNowNanos(),
+            channel.isOpen() ? channel.getReceivedFrameCount() : -1,
             MapUpdate.newBuilder(),
             new HashSet<>(0));
+    keepAliveNanos = NO_KEEP_ALIVE;
     requestPage(fetch, fetch.request());
   }
 
   /**
-   * A silent server is noticed only when its poll is overdue, so a stall's first poll is short.
-   * After an overdue one the map has probably changed already.
+   * A server that fails during a poll is noticed only when that is overdue, so a stall's first poll
+   * is short. After an overdue one the map has probably changed already.
    */
   private int chooseWaitMillis() {
     int longPollMillis = (int) NANOSECONDS.toMillis(context.tuning().longPollNanos());

@@ -22,6 +22,7 @@ final class ServerChannels {
   private final LocationCache cache;
   private final Map<Address, RpcChannel> channels = new LinkedHashMap<>();
   private final Map<Address, Long> avoidedUntilNanos = new HashMap<>();
+  private @Nullable RpcChannel lastResponder;
 
   ServerChannels(
       EventLoop loop, Network network, List<Address> bootstrapServers, LocationCache cache) {
@@ -58,6 +59,21 @@ final class ServerChannels {
               : bootstrapServers.get(index - liveServers.size());
     }
     return getChannel(address);
+  }
+
+  void recordReply(RpcChannel channel) {
+    lastResponder = channel;
+  }
+
+  /**
+   * Returns the server that answered a write last, unless it is avoided. After a rack's loss, it is
+   * more likely to be alive than a random one.
+   */
+  RpcChannel chooseLastResponder(@Nullable Address excluded) {
+    RpcChannel channel = lastResponder;
+    return channel != null && chooseResponsive(List.of(channel.getAddress()), excluded) != null
+        ? channel
+        : chooseChannel(excluded);
   }
 
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {

@@ -249,6 +249,7 @@ final class WriteSender {
     server.clearFailures();
     server.timeoutCount = 0;
     server.lastLatencyNanos = nowNanos - call.sendNanos;
+    channels.recordReply(channel);
     clock.addSample(channel.getAddress(), reply.wallClockMillis, server.lastLatencyNanos);
     String overloadReason = reply.findOverloadReason();
     server.isOverloaded = overloadReason != null;

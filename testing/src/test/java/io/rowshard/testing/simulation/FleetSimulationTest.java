@@ -31,6 +31,8 @@ final class FleetSimulationTest {
       assertThat(phase.maxAffectedLatency()).as(name).isLessThan(Duration.ofSeconds(3));
       assertThat(phase.maxOtherLatency()).as(name).isLessThan(Duration.ofMillis(700));
     }
+    assertThat(large.get("A rack of 10% loses power").maxAffectedLatency())
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   @Test

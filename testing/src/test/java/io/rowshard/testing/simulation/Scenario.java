@@ -112,9 +112,12 @@ final class Scenario {
     return new Append(TABLE, KEY).add("list", toBytes(suffix));
   }
 
-  /** Returns the method of a request's frame, or the error code of a response's. */
+  /**
+   * Returns the method of a request's frame, or the error code of a response's. A keep-alive has
+   * neither, and gives -1.
+   */
   static int getMethodId(ByteBuffer frame) {
-    return frame.get(frame.position() + 1);
+    return frame.remaining() < FRAME_HEADER_BYTES ? -1 : frame.get(frame.position() + 1);
   }
 
   private ClientCore createClient(SimulatedProcess process) {
