@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -105,19 +107,19 @@ public final class MoveStalls {
     isStopped = true;
   }
 
-  private long getStallNanos(int index, long moveNanos) {
-    return writes.get(index).stream()
-        .filter(write -> Math.abs(write.startNanos - moveNanos) < WINDOW_NANOS)
-        .mapToLong(Write::latencyNanos)
-        .max()
+  private Write findLongestWrite(Move move) {
+    return writes.get(move.index).stream()
+        .filter(write -> Math.abs(write.startNanos - move.nanos) < WINDOW_NANOS)
+        .max(Comparator.comparingLong(Write::latencyNanos))
         .orElseThrow();
   }
 
   private void printReport() {
     long[] stalls =
-        moves.stream().mapToLong(move -> getStallNanos(move.index, move.nanos)).sorted().toArray();
+        moves.stream().map(this::findLongestWrite).mapToLong(Write::latencyNanos).sorted().toArray();
     for (Move move : moves) {
-      System.err.printf("%d ms: %s%n", getStallNanos(move.index, move.nanos) / 1_000_000, move);
+      String key = HexFormat.of().formatHex(keys.get(move.index));
+      System.err.println(key + " " + findLongestWrite(move) + " " + move.description);
     }
     System.out.printf(
         "%d moves: p50 %.0f ms, p90 %.0f ms, p99 %.0f ms, max %.0f ms, %d failed writes%n",
