@@ -145,6 +145,9 @@ final class CommitService {
   private void applyUpdate(Range range, RangeUpdate update) {
     RangeRecord.Builder record = range.decodeRecord().toBuilder();
     if (update.getKind() == RangeUpdate.Kind.SERVE) {
+      if (!range.isOpen()) {
+        committer.expediteBatch(); // Writes to the range wait for this commit.
+      }
       record
           .setManifest(update.getManifest())
           .setDataLogId(record.getOwnerLogId())

@@ -46,6 +46,7 @@ final class GroupCommitter {
   private long lastBatchNanos;
   private EventLoop.@Nullable Timer routineTimer;
   private boolean batchQueued;
+  private boolean expedited;
 
   GroupCommitter(
       EventLoop loop,
@@ -88,6 +89,11 @@ final class GroupCommitter {
     }
   }
 
+  /** Exempts the next batch from the interval between routine batches. */
+  void expediteBatch() {
+    expedited = true;
+  }
+
   /**
    * Arranges a batch if there are changes; call it at the end of each event. A change of the map or
    * of an assignment starts one at once. Others are spaced out, because a transaction costs much
@@ -97,7 +103,7 @@ final class GroupCommitter {
     if (committingResponses != null || batchQueued) {
       return;
     }
-    boolean urgent = metadata.hasMapChanges() || metadata.hasChangedLogs();
+    boolean urgent = expedited || metadata.hasMapChanges() || metadata.hasChangedLogs();
     if (!urgent && !metadata.hasWrites()) {
       return;
     }
@@ -119,6 +125,7 @@ final class GroupCommitter {
   private void startBatch() {
     listener.onBatchStart();
     batchQueued = false;
+    expedited = false;
     if (!metadata.hasWrites()) {
       return;
     }

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a batch early when a queue is full or the storage behind it has fallen behind. */
 final class WriteAdmission {
-  private static final int OPENING_RETRY_MILLIS = 25;
+  private static final int RECOVERY_RETRY_MILLIS = 25;
+
+  /** Each other step of a move or split takes about one sync. */
+  private static final int MOVE_RETRY_MILLIS = 5;
+
   private static final int OVERLOAD_RETRY_MILLIS = 50;
   private static final Refusal LOG_BEHIND =
       Refusal.pauseServer(OVERLOAD_RETRY_MILLIS, "the server is overloaded: the log is behind");
@@ -52,7 +56,9 @@ final class WriteAdmission {
       return Refusal.failBatch(denial);
     }
     if (range.getState() != Range.State.OPEN) {
-      return Refusal.retryAfter(OPENING_RETRY_MILLIS, range.describeUnavailability());
+      return Refusal.retryAfter(
+          range.isRecovering() ? RECOVERY_RETRY_MILLIS : MOVE_RETRY_MILLIS,
+          range.describeUnavailability());
     }
     if (clusterFull) {
       return CLUSTER_FULL;
