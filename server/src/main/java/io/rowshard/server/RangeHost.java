@@ -55,10 +55,11 @@ final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Liste
     files = context.segments().openWriter(serverId, logId, this);
     groups = new GroupCommitter(context, files.getLog(), this::pollFlusher);
     flusher = new Flusher(context, groups, files.getLog());
-    admission = new WriteAdmission(context, groups, flusher);
+    RecoveryQueue recoveries = new RecoveryQueue();
+    admission = new WriteAdmission(context, groups, flusher, recoveries);
     writes = new WriteProcessor(context, ranges, groups, flusher, admission);
     reads = new ReadProcessor(context, ranges, groups);
-    opener = new RangeOpener(context, serverId, files.getRunFiles(), committer);
+    opener = new RangeOpener(context, serverId, files.getRunFiles(), committer, recoveries);
     releaser = new RangeReleaser(context, flusher, committer);
     garbageCollector = new GarbageCollector(context);
     heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);

@@ -41,9 +41,15 @@ final class RangeOpener {
   private final int serverId;
   private final RunFiles files;
   private final MetadataCommitter committer;
-  private final RecoveryQueue queue = new RecoveryQueue();
+  private final RecoveryQueue queue;
 
-  RangeOpener(ServerContext context, int serverId, RunFiles files, MetadataCommitter committer) {
+  RangeOpener(
+      ServerContext context,
+      int serverId,
+      RunFiles files,
+      MetadataCommitter committer,
+      RecoveryQueue queue) {
+    this.queue = queue;
     this.context = context;
     this.serverId = serverId;
     this.files = files;

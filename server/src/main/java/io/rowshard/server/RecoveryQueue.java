@@ -32,6 +32,10 @@ final class RecoveryQueue {
     }
   }
 
+  int getActiveRangeCount() {
+    return activeLogShares.size();
+  }
+
   private void startBatches() {
     while (!batches.isEmpty() && hasRoom(batches.element())) {
       Batch batch = batches.remove();

@@ -1,12 +1,15 @@
 package io.rowshard.server;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.session.SessionId;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a batch early when a queue is full or the storage behind it has fallen behind. */
 final class WriteAdmission {
-  private static final int RECOVERY_RETRY_MILLIS = 25;
+  private static final int MIN_RECOVERY_RETRY_MILLIS = 25;
+  private static final int MAX_RECOVERY_RETRY_MILLIS = 300;
+  private static final int RETRY_MILLIS_PER_RECOVERING_RANGE = 8;
 
   /** Each other step of a move or split takes about one sync. */
   private static final int MOVE_RETRY_MILLIS = 5;
@@ -27,13 +30,16 @@ final class WriteAdmission {
   private final ServerContext context;
   private final GroupCommitter groups;
   private final Flusher flusher;
+  private final RecoveryQueue recoveries;
 
   // Sampled at each tick.
   private boolean clusterFull;
   private double compactionPressure;
   private long sessionBytes;
 
-  WriteAdmission(ServerContext context, GroupCommitter groups, Flusher flusher) {
+  WriteAdmission(
+      ServerContext context, GroupCommitter groups, Flusher flusher, RecoveryQueue recoveries) {
+    this.recoveries = recoveries;
     this.context = context;
     this.groups = groups;
     this.flusher = flusher;
@@ -57,7 +63,7 @@ final class WriteAdmission {
     }
     if (range.getState() != Range.State.OPEN) {
       return Refusal.retryAfter(
-          range.isRecovering() ? RECOVERY_RETRY_MILLIS : MOVE_RETRY_MILLIS,
+          range.isRecovering() ? computeRecoveryRetryMillis() : MOVE_RETRY_MILLIS,
           range.describeUnavailability());
     }
     if (clusterFull) {
@@ -78,6 +84,17 @@ final class WriteAdmission {
       return SESSIONS_FULL;
     }
     return null;
+  }
+
+  /**
+   * Both the rest of a recovery and the number of waiting clients grow with the ranges that are
+   * left. A delay in proportion to them keeps retries from taking the CPU that the recovery needs.
+   */
+  private int computeRecoveryRetryMillis() {
+    return Ints.constrainToRange(
+        recoveries.getActiveRangeCount() * RETRY_MILLIS_PER_RECOVERING_RANGE,
+        MIN_RECOVERY_RETRY_MILLIS,
+        MAX_RECOVERY_RETRY_MILLIS);
   }
 
   /** Returns why the log or the memtables can take no more of {@code range}'s data, or null. */

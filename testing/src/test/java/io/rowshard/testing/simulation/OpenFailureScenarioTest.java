@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedMachine;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Servers that are healthy, but cannot recover a range. Durations are virtual. */
@@ -50,6 +52,28 @@ class OpenFailureScenarioTest {
     scenario.simulation.runFor(Duration.ofSeconds(4));
     assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange())).isTrue();
     assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  @Test
+  void retriesSlowDownWhileManyRangesRecover() {
+    List<byte[]> keys =
+        IntStream.range(1000, 2200).mapToObj(index -> Scenario.toBytes("key" + index)).toList();
+    scenario.simulation.await(scenario.getAdmin().createTable("wide", keys));
+    scenario.save(new Put("wide", keys.get(0)).add("value", new byte[0]));
+    failFences(machine -> true);
+    killOwner();
+    long initialCount = scenario.getCount("server.write.refusals");
+
+    List<CompletableFuture<WriteResult>> writes =
+        keys.stream()
+            .map(key -> scenario.client.write(new Put("wide", key).add("value", new byte[0])))
+            .toList();
+    scenario.simulation.runFor(Duration.ofSeconds(3));
+
+    // Each of the 5 new owners has 40 ranges, whose rows are retried at most every 300 ms.
+    assertThat(scenario.getCount("server.write.refusals") - initialCount).isBetween(1000L, 2200L);
+    failFences(machine -> false);
+    writes.forEach(scenario.simulation::await);
   }
 
   /** Returns the next owner. */
