@@ -72,7 +72,7 @@ public final class StorageServer {
         Methods.SCAN,
         (request, responder) ->
             server.dispatchRead(responder, reads -> reads.handleScan(request, responder)));
-    clientRpc.register(Methods.GET_MAP, mapService::handleRequest);
+    clientRpc.register(MapService.METHOD, mapService::handleRequest);
     clientRpc.register(
         Methods.FLUSH_RANGES,
         (request, responder) -> admin.flushRanges(membership.getHost(), request, responder));
