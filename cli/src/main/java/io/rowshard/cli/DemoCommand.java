@@ -76,7 +76,8 @@ final class DemoCommand implements Callable<Integer> {
             .serverCount(SERVER_COUNT)
             .setting("memory", "512MiB")
             // Seven JVMs start at once, and end before the optimizing compiler would pay off.
-            .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
+            .setting(
+                "java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-AlwaysPreTouch");
     int firstPort = basePort != null ? basePort : Ports.DEFAULT_CLIENT_PORT;
     for (int attempt = 0; ; attempt++) {
       try {

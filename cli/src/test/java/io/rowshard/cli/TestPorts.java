@@ -15,7 +15,7 @@ final class TestPorts {
   static LocalCluster buildCluster(LocalCluster.Builder builder) throws IOException {
     builder
         .setting("memory", "256MiB")
-        .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
+        .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-AlwaysPreTouch");
     // Concurrent builds on one machine start at different slots.
     int firstSlot = (int) (ProcessHandle.current().pid() % SLOT_COUNT);
     for (int attempt = 0; ; attempt++) {

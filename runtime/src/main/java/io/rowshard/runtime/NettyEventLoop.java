@@ -41,9 +41,9 @@ final class NettyEventLoop implements EventLoop {
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {
       String poolName = threadName + "-" + pool.name().toLowerCase(Locale.ROOT);
-      pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool)));
+      pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool), getThreadPriority(pool)));
     }
-    resolverPool = new WorkerPool(threadName + "-resolver", 8);
+    resolverPool = new WorkerPool(threadName + "-resolver", 8, Thread.NORM_PRIORITY);
     ioLoop = new IoLoop(threadName, abortHandler);
     ioLoop.start();
   }
@@ -54,6 +54,14 @@ final class NettyEventLoop implements EventLoop {
       case READ -> 16;
       case FLUSH -> 8;
       case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    };
+  }
+
+  /** Requests wait for the log and for reads, so other pools yield the CPU to them. */
+  private static int getThreadPriority(Pool pool) {
+    return switch (pool) {
+      case LOG, READ -> Thread.NORM_PRIORITY;
+      case FLUSH, COMPACTION -> Thread.MIN_PRIORITY;
     };
   }
 

@@ -27,12 +27,14 @@ final class WorkerPool {
 
   private final String name;
   private final int maxThreadCount;
+  private final int threadPriority;
   private final Deque<Task> queuedTasks = new ArrayDeque<>();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean closed;
 
-  WorkerPool(String name, int maxThreadCount) {
+  WorkerPool(String name, int maxThreadCount, int threadPriority) {
+    this.threadPriority = threadPriority;
     this.name = name;
     this.maxThreadCount = maxThreadCount;
   }
@@ -57,11 +59,13 @@ final class WorkerPool {
     LockSupport.unpark(worker.thread);
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   private void startWorker(Task firstTask) {
     Worker worker = new Worker(name + "-" + threads.size());
     worker.nextTask = firstTask;
     threads.add(worker.thread);
     worker.thread.setDaemon(true);
+    worker.thread.setPriority(threadPriority);
     worker.thread.start();
   }
 

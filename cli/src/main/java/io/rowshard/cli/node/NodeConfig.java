@@ -14,7 +14,6 @@ import java.net.ServerSocket;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,47 +155,7 @@ public final class NodeConfig {
 
   /** Returns the options of the node's JVM. */
   public List<String> getJavaOptions() {
-    long memoryMebibytes = values.get(Settings.MEMORY) >> 20;
-    List<String> extraOptions = values.find(Settings.JAVA_OPTIONS).orElse(List.of());
-    List<String> options = new ArrayList<>();
-    if (role == NodeRole.SERVER) {
-      // The heap holds the block cache and the sessions. Memtables and network buffers are direct
-      // and bound themselves, so the limit on direct memory only catches a leak.
-      long heapMebibytes = Math.max(128, memoryMebibytes * 4 / 10);
-      options.add("-Xms" + heapMebibytes + "m");
-      options.add("-Xmx" + heapMebibytes + "m");
-      options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
-      if (System.getProperty("os.name").equals("Linux")) {
-        options.add("-XX:+UseTransparentHugePages");
-      }
-      if (Runtime.version().feature() < 22) {
-        // LZ4's native calls block collections. By default, an allocation that is blocked three
-        // times throws OutOfMemoryError, even if the heap is mostly garbage. Later JDKs pin arrays.
-        options.add("-XX:+UnlockDiagnosticVMOptions");
-        options.add("-XX:GCLockerRetryAllocationCount=100");
-      }
-    } else {
-      // In a small cluster the optimizing compiler costs more CPU than it saves. Above about 500
-      // servers, set -XX:TieredStopAtLevel=4. See journal/coordinator-scale.md.
-      options.add("-XX:TieredStopAtLevel=1");
-      options.add("-Xms64m");
-      options.add("-Xmx" + memoryMebibytes * 3 / 4 + "m");
-    }
-    // The JVM refuses two collectors. It would also size its thread pools by the whole machine.
-    if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseG1GC");
-      options.add("-XX:MaxGCPauseMillis=20");
-      options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
-    }
-    options.add("-XX:+ExitOnOutOfMemoryError");
-    options.add("-XX:+PerfDisableSharedMem"); // A busy disk would stall safepoints on that file.
-    options.add("--enable-native-access=ALL-UNNAMED");
-    options.add("-Dsun.misc.unsafe.memory.access=allow");
-    options.add("-Djdk.nio.maxCachedBufferSize=1048576");
-    options.add("-Dio.netty.leakDetection.level=disabled");
-    options.add("-Dorg.slf4j.simpleLogger.log.io.rowshard=" + values.get(Settings.LOG_LEVEL));
-    options.addAll(extraOptions);
-    return options;
+    return JavaOptions.derive(role, values);
   }
 
   ServerConfig createServerConfig() {
