@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A scanner that fetches the next page while its user reads the current one. */
@@ -16,6 +17,10 @@ final class PagedScanner implements RowScanner {
   /** Pages start small, so that a scan that is closed early wastes little, and then double. */
   private static final int FIRST_PAGE_BYTES = 128 << 10;
 
+  /** From this page size on, the server builds the next page while it sends the current one. */
+  private static final int LONG_SCAN_PAGE_BYTES = 4 << 20;
+
+  private final long scanId = ThreadLocalRandom.current().nextLong();
   private final ClientCore core;
   private final String table;
   private final byte[] endKey;
@@ -70,7 +75,14 @@ final class PagedScanner implements RowScanner {
     nextPage = null;
     if (startKey != null && remainingRowCount > 0) {
       int rowLimit = (int) Math.min(remainingRowCount, Integer.MAX_VALUE);
-      nextPage = core.scanPageOnLoop(table, startKey, endKey, rowLimit, pageBytes);
+      nextPage =
+          core.scanPageOnLoop(
+              table,
+              startKey,
+              endKey,
+              rowLimit,
+              pageBytes,
+              pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId);
       pageBytes = (int) Math.min(2L * pageBytes, Integer.MAX_VALUE);
     }
   }

@@ -1,5 +1,6 @@
 package io.rowshard.protocol;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -14,7 +15,20 @@ import io.netty.buffer.ByteBuf;
  * if the range has no more rows before the end key. A page may have a resume key and no row.
  */
 public final class ScanPage {
+  /** What the next request depends on. */
+  public record Summary(int rowCount, ByteString resumeKey) {}
+
   private ScanPage() {}
+
+  /** Summarizes a well-formed page, without consuming it. */
+  public static Summary readSummary(ByteBuf page) {
+    ByteBuf rows = page.slice();
+    int rowCount = 0;
+    for (int keyLength; (keyLength = rows.readUnsignedShort()) != 0; rowCount++) {
+      rows.skipBytes(keyLength + rows.readInt());
+    }
+    return new Summary(rowCount, ByteString.copyFrom(rows.nioBuffer()));
+  }
 
   /** Appends a row's header. The caller appends the key and the cell block. */
   public static ByteBuf writeRowHeader(ByteBuf target, int keyLength, int cellsLength) {

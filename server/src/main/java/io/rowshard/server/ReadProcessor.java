@@ -40,6 +40,7 @@ final class ReadProcessor {
   private final RangeTable ranges;
   private final GroupCommitter groups;
   private final ReadScheduler scheduler;
+  private final PagePrefetcher prefetcher;
   private long reservedBytes;
 
   ReadProcessor(ServerContext context, RangeTable ranges, GroupCommitter groups) {
@@ -47,6 +48,9 @@ final class ReadProcessor {
     this.ranges = ranges;
     this.groups = groups;
     scheduler = new ReadScheduler(context.loop(), context.config().getMaxQueueBytes() / 8);
+    prefetcher =
+        new PagePrefetcher(
+            context.loop(), context.config().getMaxQueueBytes() / 4 / MAX_PAGE_BYTES);
   }
 
   void handleGet(GetRequest request, Responder<ByteBuf> responder) {
@@ -84,16 +88,12 @@ final class ReadProcessor {
       return;
     }
     byte[] startKey = request.getStartKey().toByteArray();
-    byte[] endKey = request.getEndKey().toByteArray();
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
+    ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
     Target target = new Target(request.getRangeId(), request.getEpoch(), startKey, ALL_ROWS);
     submitRead(
-        new Read(
-            target,
-            responder,
-            costBytes,
-            store -> store.scan(startKey, endKey, request.getRowLimit(), byteLimit)),
+        new Read(target, responder, costBytes, store -> prefetcher.readPage(store, limitedRequest)),
         request.getSerializedSize());
   }
 

@@ -116,15 +116,16 @@ public final class ClientCore {
   public CompletableFuture<RowPage> scanPage(
       String table, byte[] startKey, byte[] endKey, int rowLimit) {
     return operations.submit(
-        prepareScan(table, startKey, endKey, rowLimit, Integer.MAX_VALUE), dispatcher);
+        prepareScan(table, startKey, endKey, rowLimit, Integer.MAX_VALUE, 0), dispatcher);
   }
 
   /**
-   * Like {@link #scanPage}, but completes on the loop. The page ends at about {@code byteLimit}.
+   * Like {@link #scanPage}, but completes on the loop. The page ends at about {@code byteLimit}. A
+   * {@code scanId} other than 0 lets the server build the next page ahead.
    */
   public CompletableFuture<RowPage> scanPageOnLoop(
-      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
-    return operations.submit(prepareScan(table, startKey, endKey, rowLimit, byteLimit));
+      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit, long scanId) {
+    return operations.submit(prepareScan(table, startKey, endKey, rowLimit, byteLimit, scanId));
   }
 
   public CompletableFuture<WriteStatus> resolve(WriteException failure) {
@@ -237,13 +238,13 @@ public final class ClientCore {
   }
 
   private Supplier<CompletableFuture<RowPage>> prepareScan(
-      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit, long scanId) {
     requireNonNull(table, "table");
     checkArgument(rowLimit > 0, "rowLimit=%s must be positive", rowLimit);
     byte[] start = startKey.clone();
     byte[] end = endKey.clone();
     long deadlineNanos = operations.computeDeadlineNanos();
-    return () -> reader.scanPage(table, start, end, rowLimit, byteLimit, deadlineNanos);
+    return () -> reader.scanPage(table, start, end, rowLimit, byteLimit, scanId, deadlineNanos);
   }
 
   private void handleMapChange() {

@@ -121,6 +121,7 @@ final class RowReader {
       byte[] endKey,
       int rowLimit,
       int byteLimit,
+      long scanId,
       long deadlineNanos) {
     CompletableFuture<RowPage> page =
         read(
@@ -141,6 +142,7 @@ final class RowReader {
                       .setStartKey(ByteString.copyFrom(startKey))
                       .setEndKey(ByteString.copyFrom(endKey))
                       .setRowLimit(rowLimit)
+                      .setScanId(scanId)
                       .setByteLimit(Math.min(byteLimit, context.tuning().maxScanPageBytes()))
                       .build();
               call(
