@@ -33,3 +33,35 @@ one row. A lower threshold would flush a cell near the 10 MiB limit after each a
 
 A server reads rows of 256 KiB or more from runs one at a time, so a table of such rows does not use the disk's parallelism. The throughput
 of that case was not measured.
+
+## Rows above the response limit
+
+Puts are blind, so they could grow a row past 48 MiB, and every get or scan that reached it then failed. Saved data was unreadable.
+
+| Option | Why not |
+|---|---|
+| Refuse the put | It needs a read on the put path. |
+| Read a window of columns in each request, and start again if the row changed | A row that is still growing would never be read. |
+| The same from a snapshot that the server keeps | Each window reads every stored version, so the cost is quadratic. The snapshot pins up to 48 MiB of memtable copies for each reader, needs a timeout, and is lost in a move. |
+| Store a large row as several entries | It would also let such runs merge, but changes the run format, and still needs a protocol for parts. |
+
+None of those was built. The server now sends the row's stored versions one at a time, newest first, and the client merges them; it needs the
+whole row in memory anyway. The first part holds the memtables' cells, and a cursor that lists the runs of that instant. Runs are immutable, so
+the cursor is the snapshot: no server keeps state, and the read continues on the next owner after a crash. If a listed run has been replaced,
+the server sends a new first part. A scan's page ends before such a row, and the client then reads it in the same way.
+
+Four servers with the default memory on six cores, one run. The row had 100 random cells of 5 MB, written in a scattered order, and another thread
+incremented its first and last columns together every 5 ms. Every cell was compared, and the two counters were equal in every result.
+
+| Read | Time |
+|---|---|
+| Three gets in turn | 4.8, 3.4, 3.0 s |
+| A scan | 3.2 s |
+| Six gets at once | 14.4 s for all |
+
+The owner's peak resident memory was 1,027 MiB. What remains:
+
+- Runs that together hold more than 64 MiB of one row are still not merged, and the failed merge is repeated every 32 s.
+- A get first reads up to 64 MiB to learn that the row is too large.
+- A compaction that replaces a listed run during every attempt would keep the read from finishing. This was not seen.
+- The cursor is not signed. A caller with a read grant that guesses run IDs can see a row's overwritten cells until they are merged away.

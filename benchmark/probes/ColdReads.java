@@ -1,5 +1,7 @@
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ClientResources;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
@@ -14,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times gets and scans of stored rows that no cache holds, and checks every row. Run it beside
@@ -24,6 +27,8 @@ import java.util.stream.IntStream;
  * SERVERS get ROW_COUNT GETS_PER_SECOND SECONDS [SERVER_INDEX]
  * SERVERS scan ROWS_PER_SCAN SCAN_COUNT
  * </pre>
+ *
+ * The system property {@code clientCount} spreads the gets over that many clients.
  */
 public final class ColdReads {
   private static final String TABLE = "cold_reads";
@@ -39,7 +44,7 @@ public final class ColdReads {
     try (RowshardClient client = RowshardClient.connect(arguments[0])) {
       switch (arguments[1]) {
         case "load" -> loadRows(client, values[0], values[1]);
-        case "get" -> timeGets(client, selectKeys(client, values), values[1], values[2]);
+        case "get" -> timeGets(arguments[0], selectKeys(client, values), values[1], values[2]);
         case "scan" -> timeScans(client, values[0], values[1]);
         default -> throw new IllegalArgumentException("unknown command " + arguments[1]);
       }
@@ -110,8 +115,15 @@ public final class ColdReads {
   }
 
   /** Latency runs from a get's scheduled time. Arrivals are a Poisson process. */
-  private static void timeGets(RowshardClient client, List<byte[]> keys, int rate, int seconds)
+  private static void timeGets(String servers, List<byte[]> keys, int rate, int seconds)
       throws InterruptedException {
+    ClientResources resources = ClientResources.create(2);
+    ClientConfig config =
+        ClientConfig.builder().bootstrapServers(servers).resources(resources).build();
+    List<RowshardClient> clients =
+        Stream.generate(() -> RowshardClient.connect(config))
+            .limit(Integer.getInteger("clientCount", 1))
+            .toList();
     long[] latencyNanos = new long[rate * (WARM_UP_SECONDS + seconds)];
     CountDownLatch completions = new CountDownLatch(latencyNanos.length);
     AtomicLong failureCount = new AtomicLong();
@@ -126,7 +138,8 @@ public final class ColdReads {
       }
       int index = i;
       long startNanos = dueNanos;
-      client
+      clients
+          .get(index % clients.size())
           .getAsync(TABLE, keys.get(index))
           .whenComplete(
               (row, failure) -> {
@@ -152,10 +165,12 @@ public final class ColdReads {
         sorted[(int) (sorted.length * 0.9)] / 1e6,
         sorted[(int) (sorted.length * 0.99)] / 1e6,
         sorted[sorted.length - 1] / 1e6,
-        client.getMetrics().getReadRequestCount(),
+        clients.stream().mapToLong(client -> client.getMetrics().getReadRequestCount()).sum(),
         latencyNanos.length,
         failureCount.get(),
         wrongCount.get());
+    clients.forEach(RowshardClient::close);
+    resources.close();
   }
 
   /** Each scan starts at a random key in the first half of the table. */

@@ -1,0 +1,23 @@
+# The size of a coordinator's directory
+
+## Problem
+
+In a 30-minute run on four servers, a coordinator's directory grew by 1 MiB a minute and was never purged. ZooKeeper took a snapshot after
+128 to 256 MiB of log, a limit chosen for 300 servers. A small cluster would have grown for hours, to most of a gigabyte, and replayed
+up to 256 MiB at a restart, for under 1 MiB of metadata.
+
+## Options
+
+- **A smaller fixed limit.** At 300 servers the old limit already gave a snapshot about once a minute, so 2 MiB would write snapshots
+  continuously. Not built.
+- **A limit in proportion to the last snapshot.** Chosen. ZooKeeper has no such setting, but asks its log for the size that it compares with
+  the limit. `DurableSnapLog` subtracts four times the last snapshot's size, and the fixed limit is 2 MiB. Snapshots add at most a quarter to
+  the bytes written. Preallocation went from 8 MiB to 256 KiB, because ZooKeeper counts it as log.
+
+## Old disks
+
+With earlier purges, a member that returns with an old disk more often needs a whole snapshot from the leader. The election guard compares
+versions and does not depend on the log. `UntrustedDiskTest.oldDiskCatchesUpAfterTheLogOfTheBatchWasPurged` writes 30 MB, purges, and checks that
+the old disk still forms no quorum with a lagging member, and that the batch survives on those two alone once they have caught up.
+
+The new trigger has not run at 300 servers.
