@@ -26,6 +26,9 @@ final class Log {
 
   int mapTransferCount;
 
+  /** The total size of the updates for which servers were referred to this one. */
+  long referredBytes;
+
   Log(Server server, LogRecord record) {
     this.id = record.getLogId();
     this.server = server;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.runtime.EventLoop;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The coordinator sends updates itself as far as its byte rate allows, which covers a single
  * failover. Beyond that, it and every server that has the update send it to a few servers at a
- * time. The bytes that one node sends then grow with the logarithm of the server count.
+ * time. The sources multiply in each round, so the rounds grow with the logarithm of the server
+ * count.
  */
 final class MapDistributor {
   /** The transfers from one source at a time. */
@@ -56,13 +56,8 @@ final class MapDistributor {
     refillNanos = loop.getMonotonicNanos();
   }
 
-  /**
-   * Starts the transfer of {@code page}, or returns null if it must wait for another to end.
-   *
-   * @param watchingLogs the logs that have a watch, and so are not fetching the map themselves
-   */
-  @Nullable Transfer startTransfer(
-      Log receiver, WatchRequest request, MapPages.Page page, Collection<Log> watchingLogs) {
+  /** Starts the transfer of {@code page}, or returns null if it must wait for another to end. */
+  @Nullable Transfer startTransfer(Log receiver, WatchRequest request, MapPages.Page page) {
     int sizeBytes = page.encoding().size();
     if (directTransferBytes >= MAX_TRANSFER_BYTES && page.isLarge()) {
       return null;
@@ -75,7 +70,7 @@ final class MapDistributor {
         || tryChargeBudget(sizeBytes)) {
       return addTransfer(receiver, null, sizeBytes);
     }
-    Log peer = findPeer(request.getMapVersion(), watchingLogs);
+    Log peer = findPeer(request.getMapVersion());
     return peer != null || directTransferCount < FAN_OUT
         ? addTransfer(receiver, peer, sizeBytes)
         : null;
@@ -109,20 +104,20 @@ final class MapDistributor {
     return true;
   }
 
-  /**
-   * Returns the free source with the newest map, if it has at least half of the missing changes.
-   */
-  private @Nullable Log findPeer(long sinceVersion, Collection<Log> watchingLogs) {
+  /** Returns the least used of the free sources that have at least half of the missing changes. */
+  private @Nullable Log findPeer(long sinceVersion) {
     long minVersion = (sinceVersion + metadata.getMap().getVersion()) / 2 + 1;
     Log best = null;
-    for (Log log : watchingLogs) {
-      if (log.appliedMapVersion >= minVersion
+    for (Server server : metadata.getServers()) {
+      Log log = server.log;
+      if (log != null
+          && log.appliedMapVersion >= minVersion
           && log.isMapSource
           && log.mapTransferCount < FAN_OUT
-          && log.server.isResponsive()
-          && !log.server.health.isSlow(config)) {
+          && (best == null || log.referredBytes < best.referredBytes)
+          && server.isResponsive()
+          && !server.health.isSlow(config)) {
         best = log;
-        minVersion = log.appliedMapVersion + 1;
       }
     }
     return best;
@@ -133,6 +128,9 @@ final class MapDistributor {
     Transfer transfer =
         new Transfer(peer, sizeBytes, loop.getMonotonicNanos() + TRANSFER_TIMEOUT_NANOS);
     transfersByReceiver.put(receiver, transfer);
+    if (peer != null) {
+      peer.referredBytes += sizeBytes;
+    }
     countTransfer(transfer, 1);
     return transfer;
   }

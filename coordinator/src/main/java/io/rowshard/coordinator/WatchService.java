@@ -8,8 +8,8 @@ import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +29,11 @@ final class WatchService {
   private final MapDistributor distributor;
   private final Map<Log, Watch> watches = new LinkedHashMap<>();
 
-  /** Logs whose watch waits for a transfer of the map to end. */
-  private final Set<Log> queuedLogs = new LinkedHashSet<>();
+  /**
+   * Logs whose watch waits for a transfer of the map to end. Those with part of an update go first,
+   * since they become sources when they have the rest.
+   */
+  private final ObjectLinkedOpenHashSet<Log> queuedLogs = new ObjectLinkedOpenHashSet<>();
 
   private long notifiedMapVersion;
 
@@ -66,9 +69,8 @@ final class WatchService {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
     }
     distributor.endTransfer(log);
-    // A server with part of an update goes first, since it becomes a source when it has the rest.
     if (request.getPendingMap()) {
-      evaluateWatch(log);
+      queuedLogs.addAndMoveToFirst(log);
     }
     resumeQueuedWatches();
     evaluateWatch(log);
@@ -99,7 +101,7 @@ final class WatchService {
 
   private void resumeQueuedWatches() {
     while (!queuedLogs.isEmpty()) {
-      Log log = queuedLogs.iterator().next();
+      Log log = queuedLogs.first();
       evaluateWatch(log);
       if (queuedLogs.contains(log)) {
         return;
@@ -130,8 +132,7 @@ final class WatchService {
     WatchResponse.Builder response = WatchResponse.newBuilder();
     boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
     if (!isMapCurrent) {
-      MapDistributor.Transfer transfer =
-          distributor.startTransfer(log, request, page, watches.keySet());
+      MapDistributor.Transfer transfer = distributor.startTransfer(log, request, page);
       if (transfer == null && !expired) {
         return false;
       }
