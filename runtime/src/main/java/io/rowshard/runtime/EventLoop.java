@@ -45,6 +45,14 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /**
+   * As {@link #execute}, but the task may wait up to {@code maxDelayNanos} for the loop's next
+   * timer, which saves a wake-up. Thread-safe.
+   */
+  default void executeWithin(long maxDelayNanos, Runnable task) {
+    execute(task);
+  }
+
   Timer schedule(long delayNanos, Runnable task);
 
   /**

@@ -21,6 +21,11 @@ final class IoLoop extends SingleThreadIoEventLoop {
   private LongSupplier pollDelayNanos = () -> 0;
   private volatile @Nullable Thread sleepingThread;
 
+  /**
+   * Written before the loop looks for tasks and blocks, so it bounds the wait of any later task.
+   */
+  private volatile long nextTimerNanos = Long.MAX_VALUE;
+
   IoLoop(String threadName, Consumer<Throwable> failureHandler) {
     super(null, new DefaultThreadFactory(threadName, true), Transport.createHandlerFactory());
     this.failureHandler = failureHandler;
@@ -31,13 +36,17 @@ final class IoLoop extends SingleThreadIoEventLoop {
     execute(() -> {});
   }
 
-  /** Runs {@code task} after the next poll of the sockets. Thread-safe. */
-  void executeAfterIo(Runnable task) {
+  /**
+   * Runs {@code task} after the next poll of the sockets, and wakes the loop unless a timer does so
+   * within {@code maxDelayNanos}. Thread-safe.
+   */
+  void executeAfterIo(Runnable task, long maxDelayNanos) {
     if (isShuttingDown()) {
       return;
     }
     submittedTasks.add(task);
-    if (!inEventLoop()) {
+    if (!inEventLoop()
+        && (maxDelayNanos == 0 || nextTimerNanos - ticker().nanoTime() > maxDelayNanos)) {
       Thread sleeping = sleepingThread;
       if (sleeping != null) {
         LockSupport.unpark(sleeping);
@@ -83,6 +92,8 @@ final class IoLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     long delayNanos = pollDelayNanos.getAsLong();
+    long deadlineNanos = nextScheduledTaskDeadlineNanos();
+    nextTimerNanos = deadlineNanos < 0 || delayNanos > 0 ? Long.MAX_VALUE : deadlineNanos;
     if (delayNanos > 0) {
       sleepingThread = Thread.currentThread();
       if (!hasTasks()) {

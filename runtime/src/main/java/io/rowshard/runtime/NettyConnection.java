@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
@@ -40,6 +41,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private State state = State.OPENING;
   private PeerIdentity peerIdentity = PeerIdentity.UNAUTHENTICATED;
   private @Nullable Channel channel;
+
+  /** Null unless frames may bypass the channel's pipeline. */
+  private @Nullable Socket nativeSocket;
+
+  /** False only if the channel holds no frame. A relay's owner reads this from its own thread. */
+  private volatile boolean mayHaveChannelWrites;
 
   /** Creates the handler of an accepted connection when it opens; null for an outbound one. */
   private final @Nullable Function<Connection, Handler> acceptor;
@@ -84,7 +91,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void send(ByteBuf frame) {
     switch (state) {
-      case OPEN -> requireNonNull(channel).writeAndFlush(frame, channel.voidPromise());
+      case OPEN -> {
+        if (!trySendDirectly(frame)) {
+          mayHaveChannelWrites = true;
+          requireNonNull(channel).writeAndFlush(frame, channel.voidPromise());
+        }
+      }
       case OPENING -> {
         queuedFrames.add(frame);
         queuedBytes += frame.readableBytes();
@@ -93,9 +105,35 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /**
+   * Passes a frame straight to the kernel. On a connection that was idle, each object of the
+   * channel's outbound path would be a cache miss.
+   *
+   * @return false if the caller still owns the frame, and must send its readable bytes
+   */
+  private boolean trySendDirectly(ByteBuf frame) {
+    Socket socket = nativeSocket;
+    if (socket == null || !socket.isOpen() || !frame.hasMemoryAddress() || getPendingBytes() > 0) {
+      return false;
+    }
+    mayHaveChannelWrites = false;
+    try {
+      frame.skipBytes(
+          socket.sendAddress(frame.memoryAddress(), frame.readerIndex(), frame.writerIndex()));
+      if (frame.isReadable()) {
+        return false;
+      }
+    } catch (IOException e) {
+      fail(e);
+    }
+    frame.release();
+    return true;
+  }
+
   @Override
   public long getPendingBytes() {
-    ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
+    ChannelOutboundBuffer buffer =
+        mayHaveChannelWrites ? requireNonNull(channel).unsafe().outboundBuffer() : null;
     return queuedBytes + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
   }
 
@@ -182,6 +220,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     state = State.OPEN;
+    Channel socket = requireNonNull(channel);
+    if (socket.pipeline().get(SslHandler.class) == null) {
+      nativeSocket = Transport.getNativeSocket(socket);
+    }
     try {
       if (acceptor != null) {
         Handler accepted = acceptor.apply(this);
@@ -192,7 +234,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       queuedFrames.clear();
       queuedBytes = 0;
       // The handler hears of the opening before any byte can reach the peer.
-      Channel socket = requireNonNull(channel);
+      mayHaveChannelWrites = true;
       frames.forEach(frame -> socket.write(frame, socket.voidPromise()));
       requireNonNull(handler).onOpen();
       socket.flush();

@@ -30,6 +30,7 @@ final class NettyEventLoop implements EventLoop {
 
   private final String threadName;
   private final IoLoop ioLoop;
+  private final TimerSlots timerSlots;
   private final List<SocketRelay> relays = new ArrayList<>();
   private final Consumer<Throwable> abortHandler;
   private final Map<Pool, WorkerPool> pools = new EnumMap<>(Pool.class);
@@ -45,6 +46,7 @@ final class NettyEventLoop implements EventLoop {
     }
     resolverPool = new WorkerPool(threadName + "-resolver", 8, Thread.NORM_PRIORITY);
     ioLoop = new IoLoop(threadName, abortHandler);
+    timerSlots = new TimerSlots(ioLoop);
     ioLoop.start();
   }
 
@@ -101,11 +103,19 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    ioLoop.executeAfterIo(task);
+    ioLoop.executeAfterIo(task, 0);
+  }
+
+  @Override
+  public void executeWithin(long maxDelayNanos, Runnable task) {
+    ioLoop.executeAfterIo(task, maxDelayNanos);
   }
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    if (delayNanos >= TimerSlots.MIN_DELAY_NANOS) {
+      return timerSlots.schedule(getMonotonicNanos(), delayNanos, task);
+    }
     Future<?> future =
         ioLoop.schedule(() -> ioLoop.runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);

@@ -176,7 +176,11 @@ final class SocketRelay {
   private final class RelayedConnection implements Connection {
     private final Connection socket;
     private final PeerIdentity peerIdentity;
-    private final AtomicLong outboundBytes = new AtomicLong();
+    private long sentBytes;
+
+    /** The part of {@link #sentBytes} that has reached the socket. Written by the relay alone. */
+    private volatile long forwardedBytes;
+
     private @Nullable Handler handler;
     private boolean closed;
 
@@ -204,19 +208,19 @@ final class SocketRelay {
 
     @Override
     public void send(ByteBuf frame) {
-      int length = frame.readableBytes();
-      outboundBytes.addAndGet(length);
+      sentBytes += frame.readableBytes();
+      long endOffset = sentBytes;
       toRelay.add(
           () -> {
             socket.send(frame);
-            outboundBytes.addAndGet(-length);
+            forwardedBytes = endOffset;
           });
     }
 
     @Override
     public long getPendingBytes() {
       // An open socket's count is one volatile field of its channel.
-      return outboundBytes.get() + socket.getPendingBytes();
+      return sentBytes - forwardedBytes + socket.getPendingBytes();
     }
 
     @Override

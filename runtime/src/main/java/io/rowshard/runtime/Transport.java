@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -11,8 +12,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Socket;
 import java.net.Inet4Address;
 import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Selects native epoll where its library loads, and the JDK's selector elsewhere. */
 final class Transport {
@@ -30,6 +33,13 @@ final class Transport {
     return Epoll.isAvailable()
         ? new EpollServerSocketChannel(getFamily(host))
         : new NioServerSocketChannel();
+  }
+
+  /** Returns the descriptor of {@code channel}, or null if it uses the JDK's selector. */
+  static @Nullable Socket getNativeSocket(Channel channel) {
+    return channel instanceof EpollSocketChannel epoll && epoll.fd() instanceof Socket socket
+        ? socket
+        : null;
   }
 
   private static SocketProtocolFamily getFamily(InetAddress host) {

@@ -19,7 +19,8 @@ final class IoLoopTest {
             loop.setPollDelay(
                 () -> {
                   throw error;
-                }));
+                }),
+        0);
 
     assertThat(failure.get(60, SECONDS)).isSameAs(error);
   }

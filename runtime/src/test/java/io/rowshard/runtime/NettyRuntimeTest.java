@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,42 @@ final class NettyRuntimeTest {
           loop.schedule(1_000_000, () -> events.add("last"));
         });
     assertThat(events.take()).isEqualTo("last");
+  }
+
+  @Test
+  void timersThatShareASlotRunInOrderAndNeverEarly() throws Exception {
+    long delayNanos = TimerSlots.MIN_DELAY_NANOS;
+    BlockingQueue<Integer> indexes = new LinkedBlockingQueue<>();
+    List<EventLoop.Timer> timers = new ArrayList<>();
+    loop.execute(
+        () -> {
+          loop.schedule(delayNanos, () -> indexes.add(-1)).cancel();
+          for (int i = 0; i < 100; i++) {
+            int index = i;
+            long dueNanos = loop.getMonotonicNanos() + delayNanos;
+            Runnable task =
+                () -> {
+                  assertThat(loop.getMonotonicNanos()).isGreaterThanOrEqualTo(dueNanos);
+                  timers.get(index).cancel();
+                  timers.get(index + 1).cancel();
+                  indexes.add(index);
+                };
+            timers.add(loop.schedule(delayNanos, task));
+          }
+        });
+    for (int expected = 0; expected < 100; expected += 2) {
+      assertThat(indexes.take()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void deferrableTaskWakesALoopWhoseNextTimerIsTooLate() throws Exception {
+    runtime.call(() -> loop.schedule(Long.MAX_VALUE, () -> {}));
+    for (int i = 0; i < 1_000; i++) {
+      CountDownLatch finished = new CountDownLatch(1);
+      loop.executeWithin(1_000_000, finished::countDown);
+      assertThat(finished.await(30, TimeUnit.SECONDS)).isTrue();
+    }
   }
 
   @Test

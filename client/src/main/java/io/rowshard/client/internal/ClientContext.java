@@ -32,7 +32,11 @@ record ClientContext(
    */
   long getSendNanos(long enqueueNanos) {
     return roundDown(
-        enqueueNanos + lingerNanos - 1000L * getServerDelayMicros(), lingerNanos / 100);
+        enqueueNanos + lingerNanos - 1000L * getServerDelayMicros(), getLingerStepNanos());
+  }
+
+  long getLingerStepNanos() {
+    return lingerNanos / 100;
   }
 
   /**

@@ -51,6 +51,7 @@ final class WriteBuffer {
     int sizeBytes = write.getSizeBytes();
     Admission admission;
     boolean needsPoll;
+    boolean isUrgent;
     synchronized (this) {
       if (isClosed) {
         return Admission.CLOSED;
@@ -66,20 +67,19 @@ final class WriteBuffer {
         undrainedBytes += sizeBytes;
         append(write);
       }
-      needsPoll =
-          !isPollScheduled
-              && (!isDrainDeferred || isFull || undrainedBytes >= context.getBatchBytes());
+      isUrgent = isFull || undrainedBytes >= context.getBatchBytes();
+      needsPoll = !isPollScheduled && (!isDrainDeferred || isUrgent);
       isPollScheduled |= needsPoll;
     }
     if (needsPoll) {
-      schedulePoll();
+      schedulePoll(isUrgent ? 0 : 2 * context.getLingerStepNanos());
     }
     return admission;
   }
 
-  private void schedulePoll() {
+  private void schedulePoll(long maxDelayNanos) {
     try {
-      context.loop().execute(pollTask);
+      context.loop().executeWithin(maxDelayNanos, pollTask);
     } catch (RejectedExecutionException e) {
       // A concurrent close has given the write its outcome and stopped the loop.
       checkState(isClosed(), "ClientResources was closed before its client");
