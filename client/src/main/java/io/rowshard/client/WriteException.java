@@ -28,7 +28,9 @@ public final class WriteException extends RowshardException {
     return status;
   }
 
-  /** Returns the object that was given to {@code write}. */
+  /**
+   * Returns the object given to {@code write}, or an equivalent one if that was garbage collected.
+   */
   public Mutation getMutation() {
     return mutation;
   }

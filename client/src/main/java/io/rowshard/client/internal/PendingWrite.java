@@ -6,12 +6,13 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One sequenced operation from its encoding to its outcome. It is also the future that the user
- * holds and a node of two lists, so a write allocates only this object and its encoding.
+ * holds and a node of two lists, so a write allocates little besides its encoding.
  */
 final class PendingWrite extends Completion<WriteResult> {
   /** The buffer bytes charged for a write beyond its encoding. */
@@ -19,6 +20,7 @@ final class PendingWrite extends Completion<WriteResult> {
 
   private static final byte[] RELEASED = new byte[0];
 
+  final String table;
   final MutationType type;
   final int columnCount;
 
@@ -47,7 +49,9 @@ final class PendingWrite extends Completion<WriteResult> {
   @Nullable PendingWrite nextInRange;
   @Nullable RangeQueue queue;
 
-  private @Nullable Mutation mutation;
+  /** Weak, because the mutation would double the memory of a buffered row. Null once finished. */
+  private @Nullable WeakReference<Mutation> mutation;
+
   private byte[] encoding;
 
   PendingWrite(
@@ -58,14 +62,16 @@ final class PendingWrite extends Completion<WriteResult> {
       @Nullable UnknownWrite resolveTarget) {
     this.type = type;
     this.columnCount = columnCount;
-    this.mutation = mutation;
+    this.table = mutation.getTable();
+    this.mutation = new WeakReference<>(mutation);
     this.encoding = encoding;
     this.resolveTarget = resolveTarget;
   }
 
-  /** Returns the user's mutation, whose arrays may have changed since it was encoded. */
+  /** Returns the user's mutation or, if nothing refers to that any more, an equivalent one. */
   Mutation getMutation() {
-    return requireNonNull(mutation);
+    Mutation original = requireNonNull(mutation).get();
+    return original != null ? original : RowDecoder.decodeMutation(table, encoding);
   }
 
   /** Returns the {@link MutationView} encoding, with zero for the sequence and the deadline. */

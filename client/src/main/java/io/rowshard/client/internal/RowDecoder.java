@@ -1,8 +1,14 @@
 package io.rowshard.client.internal;
 
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rowshard.client.Append;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.MutationView;
@@ -30,6 +36,52 @@ final class RowDecoder {
       values.add(ByteBufUtil.getBytes(source, cells.getValueOffset(), cells.getValueLength()));
     }
     return new Row(key, columns.toArray(byte[][]::new), values.toArray(byte[][]::new));
+  }
+
+  /** Returns a mutation with the same effect as {@code encoding}, which must not be a resolve. */
+  static Mutation decodeMutation(String table, byte[] encoding) {
+    ByteBuf source = Unpooled.wrappedBuffer(encoding);
+    MutationView view = new MutationView().wrap(source, 0);
+    byte[] key = ByteBufUtil.getBytes(source, view.getKeyOffset(), view.getKeyLength());
+    byte[] idempotencyKey =
+        ByteBufUtil.getBytes(
+            source, view.getIdempotencyKeyOffset(), view.getIdempotencyKeyLength());
+    return switch (view.getType()) {
+      case PUT -> addCells(view, new Put(table, key), Put::add);
+      case DELETE ->
+          addCells(view, new Delete(table, key), (delete, column, value) -> delete.add(column));
+      case INCREMENT -> {
+        Increment increment = new Increment(table, key);
+        yield addCells(
+            view,
+            idempotencyKey.length == 0 ? increment : increment.idempotencyKey(idempotencyKey),
+            (target, column, delta) -> target.add(column, Longs.fromByteArray(delta)));
+      }
+      case APPEND -> {
+        Append append = new Append(table, key);
+        yield addCells(
+            view,
+            idempotencyKey.length == 0 ? append : append.idempotencyKey(idempotencyKey),
+            Append::add);
+      }
+      case RESOLVE -> throw new IllegalArgumentException("a resolve has no mutation");
+    };
+  }
+
+  private interface CellAdder<M> {
+    void addCell(M mutation, byte[] column, byte[] value);
+  }
+
+  private static <M extends Mutation> M addCells(
+      MutationView view, M mutation, CellAdder<M> adder) {
+    ByteBuf source = view.getBuffer();
+    for (CellCursor cursor = view.openCells(); cursor.next(); ) {
+      adder.addCell(
+          mutation,
+          ByteBufUtil.getBytes(source, cursor.getNameOffset(), cursor.getNameLength()),
+          ByteBufUtil.getBytes(source, cursor.getValueOffset(), cursor.getValueLength()));
+    }
+    return mutation;
   }
 
   /** Returns the column names of an encoded mutation. */

@@ -44,7 +44,7 @@ final class WriteRouter {
 
   /** Queues {@code write}. Writes must be routed in sequence order. */
   void routeWrite(PendingWrite write) {
-    String table = write.getMutation().getTable();
+    String table = write.table;
     RangeQueue unlocated = unlocatedByTable.get(table);
     TableRoutes routes = unlocated == null ? locator.getRoutes(table) : null;
     if (routes == null) {
