@@ -39,7 +39,8 @@ public final class CallbackDispatcher {
   private volatile boolean isBacklogged;
 
   // Confined to the loop.
-  private boolean isStartScheduled;
+  private @Nullable Completion<?> batchTail;
+  private int batchCount;
   private boolean isStallCheckScheduled;
 
   /** Creates a dispatcher; {@code workers} must start each task without waiting for another. */
@@ -51,26 +52,32 @@ public final class CallbackDispatcher {
   /** Queues the outcome of {@code completion}. Must be called on the loop. */
   <T> void dispatch(Completion<T> completion, @Nullable T value, @Nullable Throwable failure) {
     completion.setOutcome(value, failure);
+    if (batchTail == null) {
+      // Deferred, so that all replies of this loop iteration cost one lock and one thread wake-up.
+      loop.execute(() -> publishBatch(completion));
+    } else {
+      batchTail.nextCompletion = completion;
+    }
+    batchTail = completion;
+    batchCount++;
+  }
+
+  private void publishBatch(Completion<?> batchHead) {
     synchronized (this) {
       if (tail == null) {
-        head = completion;
+        head = batchHead;
       } else {
-        tail.nextCompletion = completion;
+        tail.nextCompletion = batchHead;
       }
-      tail = completion;
-      if (++dispatchedCount - takenCount == MAX_BACKLOG) {
+      tail = batchTail;
+      dispatchedCount += batchCount;
+      if (dispatchedCount - takenCount >= MAX_BACKLOG) {
         isBacklogged = true;
       }
     }
-    if (!isStartScheduled) {
-      // Deferred, so that all replies of this loop iteration cost one thread wake-up.
-      isStartScheduled = true;
-      loop.execute(
-          () -> {
-            isStartScheduled = false;
-            ensureWorker(false);
-          });
-    }
+    batchTail = null;
+    batchCount = 0;
+    ensureWorker(false);
   }
 
   /** Returns whether the calling thread should wait for callbacks before it writes more. */

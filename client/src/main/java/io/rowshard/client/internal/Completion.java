@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A future that users see. {@link CallbackDispatcher} completes it, off the event loop. */
 class Completion<T> extends CompletableFuture<T> {
-  /** Guarded by the dispatcher's lock. */
+  /** Guarded by the dispatcher's lock once its batch is published. */
   @Nullable Completion<?> nextCompletion;
 
   private @Nullable T value;

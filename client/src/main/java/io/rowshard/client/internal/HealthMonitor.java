@@ -64,6 +64,7 @@ final class HealthMonitor {
   private long bulkUntilNanos;
   private long recoveryUntilNanos;
   private boolean needsShedding;
+  private boolean isMetricStale;
 
   HealthMonitor(ClientContext context, Cluster cluster, WriteLedger ledger, Runnable pollTask) {
     this.context = context;
@@ -206,6 +207,14 @@ final class HealthMonitor {
     if (!unhealthyServers.isEmpty()) {
       recoveryUntilNanos = nowNanos + RECOVERY_NANOS;
     }
+    if (isMetricStale) {
+      isMetricStale = false;
+      context.counters().unhealthyServers =
+          unhealthyServers.stream()
+              .filter(unhealthy -> unhealthy.channel != null)
+              .map(ServerQueue::toString)
+              .toList();
+    }
     if (needsShedding) {
       needsShedding = false;
       shedExcess();
@@ -277,11 +286,7 @@ final class HealthMonitor {
     if (isUnhealthy ? unhealthyServers.add(server) : unhealthyServers.remove(server)) {
       server.share.setUnhealthy(isUnhealthy);
       needsShedding |= isUnhealthy;
-      context.counters().unhealthyServers =
-          unhealthyServers.stream()
-              .filter(unhealthy -> unhealthy.channel != null)
-              .map(ServerQueue::toString)
-              .toList();
+      isMetricStale = true;
     }
   }
 
