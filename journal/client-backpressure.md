@@ -23,7 +23,41 @@ client, both look like late replies.
 | 400 ms if the writer is paced and other servers are prompt, else 2 s | First version. In the case above, other rows take under 220 ms with a 200 ms linger (virtual time). But a real bulk load on four CPU-starved servers, with requests of 0.4 to 1.3 s, got 3,293 refusals. |
 | The same, but the long limit is 8 times the mean latency, from 2 to 10 s; at least 4 s for a server with 4 MiB waiting; 10 s if most servers are late | Chosen. No refusal with simulated latencies of 0.3 to 2.8 s, nor in a real bulk load of 4.1 million rows on a busy shared machine (slowest row 1.1 s). A writer in a tight loop is still blocked for under 3 s in all by one server with a 5 s delay. |
 
-The cost: a bulk writer is blocked for up to 10 s before a silent server is capped. Failover usually ends that sooner.
+These rules judge write replies, so a bulk writer could be blocked for up to 10 s before a silent server was capped.
+
+## A bound that does not depend on the load
+
+Some detection time is inherent. A bulk writer fills any buffer in a fraction of a second, and the client must then either
+block or refuse. Only a signal that bypasses the server's queues can make that choice early.
+
+| Option | Outcome |
+|---|---|
+| Reserve buffer space for healthy servers | Not built. At 400 MB/s, one silent server of six fills 16 MiB in 0.25 s. |
+| An echo call that the server's loop answers | Passed every simulated test, and failed on real processes. With four cold servers on four cores, echoes took 207 ms at the median, 963 ms at p90 and up to 2.4 s, behind 16 MiB of undelivered requests. The bulk load got 277,127 errors. The simulated loop takes no time, so it cannot show this. |
+| Scale the limit with the echo latency of other servers | Not built. The bound would depend on the load again. |
+| A keep-alive frame that the socket relay answers | Chosen. A full relay stops reading, so it then sends keep-alives unasked to its recently active connections. The same load had no error in 1.4 million rows, with latencies up to 11.5 s. |
+
+The client checks every 50 ms while its buffer is over a quarter full, and ten checks without a frame make a server
+unhealthy. It counts checks, not time, so its own pause does not count against a server. A shrinking send queue also counts
+as progress, because on a slow link the keep-alive waits behind the requests.
+
+Failover then moved the problem: the rows went to new owners, which refused them during recovery, and a refusal counted as
+overload for 10 s. For 10 s after a server's failure, a range that refuses for 400 ms is now capped under any load.
+
+One thread wrote 1 KB rows in a tight loop to five real servers, and one server got SIGSTOP. Three alternating runs:
+
+| Version | Longest block of `write` after the signal | Rows refused |
+|---|---|---|
+| Before | 1,519 ms; 1,420 ms; under 250 ms | 0 |
+| Keep-alives | Under 250 ms in each run | 69,324; 50,653; 73,973 |
+
+The costs:
+
+- A bulk load that used to wait out a server pause of 0.5 to 4 s now gets `NOT_APPLIED` for that server's rows. One test
+  required the old behavior for 1.5 s of silence. It now covers a log stall of 1.5 s, a server pause of 350 ms and a client pause.
+- Four cold servers, three coordinators and the generator on two cores of a busy machine gave 30,927 errors, with latencies
+  up to 22 s. The coordinator evicted a server for a stalled log in that run. The earlier rules had no error and no eviction
+  in one run of the same load.
 
 ## Mistakes
 

@@ -43,6 +43,57 @@ first version and has no separate measurement.
 In bulk, a 1 KB row costs 4.7 µs with the generator, at 316,000 rows/s. One thread increments one counter 412,000 to 580,000
 times a second at 1.8 to 4.8 µs each, with about 90,000 increments in a request.
 
+### A second profile
+
+4,000 clients in one process, four servers, 26,667 rows/s and two I/O threads took 71 µs per row:
+
+| Part | µs per row |
+|---|---|
+| I/O threads, in Java: first touches of one client's state, with no method above 4% | 26 |
+| I/O threads, in the kernel. On loopback, `send` includes the server's receive processing. | 16 |
+| G1's card refinement | 17 |
+| The generator's thread | 7 |
+| Callbacks | 3 |
+
+A row stores a reference into about ten long-lived objects of its client. With one client in a process those cards stay dirty
+and cached, so most of the first and third rows comes from putting 4,000 clients in one heap.
+
+| Change | µs per row | Runs |
+|---|---|---|
+| Frames go straight to an idle socket, long timers share slots, and a write does not wake a loop whose timer is due | 73.9, 76.6, 78.1 → 67.8, 70.6, 73.2 | Alternating, on a quiet machine. The three were not measured apart. |
+| `-XX:+UseParallelGC -XX:+UseTransparentHugePages` for the generator | 71 → 44 | One each. The comparison with HBase now gives both generators these options. |
+| Poll at an interval while only lingered replies are due | | Not built: under 2 µs by calculation, and gets would wait. |
+
+In bulk, garbage collection and heap growth took most of a profile, because every buffered row survives a young collection. A
+row was also held twice: as its encoding, and as the user's mutation, which a failure must return. The mutation is now a weak
+reference. If nothing else refers to it, a failure decodes an equivalent one. One client, two threads, 2 s runs, alternating:
+
+| Client µs per row | 20-byte rows | 1 KB rows |
+|---|---|---|
+| Before | 3.2, 3.4, 3.1 | 3.6, 4.8, 4.9 |
+| Completions published once for each loop iteration | 2.5, 2.6, 4.1 | 4.2, 4.9, 6.6 |
+| The same, and a weak mutation | 2.8, 2.1, 3.0 | 4.4, 4.4, 4.4 |
+
+The weak reference gains no measurable CPU. It stays because `bufferBytes` now describes the memory that the client retains.
+
+Of the 2.8 KB allocated for a 1 KB row, the generator takes 1.1 KB and the encoding about as much. Only pooled encodings would
+reach a third of HBase's allocation, and they were not built. A shared slab would let one slow server's rows pin whole slabs,
+and a pooled buffer for each row takes a lock on the writer's thread and again on the loop.
+
+### Many threads
+
+One client on four cores wrote 20-byte values to three servers on three cores, for 3 s at each thread count, three times.
+
+| Threads | Rows/s | Client µs per row | Time blocked by backpressure |
+|---|---|---|---|
+| 1 | 683,000 to 818,000 | 1.6 to 2.6 | 72 to 84% |
+| 8 | 568,000 to 922,000 | 1.9 to 2.6 | 62 to 74% |
+| 32 | 695,000 to 720,000 | 2.5 to 2.7 | 62 to 78% |
+
+The servers were the limit at every count. Waiting for the buffer's lock took 5% of the client's CPU, so it stays one lock. The loop
+and the callback thread also contended for the completion queue on every row, for about 10%. The loop now takes that lock
+once for each iteration; the previous table has the gain.
+
 ## Scans
 
 Pages of one range cannot be requested in parallel, because each names the next one's start. One range of 400,000 rows of 1 KB

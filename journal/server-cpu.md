@@ -1,0 +1,68 @@
+# Server CPU at the fleet shape, and the highest rate
+
+## Problem
+
+A server spent 56.5 µs per row against a roofline of 38.2 µs, and its p99 exceeded 50 ms at 160,000 rows/s on 12 cores.
+
+## Profile
+
+async-profiler on one of three servers, 80 s into a load of 6,667 rows/s each. The profile is flat: most samples are the
+first touch of an object or a socket that has been idle for 0.8 s.
+
+| Thread | Share | Largest parts |
+|---|---|---|
+| Event loop | 32% | Applying rows 8.3%, sleeping and waking 3.4%, compressing and sending groups 3.0%, encoding replies 1.4% |
+| Socket relay | 32% | `send` 15.0%, `epoll_wait` 4.4%, `recv` 2.1%, Netty's read path about 3%, its write path 2.3% |
+| JIT compilers | 18%; 9% without the profiler | About four optimizing compilations a second, of code that runs once for each group, get or flush |
+| Log writes | 6.6% | `pwrite` 3.7% |
+| Flushes | 6.1% | |
+| Garbage collection | 2.7% | Card refinement 1.7% |
+
+A request takes one `recv` and one `send`, and the relay wakes 400 times a second for 5,200 requests. Its kernel time, 23.5 µs
+per request, is about the whole cost of the roofline's server that only acknowledges.
+
+## Changes
+
+Each change was measured inside one cluster, with two old and two new servers under the same load at the same time. That
+removes most of a shared machine's noise. Each comparison ran once, and each figure is one server's.
+
+| Change | Old, ms/s | New, ms/s |
+|---|---|---|
+| Frames go straight to an idle socket, and long timers share slots: the relay's user time | 46, 49 | 40, 40 |
+| ... card refinement | 18, 20 | 12, 8 |
+| ... the whole server without the optimizing compiler | 460, 472 | 461, 433 |
+| Less inlining: the optimizing compiler | 40, 37 | 28, 21 |
+| ... the event loop | 152, 159 | 158, 159 |
+
+Both together, alternating on a quiet machine with six servers, after 65 s of warm-up:
+
+| Rows per CPU second | Old | New |
+|---|---|---|
+| Fleet | 16,256; 16,197; 15,063 | 17,665; 16,785; 16,980 |
+| Bulk | 58,467; 60,583; 55,767 | 62,839; 53,221; 60,448 |
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| `io_uring` | It saves system call entries, but the time is in TCP below them: `tcp_sendmsg` is 13.6 of the 15.0 points of `send`. The prototypes took 29 to 52 µs per request with it, against 33 to 39 µs with `epoll`. |
+| An `epoll` handler of our own in place of Netty's channel | At most 3%, for a second transport beside the one that TLS needs. |
+| Holding gets for the next group | Barriers cause about half of the loop's 630 wake-ups a second, by calculation. But a get would wait up to 33 ms. |
+| A longer poll interval in the relay | About 1% by calculation, and gets would wait for it. |
+
+## The highest rate
+
+The first guess was that the generator's four I/O threads were saturated. They were 70% busy, and ten threads only raised the
+client's CPU. No thread was saturated at any rate. Six servers on 12 cores, one run of 6 s for each row:
+
+| Rows/s | Code | Generator threads | p50, p99 in ms | Server cores | Busiest relay | Busiest loop |
+|---|---|---|---|---|---|---|
+| 160,000 | Old | 4 | 5, 25 | 7.5 | 52% | 40% |
+| 160,000 | New | 4 | 4, 18 | 6.9 | 50% | 39% |
+| 160,000 | Old | 10 | 8, 29 | 8.2 | 60% | 40% |
+| 160,000 | New, on a host that withheld CPU | 10 | 28, 74 | 8.0 | 60% | 37% |
+| 220,000 | Old | 10 | 171, 733 | 9.5 | 65% | 42% |
+| 220,000 | New | 10 | 29, 67 | 9.3 | 72% | 45% |
+
+The earlier miss at 160,000 rows/s did not recur. At 220,000, the servers use 78% of their cores, and the relays take 4.3 of
+those 9.3. The remaining latency is probably run-queue delay, as a commit needs seven threads in three processes. That was not traced.
