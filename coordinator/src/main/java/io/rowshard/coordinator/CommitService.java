@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class CommitService {
   private static final Logger LOG = LoggerFactory.getLogger(CommitService.class);
 
-  /** Leaves room in a stored record for a range's bounds. */
+  /** Reserves space in a stored record for a range's bounds. */
   private static final int MAX_MANIFEST_BYTES =
       MetadataStore.MAX_VALUE_BYTES - 3 * Limits.MAX_ROW_KEY_BYTES;
 

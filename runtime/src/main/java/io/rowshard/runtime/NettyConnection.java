@@ -233,7 +233,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       List<ByteBuf> frames = List.copyOf(queuedFrames);
       queuedFrames.clear();
       queuedBytes = 0;
-      // The handler hears of the opening before any byte can reach the peer.
+      // The handler receives onOpen before any byte can reach the peer.
       mayHaveChannelWrites = true;
       frames.forEach(frame -> socket.write(frame, socket.voidPromise()));
       requireNonNull(handler).onOpen();

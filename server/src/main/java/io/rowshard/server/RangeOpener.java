@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
@@ -33,9 +34,6 @@ final class RangeOpener {
   private static final Logger LOG = LoggerFactory.getLogger(RangeOpener.class);
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
-
-  /** The coordinator spreads a log's ranges over about this many servers at most. */
-  private static final int MAX_NEW_OWNER_COUNT = 32;
 
   private final ServerContext context;
   private final int serverId;
@@ -86,7 +84,7 @@ final class RangeOpener {
       return 1;
     }
     long liveCount = context.map().getServers().stream().filter(ServerInfo::getLive).count();
-    return 1.0 / Longs.constrainToRange(liveCount, 1, MAX_NEW_OWNER_COUNT);
+    return 1.0 / Longs.constrainToRange(liveCount, 1, Limits.MAX_RECOVERY_SERVER_COUNT);
   }
 
   private void enqueueRead(

@@ -19,13 +19,13 @@ final class RecoveryQueue {
   private final Deque<Batch> batches = new ArrayDeque<>();
   private final Map<Range, Double> activeLogShares = new LinkedHashMap<>();
 
-  /** Runs {@code start}, possibly at once, when there is room for {@code ranges}. */
+  /** Runs {@code start}, possibly at once, when there is memory for {@code ranges}. */
   void add(List<Range> ranges, double logSharePerRange, Runnable start) {
     batches.add(new Batch(ranges, logSharePerRange, start));
     startBatches();
   }
 
-  /** Frees the room of a range that has recovered, failed or gone. */
+  /** Frees the reservation of a range that has recovered, failed or gone. */
   void release(Range range) {
     if (activeLogShares.remove(range) != null) {
       startBatches();
@@ -37,7 +37,7 @@ final class RecoveryQueue {
   }
 
   private void startBatches() {
-    while (!batches.isEmpty() && hasRoom(batches.element())) {
+    while (!batches.isEmpty() && hasCapacity(batches.element())) {
       Batch batch = batches.remove();
       batch.ranges().stream()
           .filter(Range::isRecovering)
@@ -46,7 +46,7 @@ final class RecoveryQueue {
     }
   }
 
-  private boolean hasRoom(Batch batch) {
+  private boolean hasCapacity(Batch batch) {
     double activeShare = activeLogShares.values().stream().mapToDouble(Double::doubleValue).sum();
     return activeLogShares.isEmpty()
         || activeShare + batch.ranges().size() * batch.logSharePerRange() <= MAX_LOG_SHARE;

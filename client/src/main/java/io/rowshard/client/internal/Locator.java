@@ -180,12 +180,12 @@ final class Locator {
               .loop()
               .schedule(
                   context.loop().getRandom().nextLong(delayNanos, 3 * delayNanos),
-                  this::catchUpWithRedirects);
+                  this::fetchMapAfterRedirects);
     }
     return true;
   }
 
-  private void catchUpWithRedirects() {
+  private void fetchMapAfterRedirects() {
     redirectTimer = null;
     if (cache.getOldestVersion() < redirectVersion) {
       watchMap();
@@ -365,7 +365,7 @@ final class Locator {
     }
     boolean isUsable = isCurrent && cache.getVersion() >= minVersion && isClockKnown();
     lastFailure = "the map of server=" + lastSource + " is at version " + page.getVersion();
-    settleWaiters(waiter -> isUsable && settleWaiter(waiter, current));
+    completeWaiters(waiter -> isUsable && tryCompleteWaiter(waiter, current));
     if (waiters.isEmpty()) {
       retryCount = 0;
     } else {
@@ -389,7 +389,7 @@ final class Locator {
   }
 
   /** Completes the waiter, and returns true, if {@code current} has answered it. */
-  private boolean settleWaiter(Waiter waiter, Fetch current) {
+  private boolean tryCompleteWaiter(Waiter waiter, Fetch current) {
     long freshnessNanos = current.startNanos() - waiter.startNanos();
     String table = waiter.table();
     if (freshnessNanos < 0) {
@@ -432,18 +432,18 @@ final class Locator {
     boolean isDenied =
         code == Code.PERMISSION_DENIED || failure.getCause() instanceof SSLHandshakeException;
     RpcException denial = new RpcException(Code.PERMISSION_DENIED, lastFailure);
-    settleWaiters(waiter -> isDenied && waiter.future().completeExceptionally(denial));
+    completeWaiters(waiter -> isDenied && waiter.future().completeExceptionally(denial));
 
     scheduleFetch(Backoff.computeAfterFailure(context.loop().getRandom(), retryCount++));
   }
 
-  /** Removes the waiters that {@code settle} completes, and those that have expired. */
-  private void settleWaiters(Predicate<Waiter> settle) {
+  /** Removes the waiters that {@code tryComplete} completes, and those that have expired. */
+  private void completeWaiters(Predicate<Waiter> tryComplete) {
     List<Waiter> candidates = List.copyOf(waiters);
     waiters.clear();
     List<Waiter> remaining = new ArrayList<>();
     for (Waiter waiter : candidates) {
-      if (settle.test(waiter)) {
+      if (tryComplete.test(waiter)) {
         continue;
       }
       if (context.getNowNanos() < waiter.deadlineNanos()) {

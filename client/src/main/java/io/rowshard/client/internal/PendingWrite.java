@@ -81,7 +81,7 @@ final class PendingWrite extends Completion<WriteResult> {
 
   /**
    * Returns the charge against the buffer. A resolve's is nominal, because the unknown writes bound
-   * their number: it is never refused for space, and never crowds out a write.
+   * their number: it is never refused for space, and never takes the buffer space of a write.
    */
   int getSizeBytes() {
     return resolveTarget == null ? encoding.length + OVERHEAD_BYTES : 1;

@@ -34,7 +34,7 @@ final class ReadWindows {
    */
   void submit(Address server, Operation<?> operation, Supplier<CompletableFuture<?>> send) {
     Window window = windows.computeIfAbsent(server, Window::new);
-    if (window.hasRoom() && window.queue.isEmpty()) {
+    if (window.hasCapacity() && window.queue.isEmpty()) {
       window.trackCall(send.get());
     } else {
       window.queue.put(operation, send);
@@ -52,7 +52,7 @@ final class ReadWindows {
       this.server = server;
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
       return !isPaused && inFlightCount < MAX_IN_FLIGHT_COUNT;
     }
 
@@ -83,7 +83,7 @@ final class ReadWindows {
     }
 
     private void sendQueuedReads() {
-      while (hasRoom() && !queue.isEmpty()) {
+      while (hasCapacity() && !queue.isEmpty()) {
         Operation<?> operation = queue.keySet().iterator().next();
         Supplier<CompletableFuture<?>> send = requireNonNull(queue.remove(operation));
         operation.resumeAttempt();

@@ -46,7 +46,7 @@ final class WriteCall {
     this.sendNanos = sendNanos;
   }
 
-  boolean hasRoom(long limitBytes) {
+  boolean hasCapacity(long limitBytes) {
     return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
   }
 
@@ -57,7 +57,7 @@ final class WriteCall {
     long queueTimeNanos = 0;
     int retriedCount = 0;
     PendingWrite write = queue.getHead();
-    while (write != null && (queue.sentCount == 0 || hasRoom(limitBytes))) {
+    while (write != null && (queue.sentCount == 0 || hasCapacity(limitBytes))) {
       if (write.attemptCount == 0) {
         long ageNanos = sendNanos - write.enqueueNanos;
         queueTimeNanos += ageNanos;

@@ -46,7 +46,7 @@ final class WriteSender {
   private final ObjectLinkedOpenHashSet<ServerQueue> lingeringServers =
       new ObjectLinkedOpenHashSet<>();
 
-  /** Someone waits for the writes up to this sequence, so they do not linger. */
+  /** A caller waits for the writes up to this sequence, so they do not linger. */
   private long urgentSequence;
 
   WriteSender(
@@ -219,7 +219,8 @@ final class WriteSender {
     call.maxDelayMicros = isAwaited(server) ? 0 : context.getServerDelayMicros();
     long limitBytes =
         Math.min(context.tuning().maxRequestBytes(), maxInFlightBytes - server.inFlightBytes);
-    while (!server.readyRanges.isEmpty() && (call.writes.isEmpty() || call.hasRoom(limitBytes))) {
+    while (!server.readyRanges.isEmpty()
+        && (call.writes.isEmpty() || call.hasCapacity(limitBytes))) {
       RangeQueue queue = server.readyRanges.remove();
       if (queue.getHead() == null) {
         resumeRange(queue);

@@ -199,7 +199,7 @@ final class LogAppender {
   private ByteBuffer getWritableBuffer(Batch batch, int expectedBytes) {
     List<ByteBuffer> buffers = batch.buffers;
     if (buffers.isEmpty() || !buffers.get(buffers.size() - 1).hasRemaining()) {
-      // Each buffer is one sync, so a batch that can still grow gets room for more groups.
+      // Each buffer is one sync, so a batch that can still grow gets space for more groups.
       int minBytes = writing ? Math.min(BATCH_BUFFER_BYTES, context.config().segmentBytes()) : 0;
       int byteCount = Math.max(minBytes, expectedBytes);
       buffers.add(disk.buffers.acquire(Math.min(byteCount, AlignedBufferPool.MAX_BUFFER_BYTES)));

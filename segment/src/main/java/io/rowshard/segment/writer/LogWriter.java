@@ -300,7 +300,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private boolean canAppend(GroupPayload group, long limitBytes) {
-    return current != null && current.getLastLsn() == sentLsn && current.hasRoom(group, limitBytes);
+    return current != null
+        && current.getLastLsn() == sentLsn
+        && current.hasCapacity(group, limitBytes);
   }
 
   /** Defers the barrier, because a group that is appended in the meantime replaces it. */

@@ -91,7 +91,7 @@ final class OpenSegment {
   /**
    * Returns whether a group keeps the file within {@code limitBytes}. The first one always does.
    */
-  boolean hasRoom(GroupPayload group, long limitBytes) {
+  boolean hasCapacity(GroupPayload group, long limitBytes) {
     return byteCount == 0 || byteCount + getChargedBytes(group) <= limitBytes;
   }
 

@@ -81,7 +81,7 @@ final class RunWriter implements RunFiles.Writer {
       return CompletableFuture.failedFuture(failure);
     }
     CompletableFuture<Void> writable = new CompletableFuture<>();
-    if (hasRoom()) {
+    if (hasCapacity()) {
       writable.complete(null);
     } else {
       blockedAppends.addLast(writable);
@@ -134,7 +134,7 @@ final class RunWriter implements RunFiles.Writer {
     sendRequests();
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     return unsentBytes < requestContentBytes;
   }
 
@@ -142,7 +142,7 @@ final class RunWriter implements RunFiles.Writer {
     while (failure == null
         && !lastRequestSent
         && calls.size() < MAX_IN_FLIGHT_COUNT
-        && (finishing || !hasRoom())) {
+        && (finishing || !hasCapacity())) {
       if (replicas.isEmpty()) {
         replicas = writer.placement().chooseRunReplicas(rotation, IntList.of());
       }
@@ -216,7 +216,7 @@ final class RunWriter implements RunFiles.Writer {
       calls.removeFirst();
     }
     sendRequests();
-    while (failure == null && hasRoom() && !blockedAppends.isEmpty()) {
+    while (failure == null && hasCapacity() && !blockedAppends.isEmpty()) {
       blockedAppends.removeFirst().complete(null);
     }
     if (failure == null && lastRequestSent && calls.isEmpty()) {
