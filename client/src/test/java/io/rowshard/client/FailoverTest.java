@@ -58,6 +58,17 @@ class FailoverTest {
   }
 
   @Test
+  void getLeavesAFormerOwnerThatStaysOverloaded() {
+    ClientSimulation test = new ClientSimulation(3);
+    ClientCore client = test.warmUp(test.connect());
+    test.await(client.write(createIncrement("a")));
+    test.getServer(0).refusal = WriteOutcome.OVERLOADED;
+    test.cluster.failOver(test.getServer(0));
+
+    assertThat(test.await(client.get("t", ClientSimulation.encode("a")))).isPresent();
+  }
+
+  @Test
   void retriesToAnOpeningRangeAreSpreadOutAndPrompt() {
     ClientSimulation test = new ClientSimulation(2);
     FakeServer server = test.getServer(0);

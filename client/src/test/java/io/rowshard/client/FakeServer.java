@@ -45,7 +45,7 @@ final class FakeServer {
   int mapRequestCount;
   Duration replyDelay = Duration.ZERO;
 
-  /** If set, answers every mutation with this refusal. */
+  /** If set, answers every mutation with this refusal. {@code OVERLOADED} also refuses gets. */
   WriteOutcome refusal;
 
   /** Gives the refusal of each batch that is otherwise admitted, or null to admit it. */
@@ -164,7 +164,9 @@ final class FakeServer {
   }
 
   private void handleGet(GetRequest request, Responder<ByteBuf> responder) {
-    if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
+    if (refusal == WriteOutcome.OVERLOADED) {
+      responder.failAsOverloaded(20, "scripted refusal");
+    } else if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
       var rows = cluster.getRows(request.getRangeId());
       responder.respond(
           encodeCells(

@@ -154,10 +154,9 @@ final class Operation<T> {
       timeoutCount++;
     }
     long stallNanos = context.getNowNanos() - startNanos;
-    boolean isOpening = code == Code.UNAVAILABLE && owner != null;
-    if (hasMoved != null
-        && code != Code.OVERLOADED
-        && (!isOpening || stallNanos >= context.getRefusalWatchNanos())) {
+    // A former owner that cannot confirm its ownership holds its reads, and so stays overloaded.
+    boolean isBusy = code == Code.OVERLOADED || (code == Code.UNAVAILABLE && owner != null);
+    if (hasMoved != null && (!isBusy || stallNanos >= context.getRefusalWatchNanos())) {
       if (owner != null && code != Code.WRONG_OWNER) {
         locator.avoidServer(owner);
       }
