@@ -56,11 +56,11 @@ times a second at 1.8 to 4.8 µs each, with about 90,000 increments in a request
 | Callbacks | 3 |
 
 A row stores a reference into about ten long-lived objects of its client. With one client in a process those cards stay dirty
-and cached, so most of the first and third rows comes from putting 4,000 clients in one heap.
+and cached, so most of the first and third rows probably comes from putting 4,000 clients in one heap.
 
 | Change | µs per row | Runs |
 |---|---|---|
-| Frames go straight to an idle socket, long timers share slots, and a write does not wake a loop whose timer is due | 73.9, 76.6, 78.1 → 67.8, 70.6, 73.2 | Alternating, on a quiet machine. The three were not measured apart. |
+| Frames go straight to an idle socket, long timers share slots, and a write does not wake a loop whose timer is due | 73.9, 76.6, 78.1 → 67.8, 70.6, 73.2 | Alternating, on a quiet machine. These three and the weak mutation below were not measured apart. |
 | `-XX:+UseParallelGC -XX:+UseTransparentHugePages` for the generator | 71 → 44 | One each. The comparison with HBase now gives both generators these options. |
 | Poll at an interval while only lingered replies are due | | Not built: under 2 µs by calculation, and gets would wait. |
 

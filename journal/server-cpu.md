@@ -34,7 +34,8 @@ removes most of a shared machine's noise. Each comparison ran once, and each fig
 | Less inlining: the optimizing compiler | 40, 37 | 28, 21 |
 | ... the event loop | 152, 159 | 158, 159 |
 
-Both together, alternating on a quiet machine with six servers, after 65 s of warm-up:
+Both together, alternating on a quiet machine with six servers, after 65 s of warm-up. The new version also had the small
+pre-writes that [synchronous-writes.md](synchronous-writes.md) describes.
 
 | Rows per CPU second | Old | New |
 |---|---|---|

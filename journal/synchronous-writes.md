@@ -25,7 +25,7 @@ of a busy machine. That and the tracing raised the total to 1.7 ms, so only the 
 | The writer's next row reaches the client's loop | 100 | |
 
 The steps that the limit counts take 55%. The rest is seven thread hand-offs of 40 to 60 µs each, and cold code between them. No
-step is large. A server sees a few hundred such writes a second, so its per-group code stays unoptimized for about a minute.
+step is large. A server sees a few hundred such writes a second, so by calculation its per-group code stays unoptimized for up to a minute.
 
 ## Options for the median
 
