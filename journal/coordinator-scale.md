@@ -27,6 +27,29 @@ to 70, and all model servers ran on 4 threads. CPU figures are meaningful; wall 
 No failover caused an eviction. At 1,000 servers the generator must decode 200 million routes during the creation, and in the
 slower run it fell silent for long enough that two model servers were evicted.
 
+## A second series, and where a failover's time goes
+
+The same load after the map moved into arrays, at a load average of 14, with the coordinators at the lowest priority:
+
+| | 300 servers, C1 only, two runs | 1,000 servers, C1 and C2, one run |
+|---|---|---|
+| CPU of the active; of each standby | 0.43; 0.08 to 0.11 cores | 0.72; 0.14 cores |
+| Resident memory of the active; of a standby | 0.8; 0.35 GB | 1.4; 0.7 GB |
+| Steady commit latency, p50; p99 | 15 to 17; 27 to 41 ms | 18 to 20; 43 to 67 ms |
+| Creating the table | 6.3 and 5.6 s | 34 s |
+| SIGKILL of the active, until its successor has loaded | 2.5 s; 3.1 s under a profiler | 4.5 s |
+| Longest commit in that failover | 3.2 s; 4.3 s under a profiler | 8.0 s |
+| One server stops, until its ranges are open | 0.20 and 0.14 s | 0.29 s |
+| A tenth of the servers stop | 1.3 s | 3.0 s |
+
+No failover caused an eviction. Model servers do not serve the map to each other, so the coordinator sent every copy itself.
+
+Of the 2.5 s, noticing the closed connection took 0.1 s, the election 0.45 s, the new leader's snapshot and synchronization 0.3 s,
+opening a session and reading the database 0.2 s, and building the indexes 1.4 s. The last is cold code with no dominant part: the
+map takes 31% of it, decoding 23%, and file references 13%. On 300 real machines it was 1.3 s of about 6 s; that run's logs do not
+explain the rest. A standby that kept its indexes current would save it, at the cost of a second path for every change of metadata.
+That was not built, because writes and reads continue during a failover, and only a second failure has to wait for it.
+
 ## What broke
 
 At 1,000 servers the first run had a steady commit latency of 160 ms, 8 full collections, and took 44 s to reassign a tenth of
@@ -45,7 +68,8 @@ Latency fell to 22 ms, and a standby's memory from 1.07 to 0.7 GB.
   the state is loaded again. Large batches are atomic too, so no command has to be resumable.
 - **A range's record stays encoded in memory** and shares its bytes with ZooKeeper's database after a load. A term starts by
   reading that database directly, not through 200,000 requests.
-- **Each page of the map is encoded once** for all servers, and at most 32 MiB of pages are in transit. The first limit was
+- **Each page of the map is encoded once** for all servers, and at most 32 MiB of pages are in transit
+  ([map-distribution.md](map-distribution.md) has the rest). The first limit was
   8 pages at a time, which needs 38 round trips to tell 300 servers about a lost rack.
 
 ## The compiler

@@ -1,0 +1,53 @@
+# Sending a large map update to every server
+
+## Problem
+
+Every server serves the whole map to clients, so it must receive every route. The coordinator sent them all itself: servers times
+ranges, which grows with the square of the fleet. Simulated, that was 454 MiB for creating the tables of 300 servers, 920 MiB for
+their restart, and 5,120 MiB for creating those of 1,000.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Compress the pages | A constant factor. Not built. |
+| Give each server only a part of the map | Then not every server could answer a location request, and spreading those is what contains a failover. |
+| A fixed tree of servers | A dead inner node delays its subtree, just when a failover needs the update. |
+| Refer a server to a peer if its page is large | Misses half of a restart, which is one small update for each registration. |
+| Refer servers to peers beyond a byte rate (chosen) | One failure's 5 KB still goes directly to 1,000 servers. The coordinator knows who has which version, and never names a peer that lacks it. |
+
+| MiB at the active coordinator, simulated | Before | After |
+|---|---|---|
+| Creation, 300 servers | 454 | 31 |
+| Restart, 300 servers | 920 | 43 |
+| Creation, 1,000 servers | 5,120 | 87 |
+
+With 36 real servers and 61,200 ranges on one machine, 11 servers fetched the first table's routes from peers, and none failed.
+
+A page omits the entries that its source has replaced. Pages from peers are therefore applied only with a last page from a coordinator
+that is at least as recent. The peer sends its metadata version, which the receiver stores before it watches again.
+
+## What did not work
+
+In a restart, the busiest server sends about 70 copies of the map at 300 servers, against 16 for a creation. The simulation
+reassigns all 60,000 routes in 150 ms, so a receiver's remainder is large again before it has completed it, and it cannot be a source
+meanwhile. A dozen early servers then supply all others, four at a time each.
+
+| Attempt | Traffic of the busiest server, MiB |
+|---|---|
+| None | 103 and 105 |
+| Choose the least used source | 111 |
+| Also serve remainders first | 61 with one client count, and 109 with another |
+
+Both changes were kept, and neither is a shown gain. The cure would be to apply a peer's complete answer at once. That needs a proof
+that the peer is at least as recent as every earlier page, and was not built.
+
+## Why the simulation of 1,000 servers ran out of heap
+
+| Cause | Size | Change |
+|---|---|---|
+| Five objects for each route on each server | About 190 bytes for each of 200 million | `RouteIndex` holds arrays, at about 70 bytes. A real server's heap gains the same. |
+| A simulated disk kept the padding of each log group | 12 KiB for each row written | Pages are stored without trailing zeros. |
+| An open connection referred to its dead peer's listener, and so to that whole server | A restart held every server twice | A closed endpoint forgets its listener, and a dead process's timers are removed. |
+
+The run now ends within 31 GB, where it had exhausted 62.
