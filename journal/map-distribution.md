@@ -20,7 +20,8 @@ their restart, and 5,120 MiB for creating those of 1,000.
 |---|---|---|
 | Creation, 300 servers | 454 | 31 |
 | Restart, 300 servers | 920 | 43 |
-| Creation, 1,000 servers | 5,120 | 87 |
+| Creation, 1,000 servers | 5,120 | 81 |
+| Restart, 1,000 servers | Did not run | 157 |
 
 With 36 real servers and 61,200 ranges on one machine, 11 servers fetched the first table's routes from peers, and none failed.
 
@@ -29,7 +30,7 @@ that is at least as recent. The peer sends its metadata version, which the recei
 
 ## What did not work
 
-In a restart, the busiest server sends about 70 copies of the map at 300 servers, against 16 for a creation. The simulation
+In a restart, the busiest server sends about 70 copies of the map at 300 servers, against 16 for a creation, and about 100 at 1,000. The simulation
 reassigns all 60,000 routes in 150 ms, so a receiver's remainder is large again before it has completed it, and it cannot be a source
 meanwhile. A dozen early servers then supply all others, four at a time each.
 

@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 /** Runs a {@link FleetSimulation} and prints a Markdown table of its phases. */
 @Command(
     name = "fleet",
-    description = "Counts each node's traffic in a large cluster. The defaults need a 20 GB heap.",
+    description = "Counts each node's traffic in a large cluster. The defaults need an 8 GB heap.",
     showDefaultValues = true,
     sortOptions = false)
 final class FleetCommand implements Runnable {
