@@ -2,6 +2,7 @@ package io.rowshard.segment.format;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
@@ -14,8 +15,7 @@ import java.util.List;
 
 /**
  * The records that one server needs from consecutive groups of a segment: {@code lastLsn:u64}, then
- * {@code lsn:u64 length:u32 records} for each group that has any. It is sent as a {@link
- * CompressedBlock}.
+ * {@code lsn:u64 length:u32 records} for each group that has any.
  *
  * @param lastLsn the last group that the page covers
  */
@@ -24,9 +24,6 @@ public record ReplayPage(long lastLsn, List<Group> groups) {
 
   /** A page takes no more groups once it has this size. */
   private static final int TARGET_BYTES = 1 << 20;
-
-  private static final int MAX_BYTES =
-      TARGET_BYTES + GROUP_HEADER_BYTES + GroupPayload.MAX_RECORD_BYTES;
 
   /** Some of a group's records, on the heap. */
   public record Group(long lsn, ByteBuf records) {}
@@ -45,11 +42,6 @@ public record ReplayPage(long lastLsn, List<Group> groups) {
       encodeGroup(lsn, content.getGroup(lsn), filters, page);
     }
     return page.setLong(0, lsn);
-  }
-
-  /** Turns an encoded page into a response, and releases it. Thread-safe. */
-  public static ByteBuf compress(ByteBuf page, ByteBufAllocator allocator) {
-    return CompressedBlock.encode(page, true, allocator);
   }
 
   private static void encodeGroup(
@@ -76,12 +68,7 @@ public record ReplayPage(long lastLsn, List<Group> groups) {
 
   /** Copies and validates the response to a request for {@code firstLsn} to {@code maxLsn}. */
   public static ReplayPage decode(ByteBuf response, long firstLsn, long maxLsn) throws IOException {
-    ByteBuf page =
-        CompressedBlock.decode(response, MAX_BYTES, size -> Unpooled.wrappedBuffer(new byte[size]));
-    if (page == null) {
-      throw new IOException(
-          "replay page of " + response.readableBytes() + " bytes cannot be decompressed");
-    }
+    ByteBuf page = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response));
     checkFormat(page.isReadable(Long.BYTES), page);
     long lastLsn = page.readLong();
     checkFormat(lastLsn >= firstLsn && lastLsn <= maxLsn, page);

@@ -157,12 +157,7 @@ public final class LogReplicaStore {
             request.getFirstLsn(),
             request.getLastLsn(),
             content -> ReplayPage.encode(content, request, context.allocator()))
-        .whenComplete((page, failure) -> replica.unreadable |= failure != null)
-        .thenCompose(
-            page ->
-                context
-                    .loop()
-                    .submit(Pool.FLUSH, () -> ReplayPage.compress(page, context.allocator())));
+        .whenComplete((page, failure) -> replica.unreadable |= failure != null);
   }
 
   public void delete(long fileId) {

@@ -160,11 +160,7 @@ class FormatTest {
         catchThrowable(
             () ->
                 groups.addAll(
-                    ReplayPage.decode(
-                            ReplayPage.compress(Unpooled.wrappedBuffer(page, 0, length), ALLOCATOR),
-                            5,
-                            8)
-                        .groups()));
+                    ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 8).groups()));
 
     if (failure != null) {
       assertThat(failure).isInstanceOf(IOException.class);
