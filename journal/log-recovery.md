@@ -57,8 +57,8 @@ One run each on a busy machine, without and with `-XX:+AlwaysPreTouch`:
 | Reading the log | 1.1-2.0 s | 0.8-1.0 s |
 | Longest stall of the dead server's ranges | 4.0 s | 2.4 s |
 
-The second run was disturbed by other load, and its other ranges did no better, so the option is not a default yet. It needs
-alternating runs on a quiet machine. It also delays start-up.
+The second run was disturbed by other load, and its other ranges did no better, so this did not decide it.
+[failover-latency.md](failover-latency.md) has the runs that made it a default.
 
 ## Memory
 

@@ -60,7 +60,10 @@ final class JavaOptions {
     }
   }
 
-  /** Keeps a failover, which runs code that has never run, from delaying other requests. */
+  /**
+   * Keeps a failover, which runs code that has never run, from delaying other requests. See
+   * journal/failover-latency.md.
+   */
   private static void addServerCompilerOptions(List<String> options) {
     // Compiled code keeps its untaken branches, so the first refusal does not discard it.
     options.add("-XX:PerMethodTrapLimit=0");
