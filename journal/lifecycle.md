@@ -41,6 +41,8 @@ reads and recovered. The run was not repeated after the change.
 
 ## Misses
 
+[move-stalls.md](move-stalls.md) and [cold-reads.md](cold-reads.md) continue the work on moves, gets and scans.
+
 - **A move should stall its range for under 200 ms.** Two of 236 took 210 ms, while unmoved ranges saw up to 105 ms. The probe's ranges have few rows, and the
   balancer rarely chose them, so most samples come from drains.
 - **A drained server's exit and start delay a few writes by 0.4 to 0.7 s.** This is close to the 400 ms after which a client gives up on a late

@@ -1,0 +1,50 @@
+# Cold gets and scans during ingest
+
+The targets are a get p99 under 10 ms and a scan of 200 MB/s. [docs/performance.md](../docs/performance.md#cold-reads-and-moves) has the method.
+Earlier figures, 18 to 45 ms and 110 to 229 MB/s, came from a busy machine.
+
+All runs below used a 32-core VM that ran nothing else, but its host was sometimes short of CPU. "Wait" is the time that the virtual CPUs
+together waited for it.
+
+| Code | `memory` | Wait | Get p50, p99, ms | Scans, MB/s |
+|---|---|---|---|---|
+| Before | 768 MiB | 6 s | 3.4, 9.2 | 138, 236, 242 |
+| Barrier change and read admission | 768 MiB | 39 s | 3.8, 11.2 | 147, 201, 237 |
+| Without prefetch or block cache | 1,536 MiB | 1,138 s | 41, 186 | 57, 248, 250 |
+| Final | 1,536 MiB | 855 s, with the run of moves | 5.6, 16.8 | 170, 259, 263 |
+| Final | 1,536 MiB | 1 s, with the next | 3.1, 8.5 | 283, 376, 370 |
+| Final | 1,536 MiB | | 3.2, 8.7 | 267, 349, 368 |
+
+## Gets: the wrong guess
+
+A get waited for every log group in flight. It now waits for a barrier alone, unless an uncommitted group may have written its row. Each range
+keeps a 64-bit mask of those rows, because at the fleet shape most groups have some record of any given range.
+
+This gained nothing measurable on the quiet machine, where a sync is short. It stayed because a get no longer waits for a slow disk's syncs,
+which `VisibilityScenarioTest` checks. The target is met without a demonstrated gain from any change here, and with little margin.
+
+What the latency consists of:
+
+- **Young collections.** With 768 MiB, each server paused about seven times in 27 s, mostly for 8 to 15 ms, and three of them once for over 40 ms. With
+  1,536 MiB the pauses were as frequent, 6 to 7 ms on average and 9 ms at most, on later code. A barrier needs three servers, so about 0.5 to 1% of gets meet a pause.
+- **The relay's poll,** up to 3 ms. At 1 ms, on three saturated servers in one pair of runs, get p50 fell from 6.1 to 5.2 ms and p99 did not
+  improve. Each relay took 13 ms/s more CPU, which is 3% of a warm server. It stays at 3 ms.
+
+Cached blocks of random gets survive each collection and are never used again. The run without a block cache was meant to measure that, and
+was lost to the host's shortage of CPU.
+
+## Scans
+
+A page's next start key is known only when the page is built, so building and transfer never overlapped.
+
+| Option | Verdict |
+|---|---|
+| The client reads the next range ahead | Overlaps one page for each range. Not built. |
+| The client scans intervals in parallel | Rows are consumed in order, so each interval must be about one page, which needs keys from the block index. Not built. |
+| The server builds the next page while the current one travels | Chosen. |
+
+A long scan sends a random ID. The prefetched page answers only the next request with that ID and matching bounds, and passes the barrier
+like any other. It is dropped after 1 s. A server with the default memory holds three.
+
+Warm scans went from about 240 to 350-375 MB/s, and a new JVM's first from about 140 to 275. These runs also differ in `memory` and in other
+changes, and the run that was to isolate the prefetch is the lost one above.
