@@ -17,11 +17,11 @@ together waited for it.
 
 ## Gets: the wrong guess
 
-A get waited for every log group in flight. It now waits for a barrier alone, unless an uncommitted group may have written its row. Each range
-keeps a 64-bit mask of those rows, because at the fleet shape most groups have some record of any given range.
+A get waits for every log group in flight. Commit `560876b` made it wait for a barrier alone, unless an uncommitted group may have written
+its row. Each range kept a 64-bit mask of those rows, because at the fleet shape most groups have some record of any given range.
 
-This gained nothing measurable on the quiet machine, where a sync is short. It stayed because a get no longer waits for a slow disk's syncs,
-which `VisibilityScenarioTest` checks. The target is met without a demonstrated gain from any change here, and with little margin.
+This gained nothing measurable on the quiet machine, where a sync is short, and it weakened invariant I5, so it was removed. The
+"Final" rows above still had it. The target is met without a demonstrated gain from any change here, and with little margin.
 
 What the latency consists of:
 

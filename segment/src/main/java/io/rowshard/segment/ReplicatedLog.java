@@ -39,12 +39,6 @@ public interface ReplicatedLog {
    */
   void confirmOwnership(Runnable onConfirm);
 
-  /**
-   * As {@link #confirmOwnership}, but waits for no group, for a caller that reveals only committed
-   * records. These callbacks are in order only among themselves.
-   */
-  void confirmOwnershipOnly(Runnable onConfirm);
-
   /** Declares that committed manifests cover every record at or below {@code lsn}. */
   void release(long lsn);
 

@@ -61,8 +61,7 @@ final class Flusher {
     if (position.getMemtableLogBytes() == 0) {
       dirtyRanges.add(range);
     }
-    position.addRecord(
-        groups.getOpenLsn(), groups.getCommittedLsn(), groups.getLogBytes(), length, rowMask);
+    position.addRecord(groups.getOpenLsn(), groups.getLogBytes(), length, rowMask);
     if (getActiveBytes(range) >= context.config().getRangeFlushBytes()
         || range.getStore().getActiveMaxRowBytes() >= ROW_FLUSH_BYTES) {
       requests.putIfAbsent(range, new ArrayList<>());

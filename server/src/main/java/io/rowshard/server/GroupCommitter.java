@@ -41,9 +41,6 @@ final class GroupCommitter {
   /** The waiters of each group and barrier that the log has not completed, oldest first. */
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
-  /** The waiters that need only a barrier, oldest first. */
-  private final Deque<Waiter> barrierWaiters = new ArrayDeque<>();
-
   private long dueNanos = NOT_DUE;
   private EventLoop.@Nullable Timer dueTimer;
   private int lastGroupBytes;
@@ -106,12 +103,6 @@ final class GroupCommitter {
   void holdForAppendedGroups(Waiter waiter) {
     heldWaiters.add(List.of(waiter));
     log.confirmOwnership(this::releaseOldestWaiters);
-  }
-
-  /** Holds a reply that reveals only committed records, for a barrier alone. */
-  void holdForBarrier(Waiter waiter) {
-    barrierWaiters.add(waiter);
-    log.confirmOwnershipOnly(() -> barrierWaiters.remove().onCommit());
   }
 
   /** Appends the open group now, unless it is empty. */
@@ -190,7 +181,5 @@ final class GroupCommitter {
     heldWaiters.add(groupWaiters);
     heldWaiters.forEach(waiters -> waiters.forEach(Waiter::onAbort));
     heldWaiters.clear();
-    barrierWaiters.forEach(Waiter::onAbort);
-    barrierWaiters.clear();
   }
 }

@@ -20,9 +20,6 @@ final class RangeLogPosition {
   /** One bit for the hash of each row written in the group {@link #lastLsn}. */
   private long lastGroupRowMask;
 
-  /** The same for a sequence of groups that includes every uncommitted one. */
-  private long uncommittedRowMask;
-
   private long memtableLogBytes;
   private long memtableLogOffset;
   private long flushedLsn;
@@ -37,25 +34,19 @@ final class RangeLogPosition {
   }
 
   /** Notes a record of {@code length} bytes, {@code logOffset} bytes from the start of the log. */
-  void addRecord(long lsn, long committedLsn, long logOffset, int length, long rowMask) {
+  void addRecord(long lsn, long logOffset, int length, long rowMask) {
     if (memtableLogBytes == 0) {
       uncoveredLsns.enqueue(lsn);
       memtableLogOffset = logOffset;
     }
     memtableLogBytes += length;
     lastGroupRowMask = lsn == lastLsn ? lastGroupRowMask | rowMask : rowMask;
-    uncommittedRowMask = lastLsn > committedLsn ? uncommittedRowMask | rowMask : rowMask;
     lastLsn = lsn;
   }
 
   /** Returns false only if the open group {@code lsn} has no record of a row in {@code rowMask}. */
   boolean isWrittenIn(long lsn, long rowMask) {
     return lastLsn == lsn && (lastGroupRowMask & rowMask) != 0;
-  }
-
-  /** Returns false only if every record of the rows in {@code rowMask} is committed. */
-  boolean hasUncommittedRecord(long committedLsn, long rowMask) {
-    return lastLsn > committedLsn && (uncommittedRowMask & rowMask) != 0;
   }
 
   long getLastLsn() {

@@ -73,7 +73,7 @@ final class RangeOpener {
     }
   }
 
-  /** Forgets a dropped range. */
+  /** Releases the recovery memory of a dropped range. */
   void remove(Range range) {
     context.loop().execute(() -> queue.release(range));
   }

@@ -179,10 +179,7 @@ final class ReadProcessor {
     }
 
     private void holdResponse(Range range, long rowMask) {
-      RangeLogPosition position = range.getLogPosition();
-      if (!position.hasUncommittedRecord(groups.getCommittedLsn(), rowMask)) {
-        groups.holdForBarrier(this);
-      } else if (position.isWrittenIn(groups.getOpenLsn(), rowMask)) {
+      if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
         groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
       } else {
         groups.holdForAppendedGroups(this);

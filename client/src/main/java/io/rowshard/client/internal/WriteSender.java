@@ -137,7 +137,7 @@ final class WriteSender {
   }
 
   private boolean canSend(ServerQueue server) {
-    // In congestion, rows that nobody awaits share requests, which lowers the request rate.
+    // In congestion, rows that no caller awaits share requests, which lowers the request rate.
     boolean isCoalescing = health.isCongested() && !isAwaited(server);
     int maxCallCount =
         server.failureCount > 0 || server.isOverloaded || isCoalescing

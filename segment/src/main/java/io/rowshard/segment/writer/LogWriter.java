@@ -61,9 +61,6 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  /** The waiters that need no commit, and so do not queue behind the others. */
-  private final ArrayDeque<Waiter> barrierWaiters = new ArrayDeque<>();
-
   /** In the order of their first use, so {@link #current} is the last. */
   private final List<OpenSegment> unsealedSegments = new ArrayList<>();
 
@@ -131,18 +128,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   @Override
   public void confirmOwnership(Runnable onConfirm) {
-    awaitBarrier(waiters, lastLsn, onConfirm);
-  }
-
-  @Override
-  public void confirmOwnershipOnly(Runnable onConfirm) {
-    awaitBarrier(barrierWaiters, 0, onConfirm);
-  }
-
-  private void awaitBarrier(ArrayDeque<Waiter> queue, long lsn, Runnable onConfirm) {
     if (!closed) {
       requiredSequence = sentSequence + 1;
-      queue.addLast(new Waiter(lsn, requiredSequence, context.getNowNanos(), onConfirm));
+      waiters.addLast(new Waiter(lastLsn, requiredSequence, context.getNowNanos(), onConfirm));
       scheduleBarrier();
     }
   }
@@ -161,11 +149,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   @Override
   public long getStallNanos() {
-    return Math.max(getWaitNanos(waiters), getWaitNanos(barrierWaiters));
-  }
-
-  private long getWaitNanos(ArrayDeque<Waiter> queue) {
-    Waiter oldest = queue.peekFirst();
+    Waiter oldest = waiters.peekFirst();
     return oldest == null ? 0 : context.getNowNanos() - oldest.startNanos;
   }
 
@@ -175,7 +159,6 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     uncommittedGroups.values().forEach(group -> group.bytes().release());
     uncommittedGroups.clear();
     waiters.clear();
-    barrierWaiters.clear();
     unsealedSegments.clear();
     current = null;
   }
@@ -203,16 +186,11 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     sealSegments();
     scheduleBarrier();
     latenessTimer.stopIfIdle();
-    releaseWaiters(barrierWaiters);
-    releaseWaiters(waiters);
-  }
-
-  private void releaseWaiters(ArrayDeque<Waiter> queue) {
     Waiter waiter;
-    while ((waiter = queue.peekFirst()) != null
+    while ((waiter = waiters.peekFirst()) != null
         && waiter.lsn <= committedLsn
         && waiter.sequence <= acknowledgedSequence) {
-      queue.removeFirst().callback.run();
+      waiters.removeFirst().callback.run();
     }
   }
 

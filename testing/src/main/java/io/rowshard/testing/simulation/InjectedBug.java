@@ -57,7 +57,10 @@ enum InjectedBug {
               "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
       case NO_READ_BARRIER ->
           replaceUses(
-              "server.ReadProcessor$Read", "holdResponse", "holdForBarrier", "$1.onCommit();");
+              "server.ReadProcessor$Read",
+              "holdResponse",
+              "holdForAppendedGroups",
+              "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->

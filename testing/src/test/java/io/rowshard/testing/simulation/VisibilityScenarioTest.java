@@ -52,26 +52,6 @@ class VisibilityScenarioTest {
   }
 
   @Test
-  void getWaitsOnlyForGroupsThatWroteItsRow() {
-    scenario.readRow();
-    setDiskLatency(Duration.ofMillis(500));
-    CompletableFuture<?> otherWrite =
-        scenario.client.write(new Increment(TABLE, Scenario.toBytes("other")).add("count", 1));
-    simulation.runFor(Duration.ofMillis(50));
-
-    assertThat(scenario.readText("value")).isEqualTo("first");
-    assertThat(otherWrite).isNotDone();
-
-    CompletableFuture<?> otherGet = scenario.observer.get(TABLE, Scenario.toBytes("other"));
-    scenario.observer.write(createPut("second"));
-    simulation.runFor(Duration.ofMillis(50));
-    CompletableFuture<?> laterGet = scenario.observer.get(TABLE, Scenario.toBytes("other"));
-    simulation.runFor(Duration.ofMillis(100));
-
-    assertThat(List.of(otherWrite, otherGet, laterGet)).noneMatch(CompletableFuture::isDone);
-  }
-
-  @Test
   void readsNeedNoSync() {
     long syncCount = scenario.getCount("segment.syncs");
 
