@@ -66,3 +66,15 @@ The costs:
   looked idle, and its death did not start a map poll.
 - A resolve was refused like a write when its server's share was full, so it answered `UNKNOWN` just when it was needed. A
   randomized test found this on its fourth seed. Resolves are now exempt.
+
+## A server that is slow in short bursts
+
+A real server was stopped for 400 ms of every 500 ms, and a client with a 256 KiB buffer sent it over half of its 500 rows/s. The
+client's rows for other servers waited up to 6.5 s. The server was never silent for 500 ms, and each reply lifted its cap.
+
+The client recorded a block when it ended, and by then the reply had drained that server's share. So no fault seemed to explain
+the block, the client took itself for a bulk loader, and each later block renewed that. A simulated test reproduced it, with 9.6 s.
+
+Two rules changed, and were not measured apart. A block within 10 s of a fault does not start the bulk state. A server that holds
+over half of a small buffer is capped after 100 ms, which is before the writer blocks. The simulated rows now wait under 20 ms
+beyond the linger.

@@ -51,6 +51,20 @@ class BackpressureTest {
     assertThat(client.getMetrics().getNotAppliedRowCount()).isPositive();
   }
 
+  /** The server is never silent for long, but gets enough rows to fill the buffer in 0.6 s. */
+  @ParameterizedTest
+  @CsvSource({"400, 5", "400, 120", "300, 250", "450, 60"})
+  void intermittentServerDoesNotDelayRowsForOtherServers(int pauseMillis, int replyMillis) {
+    ClientCore client = test.warmUp(test.connect(config));
+    test.getServer(0).replyDelay = ofMillis(replyMillis);
+    for (int startMillis = 1_000; startMillis < 15_000; startMillis += 500) {
+      test.simulation.schedule(ofMillis(startMillis), test.getProcess(0)::pause);
+      test.simulation.schedule(ofMillis(startMillis + pauseMillis), test.getProcess(0)::resume);
+    }
+
+    assertHealthy(writeAtSteadyPace(client, 0.5));
+  }
+
   @Test
   void withoutTheCapASlowServerStallsEveryRow() {
     long neverNanos = Duration.ofDays(1).toNanos();
@@ -301,15 +315,24 @@ class BackpressureTest {
     assertThat(rows.maxLatency()).isLessThan(ofMillis(220));
   }
 
-  /** Acts as one thread at 500 rows/s, and measures latency from each row's scheduled time. */
   private HealthyRows writeAtSteadyPace(ClientCore client) {
+    return writeAtSteadyPace(client, 0);
+  }
+
+  /**
+   * Acts as one thread at 500 rows/s, and measures latency from each row's scheduled time.
+   *
+   * @param skew the fraction of rows that go to the first server, in addition to its equal share
+   */
+  private HealthyRows writeAtSteadyPace(ClientCore client, double skew) {
     Simulation simulation = test.simulation;
     long startNanos = simulation.getNowNanos();
     List<CompletableFuture<Long>> latencies = new ArrayList<>();
     for (int i = 0; i < 10_000; i++) {
       long scheduledNanos = startNanos + MILLISECONDS.toNanos(2L * i);
       simulation.runFor(Duration.ofNanos(Math.max(0, scheduledNanos - simulation.getNowNanos())));
-      int serverIndex = simulation.getRandom().nextInt(SERVER_COUNT);
+      boolean isSkewed = skew > 0 && simulation.getRandom().nextDouble() < skew;
+      int serverIndex = isSkewed ? 0 : simulation.getRandom().nextInt(SERVER_COUNT);
       var write = client.write(createPut(getRangeKey(serverIndex), VALUE));
       if (serverIndex != 0) {
         latencies.add(

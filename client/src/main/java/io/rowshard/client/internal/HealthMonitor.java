@@ -75,7 +75,7 @@ final class HealthMonitor {
         new SilenceDetector(
             context,
             server -> {
-              recordSilence(server);
+              capServer(server);
               pollTask.run();
             });
     lateNanos = context.tuning().lateNanos();
@@ -149,7 +149,7 @@ final class HealthMonitor {
     assessServer(server, nowNanos, /* hasReplied= */ false);
   }
 
-  private void recordSilence(ServerQueue server) {
+  private void capServer(ServerQueue server) {
     suspects.add(server);
     setUnhealthy(server, true);
   }
@@ -173,7 +173,9 @@ final class HealthMonitor {
 
   /** Records that the buffer was full, which indicates a bulk load unless a fault explains it. */
   void recordBackpressure(long nowNanos) {
-    if (nowNanos < bulkUntilNanos || !isBufferFilledByFault()) {
+    // The reply that ends a block also ends the fault's signs, and the writer then catches up.
+    boolean followsFault = nowNanos < recoveryUntilNanos;
+    if (nowNanos < bulkUntilNanos || !(followsFault || isBufferFilledByFault())) {
       bulkUntilNanos = nowNanos + BULK_MEMORY_NANOS;
     }
   }
@@ -198,6 +200,7 @@ final class HealthMonitor {
         suspects.add(call.server);
       }
     }
+    capDominantServer(nowNanos);
     if (!suspects.isEmpty() && nowNanos >= nextSuspectCheckNanos) {
       nextSuspectCheckNanos = nowNanos + context.getHealthCheckIntervalNanos();
       List.copyOf(suspects)
@@ -218,6 +221,26 @@ final class HealthMonitor {
     if (needsShedding) {
       needsShedding = false;
       shedExcess();
+    }
+  }
+
+  /**
+   * Caps a server that is about to block a steady writer, before its request counts as late: it
+   * holds most of a small buffer, while other servers answer much sooner.
+   */
+  private void capDominantServer(long nowNanos) {
+    long halfBytes = context.bufferBytes() / 2;
+    if (halfBytes >= BULK_BYTES || nowNanos < bulkUntilNanos || !hasRecentPromptReply(nowNanos)) {
+      return;
+    }
+    long minStallNanos = Math.max(lateNanos / 4, OUTLIER_FACTOR / 2 * meanLatencyNanos);
+    for (WriteCall call : recentCalls) {
+      if (nowNanos - call.sendNanos < minStallNanos) {
+        break;
+      }
+      if (!call.isFinished && call.server.share.getSizeBytes() > halfBytes) {
+        capServer(call.server);
+      }
     }
   }
 
@@ -248,6 +271,8 @@ final class HealthMonitor {
               || (server.share.isUnhealthy() && !hasReplied)
               || stallNanos >= computeStallLimitNanos(server)
               || isLateAmongPeers(stallNanos, server.share, nowNanos));
+      return;
+    } else if (server.share.isUnhealthy() && !hasReplied) {
       return;
     }
     suspects.remove(server);
