@@ -65,6 +65,28 @@ class BackpressureTest {
     assertHealthy(writeAtSteadyPace(client, 0.5));
   }
 
+  /**
+   * The rows of one linger and one pause exceed half of the buffer, but a cap protects no other.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 350})
+  void steadyWriterOfOneServerSeesNoErrorThroughAShortPause(int pauseMillis) {
+    ClientCore client = test.warmUp(test.connect(config));
+    for (int startMillis = 1_000; startMillis < 15_000; startMillis += 2_030) {
+      test.simulation.schedule(ofMillis(startMillis), test.getProcess(0)::pause);
+      test.simulation.schedule(ofMillis(startMillis + pauseMillis), test.getProcess(0)::resume);
+    }
+
+    for (int i = 0; i < 7_500; i++) {
+      test.simulation.runFor(ofMillis(2));
+      var unused = client.write(createPut(getRangeKey(0), VALUE));
+      test.await(client.whenWritable());
+    }
+
+    assertThat(client.getMetrics().getNotAppliedRowCount()).isZero();
+    test.await(client.flush());
+  }
+
   @Test
   void withoutTheCapASlowServerStallsEveryRow() {
     long neverNanos = Duration.ofDays(1).toNanos();

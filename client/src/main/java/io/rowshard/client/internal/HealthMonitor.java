@@ -60,6 +60,11 @@ final class HealthMonitor {
   private final Set<ServerQueue> unhealthyServers = new LinkedHashSet<>();
   private long nextSuspectCheckNanos;
   private long lastPromptReplyNanos;
+  private @Nullable ServerQueue lastPromptServer;
+
+  /** The last prompt reply of any server but {@link #lastPromptServer}. */
+  private long otherPromptReplyNanos;
+
   private long meanLatencyNanos;
   private long bulkUntilNanos;
   private long recoveryUntilNanos;
@@ -134,6 +139,10 @@ final class HealthMonitor {
       meanLatencyNanos += (server.lastLatencyNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
     }
     if (server.lastLatencyNanos < lateNanos / 2) {
+      if (server != lastPromptServer) {
+        lastPromptServer = server;
+        otherPromptReplyNanos = lastPromptReplyNanos;
+      }
       lastPromptReplyNanos = nowNanos;
     }
     if (!suspects.isEmpty() && suspects.contains(server)) {
@@ -230,7 +239,7 @@ final class HealthMonitor {
    */
   private void capDominantServer(long nowNanos) {
     long halfBytes = context.bufferBytes() / 2;
-    if (halfBytes >= BULK_BYTES || nowNanos < bulkUntilNanos || !hasRecentPromptReply(nowNanos)) {
+    if (halfBytes >= BULK_BYTES || nowNanos < bulkUntilNanos) {
       return;
     }
     long minStallNanos = Math.max(lateNanos / 4, OUTLIER_FACTOR / 2 * meanLatencyNanos);
@@ -238,7 +247,11 @@ final class HealthMonitor {
       if (nowNanos - call.sendNanos < minStallNanos) {
         break;
       }
-      if (!call.isFinished && call.server.share.getSizeBytes() > halfBytes) {
+      long peerReplyNanos =
+          call.server == lastPromptServer ? otherPromptReplyNanos : lastPromptReplyNanos;
+      if (!call.isFinished
+          && call.server.share.getSizeBytes() > halfBytes
+          && isRecent(peerReplyNanos, nowNanos)) {
         capServer(call.server);
       }
     }
@@ -296,7 +309,11 @@ final class HealthMonitor {
   }
 
   private boolean hasRecentPromptReply(long nowNanos) {
-    return nowNanos - lastPromptReplyNanos < lateNanos + context.lingerNanos();
+    return isRecent(lastPromptReplyNanos, nowNanos);
+  }
+
+  private boolean isRecent(long replyNanos, long nowNanos) {
+    return nowNanos - replyNanos < lateNanos + context.lingerNanos();
   }
 
   private boolean isLateAmongPeers(long stallNanos, BufferShare share, long nowNanos) {
