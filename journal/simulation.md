@@ -83,3 +83,10 @@ The first run of seeds 100,001 to 200,000 had one failure. Seed 167641 reported 
 was wrong: the read began at 7.004 s and the increment was acknowledged at 7.440 s, 24 µs before the read returned. The check now
 repeats such a read, and all 100,000 seeds passed. An independent review of that change found that it skipped the first read's
 other assertions, and that the expected sum could wrap together with the counter. Both were then tightened.
+
+## A deposed coordinator that judged a commit
+
+Seed 255551 was the one failure among seeds 200,001 to 300,000. A paused coordinator resumed after its successors had taken some of
+a server's commits. It applied a later one in memory, took a live file for garbage, and reported the server as defective. Its
+transaction could not commit, so no data was at risk, but the error and its metric were false. `Commit` was the one call that
+changes metadata without the server's highest metadata version. It now carries it, and such a coordinator steps down first.

@@ -131,7 +131,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void handleCommit(CommitRequest request, Responder<CommitResponse> responder) {
-    if (verifyLogId(request.getLogId(), responder)) {
+    if (verifyVersion(request.getHighestMetadataVersion(), responder)
+        && verifyLogId(request.getLogId(), responder)) {
       commits.handleCommit(request, responder);
     }
   }

@@ -206,6 +206,24 @@ class CommitTest {
     assertThat(cluster.countOpenRanges()).containsOnly(2);
   }
 
+  /** A deposed coordinator has missed commits, and would take their files for garbage. */
+  @Test
+  void coordinatorThatIsBehindItsServerStepsDownWithoutJudgingTheCommit() {
+    sendCommit(createCommit(SEQUENCE, 1, unusedFileId).setFileIdFloor(unusedFileId + 10));
+
+    CompletableFuture<CommitResponse> response =
+        cluster.call(
+            Methods.COMMIT,
+            createCommit(SEQUENCE + 2, 1, unusedFileId + 1)
+                .setHighestMetadataVersion(Long.MAX_VALUE)
+                .build());
+    cluster.runForSeconds(0.1);
+
+    assertThat(response).isNotCompleted();
+    assertThat(cluster.getCount("commits.invalid")).isZero();
+    assertThat(readFileIds()).containsExactly(unusedFileId);
+  }
+
   @Test
   void releaseOfAnOpenRangeNeedsAManifest() {
     CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);

@@ -119,7 +119,10 @@ final class MetadataCommitter {
     dueNanos = NOT_DUE;
     outstanding = true;
     CommitRequest.Builder request =
-        CommitRequest.newBuilder().setLogId(logId).setSequence(++sequence);
+        CommitRequest.newBuilder()
+            .setLogId(logId)
+            .setSequence(++sequence)
+            .setHighestMetadataVersion(context.identity().getMetadataVersion());
     if (changedLog != null) {
       request.setLog(changedLog);
       changedLog = null;
