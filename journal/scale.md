@@ -38,15 +38,21 @@ Two cores could not carry the tunnels and the server with any headroom, so each 
 to two. The first attempt held 2 million rows/s; [docs/scale.md](../docs/scale.md) has the figures. Starting 405 machines took
 five minutes, and the whole run about 500 core-hours, so it was not repeated.
 
-Still open, worst first:
+It left five problems:
 
-1. **Reading a dead server's log takes 1.2-2.6 s**, against a 0.3 s budget. A 128 MiB log is only six or seven segments, so as
-   many holders decompress and send it to 32 new owners, in code that the JIT has never compiled. Profiles on one machine point
-   to compilation and page faults. Halving `max-log-size` was the only thing tried at this size. Next: exercise the path at
-   start-up, and let both surviving holders serve half of each segment.
-2. **Graceful moves cost location requests.** A failover is one map version, but 200 ranges that move back 16 at a time are a
-   dozen, and a client fetches the map whenever it meets one. The peak was above three requests per client and second.
-3. **Reads can overload a server.** Admission bounds their memory, not their CPU, so 6,700 uncached gets/s on top of the writes
-   made one server shed all its ranges.
-4. **A saturated client process stalls for seconds** instead of slowing down evenly.
-5. One server's log stalled for 1.5 s with no injected fault. Its own log shows only a late peer, and the cause is not known.
+| What broke | Change |
+|---|---|
+| Reading a dead server's log took 1.2-2.6 s | See below, and [failover-latency.md](failover-latency.md) |
+| Ranges that moved back cost over three location requests per client and second | A refusal names the new owner ([moves-and-locations.md](moves-and-locations.md)) |
+| 6,700 uncached gets/s made one server shed all its ranges | Reads are admitted by CPU ([read-admission.md](read-admission.md)), and the read-back is paced |
+| A saturated client process stalled for seconds | One request in flight for each server while replies are slow, and more generator VMs |
+| One server's log stalled for 1.5 s with no injected fault | None; the cause is not known |
+
+## 100 servers
+
+The changes above ran on a third of the fleet, because the full one costs 500 core-hours. No generator saturated: their median p99 ranged
+from 51 to 115 ms. Every check completed, and there was no unplanned eviction.
+
+Failover did not improve, although the same code stalls for 1.0 s on one quiet machine and for 1.2 to 2.0 s on 12 of these VMs. Reading the log
+took 1.2 to 4.1 s, with twice the log of the full run. The slowest readers were mostly the owners with 11 ranges instead of 5. We take them to be
+the eight servers that hold the dead one's runs, which also serve its log to all 32 owners, and their own ranges.
