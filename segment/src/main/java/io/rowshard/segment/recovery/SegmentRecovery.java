@@ -37,6 +37,12 @@ final class SegmentRecovery {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final long FENCE_RETRY_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * A second holder is asked only after this multiple of {@code lateRunNanos}. The first one is
+   * usually just busy with the other new owners, and their hedges would all double the work.
+   */
+  private static final int HEDGE_FACTOR = 12;
+
   /** What one server needs from a log: matching records above {@code baseLsn}. */
   record Selection(int ownerServerId, long baseLsn, List<RecordFilter> filters) {}
 
@@ -162,7 +168,7 @@ final class SegmentRecovery {
       if (exhausted || (activeReadCount == 0 && idleNanos > context.config().rpcTimeoutNanos())) {
         fail(extent.isEmpty() ? "its length is unknown" : "no replica can be read");
       }
-    } else if (activeReadCount == 0 || idleNanos > 4 * context.config().lateRunNanos()) {
+    } else if (activeReadCount == 0 || idleNanos > HEDGE_FACTOR * context.config().lateRunNanos()) {
       if (activeReadCount++ > 0) {
         context.metrics().hedgedReads.increment();
       }
