@@ -56,3 +56,16 @@ from 51 to 115 ms. Every check completed, and there was no unplanned eviction.
 Failover did not improve, although the same code stalls for 1.0 s on one quiet machine and for 1.2 to 2.0 s on 12 of these VMs. Reading the log
 took 1.2 to 4.1 s, with twice the log of the full run. The slowest readers were mostly the owners with 11 ranges instead of 5. We take them to be
 the eight servers that hold the dead one's runs, which also serve its log to all 32 owners, and their own ranges.
+
+A new owner asked a second holder after 0.8 s without a page, and nearly every read took longer than that. So a busy holder doubled the work.
+Two runs of each variant on 36 servers (one of the second), with two kills in each run:
+
+| Variant | Stall after the first kill, s | After the second | Others' p99 over 3 s of the first, ms |
+|---|---|---|---|
+| As at 100 servers | 3.5, 3.4 | 2.0, 1.8 | 1,245, 688 |
+| Flushes at normal priority | 3.4 | 2.4 | 1,376 |
+| `lateRunNanos` tripled, which delays that hedge and the lateness of run writes | 2.9, 2.9 | 2.2, 2.0 | 721, 688 |
+| Chosen: only the hedge, after 2.4 s | 2.2, 2.2 | 1.9, 1.3 | 475, 557 |
+
+The chosen variant ran last, not alternately, and has not run on more than 36 servers. It costs 1.6 s more when a holder stalls in the middle of a
+recovery. Spreading a log over more holders is the next step.
