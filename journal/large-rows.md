@@ -47,7 +47,7 @@ Puts are blind, so they could grow a row past 48 MiB, and every get or scan that
 
 None of those was built. The server now sends the row's stored versions one at a time, newest first, and the client merges them; it needs the
 whole row in memory anyway. The first part holds the memtables' cells, and a cursor that lists the runs of that instant. Runs are immutable, so
-the cursor is the snapshot: no server keeps state, and the read continues on the next owner after a crash. If a listed run has been replaced,
+the cursor is the snapshot: no server keeps state. If a listed run has been replaced,
 the server sends a new first part. A scan's page ends before such a row, and the client then reads it in the same way.
 
 Four servers with the default memory on six cores, one run. The row had 100 random cells of 5 MB, written in a scattered order, and another thread
@@ -64,4 +64,6 @@ The owner's peak resident memory was 1,027 MiB. What remains:
 - Runs that together hold more than 64 MiB of one row are still not merged, and the failed merge is repeated every 32 s.
 - A get first reads up to 64 MiB to learn that the row is too large.
 - A compaction that replaces a listed run during every attempt would keep the read from finishing. This was not seen.
-- The cursor is not signed. A caller with a read grant that guesses run IDs can see a row's overwritten cells until they are merged away.
+
+The cursor was first unsigned, so a caller with a read grant could leave out the runs that delete or overwrite a cell. Each server now signs it
+with a key of its own process. Servers share no secret, so a read now starts again on a new owner, at a new snapshot.

@@ -18,4 +18,5 @@ record EngineContext(
     StorageMetrics metrics,
     ChunkPool chunks,
     Memtable.Workspace workspace,
-    ReadLimiter reads) {}
+    ReadLimiter reads,
+    CursorSigner cursors) {}

@@ -39,7 +39,8 @@ final class LsmStorageEngine implements StorageEngine {
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
             new Memtable.Workspace(),
-            new ReadLimiter(loop));
+            new ReadLimiter(loop),
+            new CursorSigner(loop.getRandom()));
     cache = new RunCache(config.cacheBytes());
     evaluator = new MutationEvaluator(context.workspace());
     scheduler = new CompactionScheduler(config, loop);

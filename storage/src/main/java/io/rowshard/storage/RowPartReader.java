@@ -36,7 +36,8 @@ final class RowPartReader {
   private static final int PART_BYTES = 24 << 20;
 
   /**
-   * The position of the next part: {@code cutoffMillis:u64 cellIndex:u32 fileId:u64+}.
+   * The position of the next part: {@code cutoffMillis:u64 cellIndex:u32 fileId:u64+}, sent with a
+   * {@link CursorSigner} signature.
    *
    * @param cellIndex the number of cells of the first run's version that earlier parts covered
    * @param runs newest first
@@ -49,9 +50,6 @@ final class RowPartReader {
     }
 
     byte[] encode() {
-      if (runs.isEmpty()) {
-        return Bytes.EMPTY;
-      }
       ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + Long.BYTES * runs.size());
       bytes.putLong(cutoffMillis).putInt(cellIndex);
       runs.forEach(run -> bytes.putLong(getFileId(run)));
@@ -60,17 +58,21 @@ final class RowPartReader {
   }
 
   private final RangeState state;
+  private final byte[] rowKey;
   private final EntryKey key;
 
-  private RowPartReader(RangeState state, EntryKey key) {
+  private RowPartReader(RangeState state, byte[] rowKey) {
     this.state = state;
-    this.key = key;
+    this.rowKey = rowKey;
+    this.key = EntryKey.forRow(rowKey);
   }
 
   static CompletableFuture<ByteBuf> readPart(RangeState state, byte[] rowKey, byte[] cursorBytes) {
-    RowPartReader reader = new RowPartReader(state, EntryKey.forRow(rowKey));
+    RowPartReader reader = new RowPartReader(state, rowKey);
     Cutoffs cutoffs = state.clock.readCutoffs();
-    Cursor cursor = reader.decodeCursor(ByteBuffer.wrap(cursorBytes), cutoffs);
+    Cursor cursor =
+        reader.decodeCursor(
+            ByteBuffer.wrap(state.engine.cursors().verify(rowKey, cursorBytes)), cutoffs);
     return cursor == null
         ? reader.readMemtables(cutoffs)
         : state.engine.reads().submitLargeRead(() -> reader.readRuns(cursor));
@@ -163,7 +165,8 @@ final class RowPartReader {
   }
 
   private ByteBuf startPart(boolean isFirst, Cursor next, int cellBytes) {
-    byte[] cursor = next.encode();
+    byte[] cursor =
+        next.runs.isEmpty() ? Bytes.EMPTY : state.engine.cursors().sign(rowKey, next.encode());
     ByteBuf part =
         state.engine.allocator().buffer(RowPart.HEADER_BYTES + cursor.length + cellBytes);
     return RowPart.writeHeader(part, isFirst, cursor);

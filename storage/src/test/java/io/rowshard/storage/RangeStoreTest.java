@@ -10,6 +10,7 @@ import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.Limits;
@@ -95,9 +96,7 @@ class RangeStoreTest {
   void startsRowAgainIfCursorIsMalformedOrItsRunIsGone() {
     fixture.apply(put("row", "c", "old"));
     fixture.flush();
-    ByteBuf first = fixture.simulation.await(fixture.store.getRowPart(toBytes("row"), new byte[0]));
-    byte[] cursor = ByteBufUtil.getBytes(first.readSlice(first.skipBytes(1).readInt()));
-    first.release();
+    byte[] cursor = readFirstCursor("row");
     assertThat(isAnsweredWithFirstPart(cursor)).isFalse();
     assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length - 1))).isTrue();
     assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length + 8))).isTrue();
@@ -108,6 +107,35 @@ class RangeStoreTest {
     }
     fixture.compact();
     assertThat(isAnsweredWithFirstPart(cursor)).isTrue();
+  }
+
+  /** Without the newer run, the cursor would reveal the overwritten cell. */
+  @Test
+  void startsRowAgainIfCursorIsForgedOrOfAnotherRow() {
+    for (String value : List.of("old", "new")) {
+      fixture.apply(put("row", "c", value));
+      fixture.flush();
+    }
+    byte[] cursor = readFirstCursor("row");
+    int firstRunOffset = Long.BYTES + Integer.BYTES;
+    byte[] withoutNewerRun =
+        Bytes.concat(
+            Arrays.copyOf(cursor, firstRunOffset),
+            Arrays.copyOfRange(cursor, firstRunOffset + Long.BYTES, cursor.length));
+
+    assertThat(isAnsweredWithFirstPart(cursor)).isFalse();
+    assertThat(isAnsweredWithFirstPart(withoutNewerRun)).isTrue();
+    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(withoutNewerRun, firstRunOffset + Long.BYTES)))
+        .isTrue();
+    assertThat(isAnsweredWithFirstPart(readFirstCursor("other"))).isTrue();
+  }
+
+  private byte[] readFirstCursor(String rowKey) {
+    ByteBuf first =
+        fixture.simulation.await(fixture.store.getRowPart(toBytes(rowKey), new byte[0]));
+    byte[] cursor = ByteBufUtil.getBytes(first.readSlice(first.skipBytes(1).readInt()));
+    first.release();
+    return cursor;
   }
 
   private boolean isAnsweredWithFirstPart(byte[] cursor) {

@@ -52,15 +52,29 @@ final class LargeRowScenarioTest {
   }
 
   private static void assertGrownRow(Row row) {
-    assertThat(row.getColumns()).hasSize(COLUMN_COUNT - 1);
-    for (int column = 1; column < COLUMN_COUNT; column++) {
+    assertColumns(row, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  private static void assertColumns(Row row, int... columns) {
+    assertThat(row.getColumns()).hasSize(columns.length);
+    for (int column : columns) {
       byte[] expected = createValue(column == 1 ? -1 : column);
       assertThat(Arrays.mismatch(row.getValue("c" + column), expected)).isEqualTo(-1);
     }
   }
 
   @Test
-  void getReturnsOneSnapshotDespiteWriteAndCrashBetweenParts() {
+  void getKeepsItsSnapshotDespiteWriteBetweenParts() {
+    assertGrownRow(getWithDeleteBetweenParts(() -> {}));
+  }
+
+  @Test
+  void getReturnsOnlyTheNewSnapshotAfterWriteAndCrashBetweenParts() {
+    assertColumns(getWithDeleteBetweenParts(scenario::crashOwner), 1, 3, 4, 5, 6);
+  }
+
+  /** Stalls a get after two parts, deletes columns 2 and 7, and runs {@code fault}. */
+  private Row getWithDeleteBetweenParts(Runnable fault) {
     AtomicInteger partCount = new AtomicInteger();
     scenario.network.setFrameFilter(
         (source, target, content) ->
@@ -73,11 +87,11 @@ final class LargeRowScenarioTest {
     scenario.simulation.runUntil(() -> partCount.get() > 2);
 
     scenario.simulation.await(scenario.observer.write(new Delete(TABLE, KEY).add("c2").add("c7")));
-    scenario.crashOwner();
+    fault.run();
     assertThat(get).isNotDone();
     scenario.network.setFrameFilter((source, target, content) -> Verdict.DELIVER);
 
-    assertGrownRow(scenario.simulation.await(get).orElseThrow());
+    return scenario.simulation.await(get).orElseThrow();
   }
 
   @Test
