@@ -33,6 +33,8 @@ What the latency consists of:
 Cached blocks of random gets survive each collection and are never used again. The run without a block cache was meant to measure that, and
 was lost to the host's shortage of CPU.
 
+Without that change, three later runs gave a p99 of 8.7, 7.8 and 12.9 ms, so the median meets the target and one run does not.
+
 ## Scans
 
 A page's next start key is known only when the page is built, so building and transfer never overlapped.

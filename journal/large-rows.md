@@ -65,5 +65,7 @@ The owner's peak resident memory was 1,027 MiB. What remains:
 - A get first reads up to 64 MiB to learn that the row is too large.
 - A compaction that replaces a listed run during every attempt would keep the read from finishing. This was not seen.
 
-The cursor was first unsigned, so a caller with a read grant could leave out the runs that delete or overwrite a cell. Each server now signs it
+The cursor was first unsigned, so a caller with a read grant could leave out the run that deletes a row, or ask for expired cells. Each server now signs it
 with a key of its own process. Servers share no secret, so a read now starts again on a new owner, at a new snapshot.
+We first took this to close the leak. A review showed that valid parts still hold overwritten cells and deleted columns, which only the client
+discards, and that a row of any size can be read in parts. Serving parts only for oversized rows would confine that, and is not built.

@@ -1,7 +1,7 @@
 # The stall of a graceful move
 
-The target is under 200 ms. Two of 236 moves had taken 210 ms. **The target is still not shown**: the only full run after these changes was on a
-host short of CPU, and the run before them timed out without a report.
+The target is under 200 ms. Two of 236 moves had taken 210 ms. **The target is met for drains and decommissions, and missed while six
+new servers start**; [docs/performance.md](../docs/performance.md#cold-reads-and-moves) has the runs.
 
 ## Where the time goes
 
@@ -38,3 +38,10 @@ the decommission's end and the ingest's own report are missing.
 
 A run of 3 to 6 servers on four saturated cores, before the changes, had the same shape: medians of 0, 44, 19 and 37 ms, and 68 ms more from the open to
 the client's success.
+
+## The probe ran out of descriptors
+
+Three runs of the probe hung, or lost a fifth of their rate with 30 s timeouts, once the cluster had grown. The generator had sized its two
+processes for six servers, so with twelve each needed 24,000 sockets against a limit of 20,000. The profile above is from such a run, and overstates
+the stalls. With four processes no write failed in three runs, and the median stall fell from 140 ms to 54-82 ms. Smaller balancer rounds are
+still untried.

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Signs the cursors of {@link RowPartReader}. A forged one could skip the runs that delete or
- * overwrite a cell. The key lives only in this process, so a read starts again on a new owner.
+ * Signs the cursors of {@link RowPartReader}. A forged one could skip the run that deletes a row.
+ * The key lives only in this process, so a read starts again on a new owner.
  */
 final class CursorSigner {
   private static final int SIGNATURE_BYTES = 32;

@@ -109,7 +109,7 @@ class RangeStoreTest {
     assertThat(isAnsweredWithFirstPart(cursor)).isTrue();
   }
 
-  /** Without the newer run, the cursor would reveal the overwritten cell. */
+  /** A cursor without the newer run could skip the deletion of the row. */
   @Test
   void startsRowAgainIfCursorIsForgedOrOfAnotherRow() {
     for (String value : List.of("old", "new")) {
