@@ -35,5 +35,5 @@ backlog, 384 CPU seconds in all, and gave 2,137 against 3,506. The drain now cou
 
 ## Not measured
 
-HBase's highest rate within 50 ms, and its failover, were not run beside Rowshard. A separate trial at 20,000 rows/s took
+HBase's failover was not run beside Rowshard. A separate trial at 20,000 rows/s took
 19 s to reopen a killed server's regions.
