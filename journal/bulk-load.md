@@ -69,3 +69,22 @@ failures before them. The cost: for 10 s after healthy servers block a writer, a
 The p99 of 7 ms, against a p50 of 1.0 ms, was not investigated by measurement. By calculation, pre-writing is the first
 suspect. A group takes at least one 4 KiB block, so an 8 MiB segment lasts 2,048 writes and needs 24 synced pre-writes of 1 MiB
 on its three replicas. If they share a disk, that is one pre-write for every 85 writes, or 1.2%.
+
+## Bulk after other loads
+
+At commit `7654aff`, a bulk load that followed the fleet shape and three peak rates on one cluster saved only 92,000 to 273,000 rows/s, at 21,000 to
+40,000 rows per CPU second, with stalls of up to 5 s. The servers used 2.7 to 4.8 cores, so they were waiting. **The cause is not known.** Stored
+rows alone do not explain it: a bulk load on a new cluster held 494,000 rows/s through 16 million rows. Compaction of the earlier loads' runs is the suspect.
+
+The low priority of flushes was tested as a cause, on new clusters, in three alternating runs: 47,821, 50,772 and 54,972 rows per CPU second with it, and
+50,406, 53,846 and 56,446 without. So it may cost 5% in bulk, and does not explain the drop.
+
+One server's profile on a new cluster, 22 s into the load:
+
+| Thread | Share | Largest parts |
+|---|---|---|
+| Event loop | 40% | Applying rows 20%, sending groups 4%, sending runs 4% |
+| Flushes | 31% | LZ4 8%, reading memtables 7%, creating and publishing files 9% |
+| Log | 17% | LZ4 11% |
+| Optimizing compiler | 7% | |
+| Socket relay | 5% | |
