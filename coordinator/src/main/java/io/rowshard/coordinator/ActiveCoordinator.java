@@ -1,5 +1,20 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.coordinator.health.EvictionPolicy;
+import io.rowshard.coordinator.health.FailureDetector;
+import io.rowshard.coordinator.health.SlowServerDetector;
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.coordinator.placement.Balancer;
+import io.rowshard.coordinator.placement.Drainer;
+import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.coordinator.service.AdminService;
+import io.rowshard.coordinator.service.CommitService;
+import io.rowshard.coordinator.service.MembershipService;
+import io.rowshard.coordinator.service.ReferenceClock;
+import io.rowshard.coordinator.service.WatchService;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MetricsSnapshot;
 import io.rowshard.protocol.proto.GetMetricsResponse;
@@ -109,7 +110,7 @@ public final class Coordinator {
         });
   }
 
-  static void failAsStandby(Responder<?> responder) {
+  public static void failAsStandby(Responder<?> responder) {
     responder.fail(Code.NOT_ACTIVE, "this coordinator is a standby");
   }
 

@@ -6,19 +6,23 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.rowshard.coordinator.health.SlowServerDetector;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.service.ClusterReport;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.function.ToDoubleFunction;
 
 /** A coordinator's meters. The gauges of a standby are 0. */
-final class CoordinatorMetrics {
+public final class CoordinatorMetrics {
   private static final String PREFIX = "rowshard.coordinator.";
 
   final Counter terms;
-  final Counter evictions;
-  final Counter moves;
-  final Counter failedOpenMoves;
-  final Counter splits;
-  final Counter invalidCommits;
+  public final Counter evictions;
+  public final Counter moves;
+  public final Counter failedOpenMoves;
+  public final Counter splits;
+  public final Counter invalidCommits;
   private final Counter writtenRecords;
   private final Timer transactions;
 
@@ -83,7 +87,7 @@ final class CoordinatorMetrics {
         .register(registry);
   }
 
-  void recordCommit(int recordCount, long durationNanos) {
+  public void recordCommit(int recordCount, long durationNanos) {
     writtenRecords.increment(recordCount);
     transactions.record(durationNanos, NANOSECONDS);
   }

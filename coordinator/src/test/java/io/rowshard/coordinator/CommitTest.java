@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.InMemoryMetadata.Mode;
+import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminResponse;

@@ -3,7 +3,8 @@ package io.rowshard.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.util.HashMap;

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;

@@ -44,7 +44,8 @@ final class ArchitectureTest {
     "io.rowshard.segment..",
     "io.rowshard.storage..",
     "io.rowshard.server..",
-    "io.rowshard.coordinator"
+    "io.rowshard.coordinator",
+    "io.rowshard.coordinator.(health|metadata|placement|service)"
   };
 
   private static final JavaClasses CLASSES =

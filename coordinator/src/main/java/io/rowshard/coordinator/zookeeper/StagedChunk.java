@@ -8,7 +8,7 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataStore.Activation;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore.Activation;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataStore;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

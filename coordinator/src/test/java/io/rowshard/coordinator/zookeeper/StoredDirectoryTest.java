@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
-import io.rowshard.coordinator.MetadataStore.Activation;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore.Activation;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;

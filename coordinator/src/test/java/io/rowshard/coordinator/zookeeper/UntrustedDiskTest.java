@@ -3,10 +3,10 @@ package io.rowshard.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataKeys;
-import io.rowshard.coordinator.MetadataStore.Activation;
-import io.rowshard.coordinator.MetadataStore.Write;
 import io.rowshard.coordinator.ModelServer;
+import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.coordinator.metadata.MetadataStore.Activation;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.Address;
 import java.io.IOException;

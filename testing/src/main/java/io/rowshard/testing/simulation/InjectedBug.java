@@ -98,10 +98,10 @@ enum InjectedBug {
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
-              "coordinator.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");
+              "coordinator.metadata.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");
       case COORDINATOR_REPLY_BEFORE_COMMIT ->
           replaceBody(
-              "coordinator.GroupCommitter",
+              "coordinator.metadata.GroupCommitter",
               "respondAfterCommit",
               "$1.respond($2.apply(getCommittedVersion()));");
     };

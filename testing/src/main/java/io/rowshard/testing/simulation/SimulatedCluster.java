@@ -11,7 +11,7 @@ import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;

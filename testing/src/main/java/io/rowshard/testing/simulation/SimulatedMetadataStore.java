@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.MetadataStore;
-import io.rowshard.coordinator.MetadataStore.Activation;
-import io.rowshard.coordinator.MetadataStore.Write;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.MetadataStore.Activation;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedProcess;

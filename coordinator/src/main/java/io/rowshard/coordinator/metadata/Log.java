@@ -1,0 +1,41 @@
+package io.rowshard.coordinator.metadata;
+
+import io.rowshard.protocol.proto.LogRecord;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** One period of a server's ownership, with indexes that {@link Metadata} maintains. */
+public final class Log {
+  public final int id;
+  public final Server server;
+  public LogRecord record;
+
+  /** The ranges assigned to this log, oldest assignment first. */
+  public final Set<Range> ranges = new LinkedHashSet<>();
+
+  public int openingRangeCount;
+
+  /** The number of ranges whose unflushed records may be in this log. */
+  public int dependentRangeCount;
+
+  /** The cluster map version that the server named in its latest watch. */
+  public long appliedMapVersion;
+
+  /** Whether other servers may be referred to this one for the map, and how many now are. */
+  public boolean isMapSource;
+
+  public int mapTransferCount;
+
+  /** The total size of the updates for which servers were referred to this one. */
+  public long referredBytes;
+
+  Log(Server server, LogRecord record) {
+    this.id = record.getLogId();
+    this.server = server;
+    this.record = record;
+  }
+
+  public boolean isClosed() {
+    return record.getClosed();
+  }
+}

@@ -1,0 +1,437 @@
+package io.rowshard.coordinator.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.proto.ClusterRecord;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.RegistrationRecord;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All metadata of one term, with its indexes and the cluster map.
+ *
+ * <p>A change takes effect here at once and is queued for the store, so this state runs ahead of
+ * the committed one. Anything derived from it leaves the process through {@link GroupCommitter}.
+ */
+public final class Metadata {
+  private final ClusterRecord.Builder cluster;
+  private final ClusterMap map = new ClusterMap();
+  private final FileReferences files = new FileReferences();
+  private final Int2ObjectMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<String, Server> serversByAddress = new HashMap<>();
+  private final Int2ObjectMap<Log> logs = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Table> tables = new Int2ObjectOpenHashMap<>();
+  private final Map<String, Table> tablesByName = new TreeMap<>();
+  private final Long2ObjectMap<Range> ranges = new Long2ObjectOpenHashMap<>();
+
+  private Map<String, Write> pendingWrites = new LinkedHashMap<>();
+  private Set<Log> changedLogs = new LinkedHashSet<>();
+  private ClusterRecord storedCluster;
+
+  /** Loads the store's {@code entries}, or starts a new cluster if there are none. */
+  public Metadata(Map<String, ByteString> entries, RandomGenerator random) {
+    ByteString clusterValue = entries.get(MetadataKeys.CLUSTER);
+    if (clusterValue == null) {
+      checkState(
+          entries.isEmpty(), "the metadata has %s entries but no cluster record", entries.size());
+      storedCluster = ClusterRecord.getDefaultInstance();
+      cluster =
+          ClusterRecord.newBuilder()
+              .setFormatVersion(MetadataCodec.FORMAT_VERSION)
+              .setClusterId(new UUID(random.nextLong(), random.nextLong()).toString());
+    } else {
+      storedCluster = MetadataCodec.decodeCluster(clusterValue);
+      cluster = storedCluster.toBuilder();
+      loadEntries(entries);
+    }
+  }
+
+  private void loadEntries(Map<String, ByteString> entries) {
+    for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.SERVER)) {
+      indexServer(MetadataCodec.decode(ServerInfo.parser(), value));
+    }
+    for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.REGISTRATION)) {
+      RegistrationRecord registration = MetadataCodec.decode(RegistrationRecord.parser(), value);
+      servers.get(registration.getServerId()).registration = registration;
+    }
+    for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.LOG)) {
+      indexLog(MetadataCodec.decode(LogRecord.parser(), value));
+    }
+    for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.TABLE)) {
+      indexTable(MetadataCodec.decode(TableRecord.parser(), value));
+    }
+    for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.RANGE)) {
+      addRange(MetadataCodec.decode(RangeRecord.parser(), value), value);
+    }
+    map.apply(MapUpdate.newBuilder().setVersion(cluster.getMapVersion()).build());
+    changedLogs.clear();
+  }
+
+  public String getClusterId() {
+    return cluster.getClusterId();
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public FileReferences getFiles() {
+    return files;
+  }
+
+  /** Returns whether no manifest references the file, and no later commit can introduce it. */
+  public boolean isGarbage(long fileId) {
+    int creatorId = FileIds.getLogId(fileId);
+    if (files.isReferenced(fileId) || !isLogIdIssued(creatorId)) {
+      return false;
+    }
+    Log creator = getOpenLog(creatorId);
+    return creator == null || fileId < creator.record.getFileIdFloor();
+  }
+
+  // Servers
+
+  /** Returns every server that ever registered, in ascending order of ID. */
+  public Collection<Server> getServers() {
+    return servers.values();
+  }
+
+  public @Nullable Server getServer(int serverId) {
+    return servers.get(serverId);
+  }
+
+  public @Nullable Server getServer(String clientAddress) {
+    return serversByAddress.get(clientAddress);
+  }
+
+  public int allocateServerId() {
+    return cluster.setLastServerId(cluster.getLastServerId() + 1).getLastServerId();
+  }
+
+  public Server putServer(ServerInfo.Builder builder) {
+    ServerInfo info = builder.setMapVersion(allocateMapVersion()).build();
+    writeEntry(MetadataKeys.SERVER + info.getServerId(), info.toByteString());
+    return indexServer(info);
+  }
+
+  private Server indexServer(ServerInfo info) {
+    Server server = servers.computeIfAbsent(info.getServerId(), id -> new Server(info));
+    server.info = info;
+    serversByAddress.put(info.getClientAddress(), server);
+    map.apply(MapUpdate.newBuilder().addServers(info).setVersion(info.getMapVersion()).build());
+    return server;
+  }
+
+  // Logs
+
+  /** Returns the log, which is closed or open, or null if it has been deleted. */
+  public @Nullable Log getLog(int logId) {
+    return logs.get(logId);
+  }
+
+  public @Nullable Log getOpenLog(int logId) {
+    Log log = logs.get(logId);
+    return log == null || log.isClosed() ? null : log;
+  }
+
+  public boolean isLogIdIssued(int logId) {
+    return logId > 0 && logId <= cluster.getLastLogId();
+  }
+
+  /** Opens a log for a server that has no open one. */
+  public Log openLog(Server server, long registrationToken) {
+    checkState(server.log == null, "server %s already has an open log", server);
+    int logId = cluster.setLastLogId(cluster.getLastLogId() + 1).getLastLogId();
+    server.registration =
+        RegistrationRecord.newBuilder()
+            .setServerId(server.id)
+            .setToken(registrationToken)
+            .setLogId(logId)
+            .build();
+    writeEntry(MetadataKeys.REGISTRATION + server.id, server.registration.toByteString());
+    return putLog(LogRecord.newBuilder().setLogId(logId).setServerId(server.id).build());
+  }
+
+  /** Closes a log. The caller assigns all its ranges elsewhere before it returns to the loop. */
+  public void closeLog(Log log) {
+    putLog(log.record.toBuilder().setClosed(true).build());
+    log.server.log = null;
+    markChanged(log);
+    deleteIfUnused(log);
+  }
+
+  public Log putLog(LogRecord record) {
+    writeEntry(MetadataKeys.LOG + record.getLogId(), record.toByteString());
+    return indexLog(record);
+  }
+
+  private Log indexLog(LogRecord record) {
+    Log log = logs.get(record.getLogId());
+    List<FileInfo> oldFiles = List.of();
+    if (log == null) {
+      log = new Log(servers.get(record.getServerId()), record);
+      logs.put(log.id, log);
+    } else {
+      oldFiles = FileReferences.listFiles(log.record.getManifest());
+      log.record = record;
+    }
+    files.replaceFiles(oldFiles, FileReferences.listFiles(record.getManifest()));
+    if (!record.getClosed()) {
+      log.server.log = log;
+    }
+    return log;
+  }
+
+  private void deleteIfUnused(Log log) {
+    if (log.isClosed() && log.ranges.isEmpty() && log.dependentRangeCount == 0) {
+      logs.remove(log.id);
+      files.replaceFiles(FileReferences.listFiles(log.record.getManifest()), List.of());
+      writeEntry(MetadataKeys.LOG + log.id, null);
+    }
+  }
+
+  // Tables
+
+  /** Returns the tables that have not been dropped, in order of name. */
+  public Collection<Table> getTables() {
+    return tablesByName.values();
+  }
+
+  /** Returns the table, which may be dropped. */
+  public @Nullable Table getTable(int tableId) {
+    return tables.get(tableId);
+  }
+
+  public @Nullable Table getTable(String name) {
+    return tablesByName.get(name);
+  }
+
+  public int allocateTableId() {
+    return cluster.setLastTableId(cluster.getLastTableId() + 1).getLastTableId();
+  }
+
+  public Table putTable(TableInfo.Builder info, long creationToken) {
+    TableRecord record =
+        TableRecord.newBuilder()
+            .setTable(info.setMapVersion(allocateMapVersion()))
+            .setCreationToken(creationToken)
+            .build();
+    writeEntry(MetadataKeys.TABLE + info.getTableId(), record.toByteString());
+    return indexTable(record);
+  }
+
+  private Table indexTable(TableRecord record) {
+    TableInfo info = record.getTable();
+    Table table = tables.computeIfAbsent(info.getTableId(), id -> new Table(record));
+    table.record = record;
+    if (info.getDropped()) {
+      tablesByName.remove(info.getName(), table);
+    } else {
+      tablesByName.put(info.getName(), table);
+    }
+    map.apply(MapUpdate.newBuilder().addTables(info).setVersion(info.getMapVersion()).build());
+    return table;
+  }
+
+  // Ranges
+
+  public @Nullable Range getRange(long rangeId) {
+    return ranges.get(rangeId);
+  }
+
+  public int getRangeCount() {
+    return ranges.size();
+  }
+
+  public boolean isRangeIdIssued(long rangeId) {
+    return rangeId > 0 && rangeId <= cluster.getLastRangeId();
+  }
+
+  /** Creates a range under a new ID, in its next epoch, and publishes its route. */
+  public Range createRange(RangeRecord.Builder builder, Log owner) {
+    long rangeId = cluster.setLastRangeId(cluster.getLastRangeId() + 1).getLastRangeId();
+    RangeRecord record = buildAssignment(builder.setRangeId(rangeId), owner);
+    return addRange(record, writeRange(record));
+  }
+
+  /** Stores {@code builder} in the range's next epoch, and publishes its route. */
+  public void assignRange(Range range, RangeRecord.Builder builder, Log owner) {
+    updateRange(range, buildAssignment(builder, owner));
+  }
+
+  private RangeRecord buildAssignment(RangeRecord.Builder builder, Log owner) {
+    checkState(!owner.isClosed(), "log %s is closed", owner.id);
+    Log dataLog = getOpenLog(builder.getDataLogId());
+    checkState(dataLog == null, "range %s still depends on an open log", builder.getRangeId());
+    return builder
+        .setEpoch(builder.getEpoch() + 1)
+        .setOwnerLogId(owner.id)
+        .setMapVersion(allocateMapVersion())
+        .build();
+  }
+
+  public void updateRange(Range range, RangeRecord record) {
+    RangeRecord oldRecord = range.decodeRecord();
+    Log oldOwner = range.getOwner();
+    range.setRecord(record, writeRange(record), logs.get(record.getOwnerLogId()));
+    files.replaceFiles(
+        FileReferences.listFiles(oldRecord.getManifest()),
+        FileReferences.listFiles(record.getManifest()));
+    if (record.getEpoch() != oldRecord.getEpoch()) {
+      oldOwner.ranges.remove(range);
+      publishAssignment(range, record);
+    } else if (Range.isOpen(record) == Range.isOpen(oldRecord)) {
+      return;
+    }
+    countRange(range.table, record, 1);
+    countRange(range.table, oldRecord, -1);
+  }
+
+  /** Deletes a range. The caller replaces its route or drops its table. */
+  public void deleteRange(Range range) {
+    RangeRecord record = range.decodeRecord();
+    ranges.remove(range.id);
+    range.table.ranges.remove(range);
+    range.getOwner().ranges.remove(range);
+    files.replaceFiles(FileReferences.listFiles(record.getManifest()), List.of());
+    countRange(range.table, record, -1);
+    writeEntry(MetadataKeys.RANGE + range.id, null);
+  }
+
+  private Range addRange(RangeRecord record, ByteString encodedRecord) {
+    Range range =
+        new Range(
+            tables.get(record.getTableId()),
+            record,
+            encodedRecord,
+            logs.get(record.getOwnerLogId()));
+    ranges.put(range.id, range);
+    range.table.ranges.add(range);
+    files.replaceFiles(List.of(), FileReferences.listFiles(record.getManifest()));
+    publishAssignment(range, record);
+    countRange(range.table, record, 1);
+    return range;
+  }
+
+  private void publishAssignment(Range range, RangeRecord record) {
+    range.getOwner().ranges.add(range);
+    map.apply(
+        MapUpdate.newBuilder()
+            .addRoutes(toRoute(record, range.getOwner()))
+            .setVersion(record.getMapVersion())
+            .build());
+  }
+
+  public static RangeRoute toRoute(RangeRecord record, Log owner) {
+    return RangeRoute.newBuilder()
+        .setTableId(record.getTableId())
+        .setStartKey(record.getStartKey())
+        .setRangeId(record.getRangeId())
+        .setEpoch(record.getEpoch())
+        .setServerId(owner.server.id)
+        .setMapVersion(record.getMapVersion())
+        .build();
+  }
+
+  /** Adds a record to, or subtracts it from, the counters of its table and its logs. */
+  private void countRange(Table table, RangeRecord record, int delta) {
+    Log owner = logs.get(record.getOwnerLogId());
+    if (!Range.isOpen(record)) {
+      table.openingRangeCount += delta;
+      owner.openingRangeCount += delta;
+    }
+    if (record.getDataLogId() != 0) {
+      Log dataLog = logs.get(record.getDataLogId());
+      dataLog.dependentRangeCount += delta;
+      deleteIfUnused(dataLog);
+    }
+    markChanged(owner);
+    if (owner.id != record.getDataLogId()) {
+      deleteIfUnused(owner);
+    }
+  }
+
+  private ByteString writeRange(RangeRecord record) {
+    ByteString value = record.toByteString();
+    writeEntry(MetadataKeys.RANGE + record.getRangeId(), value);
+    return value;
+  }
+
+  // Changes
+
+  private long allocateMapVersion() {
+    return cluster.setMapVersion(cluster.getMapVersion() + 1).getMapVersion();
+  }
+
+  private void writeEntry(String key, @Nullable ByteString value) {
+    pendingWrites.put(key, new Write(key, value));
+  }
+
+  /** Makes the next batch non-empty, so that its commit proves this term to be the latest. */
+  public void forceWrite() {
+    writeEntry(MetadataKeys.CLUSTER, cluster.build().toByteString());
+  }
+
+  /** Notes that a log's assignment list has changed, or that the log has closed. */
+  public void markChanged(Log log) {
+    changedLogs.add(log);
+  }
+
+  /** Returns whether {@link #markChanged} has named any log since {@link #takeChangedLogs}. */
+  boolean hasChangedLogs() {
+    return !changedLogs.isEmpty();
+  }
+
+  public Set<Log> takeChangedLogs() {
+    Set<Log> result = changedLogs;
+    changedLogs = new LinkedHashSet<>();
+    return result;
+  }
+
+  /** Returns whether the cluster map has changed since {@link #takeWrites}. */
+  boolean hasMapChanges() {
+    return cluster.getMapVersion() != storedCluster.getMapVersion();
+  }
+
+  public boolean hasWrites() {
+    return !pendingWrites.isEmpty() || storedCluster.getFormatVersion() == 0;
+  }
+
+  /** Returns the batch that brings the store up to this state. */
+  public List<Write> takeWrites() {
+    ClusterRecord currentCluster = cluster.build();
+    if (!currentCluster.equals(storedCluster)) {
+      storedCluster = currentCluster;
+      writeEntry(MetadataKeys.CLUSTER, currentCluster.toByteString());
+    }
+    List<Write> writes = List.copyOf(pendingWrites.values());
+    pendingWrites = new LinkedHashMap<>();
+    return writes;
+  }
+}

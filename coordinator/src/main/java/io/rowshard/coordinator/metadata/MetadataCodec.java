@@ -1,0 +1,49 @@
+package io.rowshard.coordinator.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.rowshard.protocol.proto.ClusterRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Decodes stored records. A coordinator that cannot read its metadata must stop. */
+public final class MetadataCodec {
+  static final int FORMAT_VERSION = 1;
+
+  private MetadataCodec() {}
+
+  public static <T> T decode(Parser<T> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(
+          "a metadata record of " + value.size() + " bytes is corrupt", e);
+    }
+  }
+
+  /** Returns the values whose key starts with {@code prefix}, in ascending order of ID. */
+  public static List<ByteString> selectValues(Map<String, ByteString> entries, String prefix) {
+    // Decimal IDs sort numerically by length, then by digits.
+    Comparator<String> keyOrder =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix))
+        .sorted(Map.Entry.comparingByKey(keyOrder))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  static ClusterRecord decodeCluster(ByteString value) {
+    ClusterRecord cluster = decode(ClusterRecord.parser(), value);
+    checkState(
+        cluster.getFormatVersion() == FORMAT_VERSION,
+        "the metadata has format_version=%s, but this release reads only version %s",
+        cluster.getFormatVersion(),
+        FORMAT_VERSION);
+    return cluster;
+  }
+}

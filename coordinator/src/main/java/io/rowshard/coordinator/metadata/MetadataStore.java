@@ -1,0 +1,60 @@
+package io.rowshard.coordinator.metadata;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's handle on the replicated key-value store that holds all metadata. Methods are
+ * called, and futures complete, on the coordinator's event loop.
+ */
+public interface MetadataStore {
+  /** The limit on one value. A batch may have any size. */
+  int MAX_VALUE_BYTES = 480 << 10;
+
+  /**
+   * Sets a key, or deletes it if {@code value} is null. Deleting an absent key has no effect.
+   *
+   * @param key lowercase letters, digits and hyphens
+   */
+  record Write(String key, @Nullable ByteString value) {}
+
+  /**
+   * The store's content at the start of a term. No batch of an earlier term commits after it.
+   *
+   * @param version the version of the last committed batch, or 0
+   * @param entries every key and value, in no particular order
+   */
+  record Activation(Term term, long version, Map<String, ByteString> entries) {}
+
+  /** The exclusive right to write, until any coordinator acquires another term. */
+  interface Term {
+    /**
+     * Applies {@code writes}, whose keys are distinct, atomically and only if this term is the
+     * latest. At most one call is outstanding.
+     *
+     * @return the batch's version, which exceeds every earlier one. After an {@link
+     *     java.io.IOException} the outcome is unknown, and the caller must close this term.
+     */
+    CompletableFuture<Long> commit(List<Write> writes);
+
+    /** Returns a future that completes if the store learns that this term has ended. */
+    CompletableFuture<Void> getEndFuture();
+
+    /** Returns the indexes of the coordinators that are known not to replicate this term. */
+    default List<Integer> listMissingMembers() {
+      return List.of();
+    }
+
+    /** Ends this term, so that any coordinator may acquire the next one. Idempotent. */
+    void close();
+  }
+
+  /**
+   * Waits until this coordinator is elected, then starts a term. After an {@link
+   * java.io.IOException} the caller tries again.
+   */
+  CompletableFuture<Activation> acquireTerm();
+}

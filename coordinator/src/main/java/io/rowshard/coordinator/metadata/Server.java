@@ -1,0 +1,78 @@
+package io.rowshard.coordinator.metadata;
+
+import io.rowshard.coordinator.health.ServerHealth;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.RegistrationRecord;
+import io.rowshard.protocol.proto.ServerInfo;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A server's records, and what the active coordinator knows about it only in memory. */
+public final class Server {
+  /** Every file has a replica on this many machines. */
+  public static final int MIN_MACHINE_COUNT = Limits.REPLICA_COUNT;
+
+  public final int id;
+  public ServerInfo info;
+  public RegistrationRecord registration = RegistrationRecord.getDefaultInstance();
+
+  /** The open log. A server without one has been evicted. */
+  public @Nullable Log log;
+
+  public final ServerHealth health = new ServerHealth();
+  public int incomingMoveCount;
+  public int outgoingMoveCount;
+
+  /** The range count up to which moves may fill the server until the balancer's next round. */
+  public int rangeCountLimit;
+
+  /** The ranges with the highest load in the last report. */
+  public List<Range> busiestRanges = List.of();
+
+  /** Files to report as garbage in the next heartbeat response. */
+  public final LongList garbageFileIds = new LongArrayList();
+
+  Server(ServerInfo info) {
+    this.id = info.getServerId();
+    this.info = info;
+  }
+
+  public static long countMachines(List<Server> servers) {
+    return servers.stream().map(server -> server.info.getMachine()).distinct().count();
+  }
+
+  public Collection<Range> getRanges() {
+    return log == null ? List.of() : log.ranges;
+  }
+
+  public int getOpeningRangeCount() {
+    return log == null ? 0 : log.openingRangeCount;
+  }
+
+  /** Returns the number of ranges that the server will own once all moves have finished. */
+  public int getPlannedRangeCount() {
+    return getRanges().size() + incomingMoveCount - outgoingMoveCount;
+  }
+
+  public boolean isAtRangeCountLimit() {
+    return getPlannedRangeCount() >= rangeCountLimit;
+  }
+
+  /** Returns whether the server has an open log and sends heartbeats. */
+  public boolean isResponsive() {
+    return log != null && health.liveness == ServerHealth.Liveness.RESPONSIVE;
+  }
+
+  /** Returns whether an operator has asked the server to give up its ranges. */
+  public boolean isLeaving() {
+    return info.getState() != ServerInfo.State.ACTIVE;
+  }
+
+  @Override
+  public String toString() {
+    return info.getClientAddress();
+  }
+}

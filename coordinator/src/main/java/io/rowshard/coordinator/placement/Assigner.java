@@ -1,0 +1,241 @@
+package io.rowshard.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.CoordinatorMetrics;
+import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses owners, and carries out assignments, moves and splits. */
+public final class Assigner {
+  /** A server that holds a range's runs may exceed the others by this share of its ranges. */
+  private static final double RUN_HOLDER_ALLOWANCE = 0.03;
+
+  private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  static final Comparator<Server> BY_RANGE_COUNT =
+      Comparator.comparingInt(Server::getPlannedRangeCount).thenComparingInt(server -> server.id);
+
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final Metadata metadata;
+  private final CoordinatorMetrics metrics;
+  private final Set<Range> movingRanges = new LinkedHashSet<>();
+
+  public Assigner(
+      EventLoop loop, CoordinatorConfig config, Metadata metadata, CoordinatorMetrics metrics) {
+    this.loop = loop;
+    this.config = config;
+    this.metadata = metadata;
+    this.metrics = metrics;
+  }
+
+  public int getMoveCount() {
+    return movingRanges.size();
+  }
+
+  /** Returns the servers that are eligible for a range, fewest ranges first. */
+  List<Server> listHealthyServers() {
+    long nowNanos = loop.getMonotonicNanos();
+    return listServers(
+        server ->
+            canOwnRanges(server)
+                && !server.health.isStalled()
+                && !server.health.isSlow(config)
+                && !server.health.isQuarantined(nowNanos)
+                && !server.info.getDiskFull());
+  }
+
+  /** Returns the best available owners, fewest ranges first. Empty only if no log is open. */
+  public List<Server> listCandidates() {
+    List<Server> candidates = listHealthyServers();
+    if (candidates.isEmpty()) {
+      candidates = listServers(Assigner::canOwnRanges);
+    }
+    if (candidates.isEmpty()) {
+      candidates = listServers(Server::isResponsive);
+    }
+    return candidates.isEmpty() ? listServers(server -> server.log != null) : candidates;
+  }
+
+  static boolean canOwnRanges(Server server) {
+    return server.isResponsive() && !server.isLeaving();
+  }
+
+  private List<Server> listServers(Predicate<Server> filter) {
+    return metadata.getServers().stream().filter(filter).sorted(BY_RANGE_COUNT).toList();
+  }
+
+  /** Closes a server's log, if it has one, and opens another that takes over its ranges. */
+  public void replaceLog(Server server, long registrationToken) {
+    List<Range> ranges = List.copyOf(server.getRanges());
+    if (server.log != null) {
+      metadata.closeLog(server.log);
+    }
+    metadata.openLog(server, registrationToken);
+    ranges.forEach(range -> assignRange(range, range.decodeRecord().toBuilder(), server));
+  }
+
+  /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */
+  public void restartLog(Server server) {
+    replaceLog(server, loop.getRandom().nextLong());
+  }
+
+  /** Closes the logs of {@code servers} and spreads their ranges. Another log must be open. */
+  public void evictServers(List<Server> servers) {
+    List<List<Range>> rangesByServer = new ArrayList<>();
+    for (Server server : servers) {
+      rangesByServer.add(List.copyOf(server.getRanges()));
+      metadata.closeLog(requireNonNull(server.log));
+      metadata.putServer(server.info.toBuilder().setLive(false));
+    }
+    rangesByServer.forEach(this::spreadRanges);
+  }
+
+  private void spreadRanges(List<Range> ranges) {
+    List<RangeRecord> records = ranges.stream().map(Range::decodeRecord).toList();
+    IntSet allHolderIds = new IntOpenHashSet();
+    records.forEach(record -> allHolderIds.addAll(findRunHolders(record)));
+    List<Server> targets =
+        listCandidates().stream()
+            .sorted(preferHolders(allHolderIds))
+            .limit(Limits.MAX_RECOVERY_SERVER_COUNT)
+            .collect(Collectors.toCollection(ArrayList::new));
+    // An empty server would otherwise take every range, and recover them alone.
+    int maxShare = 2 * (ranges.size() / targets.size() + 1);
+    Int2IntOpenHashMap shares = new Int2IntOpenHashMap();
+    for (int index = 0; index < ranges.size(); index++) {
+      RangeRecord record = records.get(index);
+      Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
+      assignRange(ranges.get(index), record.toBuilder(), target);
+      if (shares.addTo(target.id, 1) + 1 == maxShare) {
+        targets.remove(target);
+      }
+    }
+  }
+
+  private static Comparator<Server> preferHolders(IntSet holderIds) {
+    return Comparator.comparingDouble(
+        server ->
+            holderIds.contains(server.id)
+                ? server.getPlannedRangeCount() * (1 - RUN_HOLDER_ALLOWANCE) - 0.5
+                : server.getPlannedRangeCount());
+  }
+
+  /** Returns the servers that hold the range's largest run. */
+  private static IntSet findRunHolders(RangeRecord record) {
+    return FileReferences.listFiles(record.getManifest()).stream()
+        .max(Comparator.comparingLong(FileInfo::getLength))
+        .map(file -> new IntOpenHashSet(file.getServerIdsList()))
+        .orElseGet(IntOpenHashSet::new);
+  }
+
+  /** Creates a table's ranges, with neighbors on different servers. A log must be open. */
+  public void createRanges(Table table, List<ByteString> splitKeys) {
+    List<Server> owners = listCandidates();
+    for (int index = 0; index <= splitKeys.size(); index++) {
+      metadata.createRange(
+          RangeRecord.newBuilder()
+              .setTableId(table.getInfo().getTableId())
+              .setStartKey(index == 0 ? ByteString.EMPTY : splitKeys.get(index - 1))
+              .setEndKey(index == splitKeys.size() ? ByteString.EMPTY : splitKeys.get(index)),
+          requireNonNull(owners.get(index % owners.size()).log));
+    }
+  }
+
+  public void deleteRange(Range range) {
+    setRequest(range, null);
+    metadata.deleteRange(range);
+  }
+
+  /** Assigns a range that its owner has given up, to the move's target if that is still usable. */
+  public void reassignReleasedRange(Range range, RangeRecord.Builder record) {
+    Server target;
+    if (range.request instanceof Range.Move move && canOwnRanges(move.target())) {
+      target = move.target();
+    } else {
+      List<Server> candidates = listCandidates();
+      boolean skipOwner = candidates.get(0) == range.getOwner().server && candidates.size() > 1;
+      target = candidates.get(skipOwner ? 1 : 0);
+    }
+    assignRange(range, record, target);
+    metrics.moves.increment();
+  }
+
+  /** Replaces a released range with two that share its runs and its owner. */
+  public void splitReleasedRange(Range range, RangeRecord record, ByteString splitKey) {
+    for (RangeRecord.Builder half :
+        List.of(record.toBuilder().setEndKey(splitKey), record.toBuilder().setStartKey(splitKey))) {
+      Range created = metadata.createRange(half, range.getOwner());
+      created.rowsPerSecond = range.rowsPerSecond / 2;
+      created.storedBytes = range.storedBytes / 2;
+    }
+    deleteRange(range);
+    metrics.splits.increment();
+  }
+
+  private void assignRange(Range range, RangeRecord.Builder record, Server target) {
+    setRequest(range, null);
+    metadata.assignRange(range, record, requireNonNull(target.log));
+  }
+
+  public void requestMove(Range range, Server target) {
+    setRequest(range, new Range.Move(target, loop.getMonotonicNanos()));
+  }
+
+  /** Replaces or cancels what the range's owner is asked to do. */
+  public void setRequest(Range range, Range.@Nullable Request request) {
+    if (Objects.equals(range.request, request)) {
+      return;
+    }
+    if (range.request instanceof Range.Move move) {
+      countMove(range, move, -1);
+      movingRanges.remove(range);
+    }
+    if (request instanceof Range.Move move) {
+      countMove(range, move, 1);
+      movingRanges.add(range);
+    }
+    range.request = request;
+    metadata.markChanged(range.getOwner());
+  }
+
+  private static void countMove(Range range, Range.Move move, int delta) {
+    range.getOwner().server.outgoingMoveCount += delta;
+    move.target().incomingMoveCount += delta;
+  }
+
+  /** Cancels the moves whose target is gone, or whose owner has been unable to flush for long. */
+  public void cancelStaleMoves() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Range range : List.copyOf(movingRanges)) {
+      if (range.request instanceof Range.Move move
+          && (move.target().log == null || nowNanos - move.startNanos() > MOVE_TIMEOUT_NANOS)) {
+        setRequest(range, null);
+      }
+    }
+  }
+}

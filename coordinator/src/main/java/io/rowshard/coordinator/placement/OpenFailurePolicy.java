@@ -1,0 +1,150 @@
+package io.rowshard.coordinator.placement;
+
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.CoordinatorMetrics;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a range that its owner keeps failing to open.
+ *
+ * <p>The coordinator cannot tell a local cause from one that affects every server, such as missing
+ * replicas. So each further owner has twice as long, and an owner is held responsible only once
+ * another has opened the range. Owners retry meanwhile, so the back-off delays no recovery from a
+ * common cause.
+ */
+public final class OpenFailurePolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenFailurePolicy.class);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  /** Bounds the moves when many servers fail at once, as they do while replicas are down. */
+  private static final int MAX_MOVES_PER_TIMEOUT = 256;
+
+  /** The failures of one range since it was last open. */
+  private static final class Failures {
+    final Set<Server> formerOwners = new LinkedHashSet<>();
+    int moveCount;
+
+    /** The epoch of the latest failure, and the time of its first one. */
+    int epoch;
+
+    long firstFailureNanos;
+  }
+
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final Metadata metadata;
+  private final Assigner assigner;
+  private final CoordinatorMetrics metrics;
+  private final Map<Range, Failures> failuresByRange = new LinkedHashMap<>();
+  private long periodEndNanos;
+  private int periodMoveCount;
+
+  public OpenFailurePolicy(
+      EventLoop loop,
+      CoordinatorConfig config,
+      Metadata metadata,
+      Assigner assigner,
+      CoordinatorMetrics metrics) {
+    this.loop = loop;
+    this.config = config;
+    this.metadata = metadata;
+    this.assigner = assigner;
+    this.metrics = metrics;
+  }
+
+  /** Only a new failure causes a move, so a slow attempt that will succeed is not interrupted. */
+  public void recordFailures(Log log, List<Long> rangeIds) {
+    for (long rangeId : rangeIds) {
+      Range range = metadata.getRange(rangeId);
+      if (range != null && range.getOwner() == log && !range.isOpen()) {
+        recordFailure(range);
+      }
+    }
+  }
+
+  private void recordFailure(Range range) {
+    long nowNanos = loop.getMonotonicNanos();
+    Failures failures = failuresByRange.computeIfAbsent(range, unused -> new Failures());
+    if (failures.epoch != range.getEpoch()) {
+      failures.epoch = range.getEpoch();
+      failures.firstFailureNanos = nowNanos;
+    }
+    long timeoutNanos =
+        config.openTimeoutNanos() << Math.min(failures.moveCount, MAX_TIMEOUT_DOUBLINGS);
+    if (config.evictionEnabled()
+        && !(range.request instanceof Range.Move)
+        && nowNanos - failures.firstFailureNanos >= timeoutNanos
+        && isMoveAllowed(nowNanos)) {
+      moveRange(range, failures);
+    }
+  }
+
+  private boolean isMoveAllowed(long nowNanos) {
+    if (nowNanos >= periodEndNanos) {
+      periodEndNanos = nowNanos + config.openTimeoutNanos();
+      periodMoveCount = 0;
+    }
+    // After a wide outage, the missing servers are the likely cause.
+    return periodMoveCount < MAX_MOVES_PER_TIMEOUT
+        && metadata.getServers().stream().noneMatch(server -> server.health.awaited);
+  }
+
+  private void moveRange(Range range, Failures failures) {
+    Server owner = range.getOwner().server;
+    List<Server> targets =
+        assigner.listCandidates().stream()
+            .filter(server -> server != owner && Assigner.canOwnRanges(server))
+            .toList();
+    if (targets.isEmpty()) {
+      return;
+    }
+    if (failures.formerOwners.containsAll(targets)) {
+      failures.formerOwners.clear();
+    }
+    Server target =
+        targets.stream()
+            .filter(server -> !failures.formerOwners.contains(server))
+            .findFirst()
+            .orElseThrow();
+    LOG.warn("Server {} cannot open range {}; moving it to {}", owner, range.id, target);
+    failures.formerOwners.add(owner);
+    failures.moveCount++;
+    periodMoveCount++;
+    metrics.failedOpenMoves.increment();
+    assigner.requestMove(range, target);
+  }
+
+  /** Removes the ranges that are open or deleted. */
+  public void removeResolvedFailures() {
+    failuresByRange.forEach(
+        (range, failures) -> {
+          if (range.isOpen() && failures.moveCount > 0) {
+            Balancer.pinRange(range, loop.getMonotonicNanos(), config);
+            failures.formerOwners.remove(range.getOwner().server);
+            failures.formerOwners.forEach(this::quarantineServer);
+          }
+        });
+    failuresByRange
+        .keySet()
+        .removeIf(range -> range.isOpen() || metadata.getRange(range.id) == null);
+  }
+
+  /** Without this, the balancer would refill the server at once, since it has the fewest ranges. */
+  private void quarantineServer(Server server) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (server.isResponsive() && !server.health.isQuarantined(nowNanos)) {
+      server.health.recordIncident(nowNanos, config.quarantineNanos());
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The choice of each range's owner. */
+@NullMarked
+package io.rowshard.coordinator.placement;
+
+import org.jspecify.annotations.NullMarked;

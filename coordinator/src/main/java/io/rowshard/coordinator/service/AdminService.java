@@ -1,0 +1,298 @@
+package io.rowshard.coordinator.service;
+
+import io.rowshard.coordinator.Coordinator;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.coordinator.placement.Balancer;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves administrative commands, and holds each response until the command has taken effect. */
+public final class AdminService {
+  private static final int MAX_PENDING_COMMAND_COUNT = 4096;
+
+  /** A command that waits for servers. */
+  private interface Operation {
+    /** Advances the command, and returns what it still waits for, or null if it is complete. */
+    @Nullable String advanceCommand() throws RpcException;
+
+    /** Runs if the command stops waiting before it is complete. */
+    default void cancel() {}
+  }
+
+  private static final Operation COMPLETE = () -> null;
+
+  private record PendingCommand(
+      Operation operation, Responder<AdminResponse> responder, long deadlineNanos) {}
+
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final Assigner assigner;
+  private final MetadataStore.Term term;
+  private final TableCommands tables;
+  private final List<PendingCommand> pendingCommands = new ArrayList<>();
+
+  public AdminService(
+      EventLoop loop,
+      ReferenceClock clock,
+      CoordinatorConfig config,
+      Metadata metadata,
+      GroupCommitter committer,
+      Assigner assigner,
+      MetadataStore.Term term) {
+    this.loop = loop;
+    this.term = term;
+    this.config = config;
+    this.metadata = metadata;
+    this.committer = committer;
+    this.assigner = assigner;
+    this.tables = new TableCommands(clock, metadata, assigner);
+  }
+
+  public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
+    if (request.hasGetStatus()) {
+      respond(
+          responder,
+          AdminResponse.newBuilder()
+              .setStatus(
+                  ClusterReport.buildStatus(
+                      config, metadata, assigner.getMoveCount(), term.listMissingMembers())));
+      return;
+    }
+    if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
+      responder.fail(Code.UNAVAILABLE, MAX_PENDING_COMMAND_COUNT + " commands are already waiting");
+      return;
+    }
+    // A deposed coordinator must not confirm a command that changes nothing in its stale state.
+    metadata.forceWrite();
+    try {
+      PendingCommand command =
+          new PendingCommand(
+              startOperation(request),
+              responder,
+              loop.getMonotonicNanos() + config.adminWaitNanos());
+      if (!advanceCommand(command)) {
+        pendingCommands.add(command);
+      }
+    } catch (RpcException e) {
+      committer.failAfterCommit(responder, e);
+    }
+  }
+
+  /** Answers the commands that are complete or have waited long enough. */
+  public void advanceCommands() {
+    pendingCommands.removeIf(this::advanceCommand);
+  }
+
+  private boolean advanceCommand(PendingCommand command) {
+    try {
+      String waitReason = command.operation().advanceCommand();
+      if (waitReason == null) {
+        respond(command.responder(), AdminResponse.newBuilder());
+      } else if (loop.getMonotonicNanos() >= command.deadlineNanos()) {
+        command.operation().cancel();
+        command.responder().fail(Code.UNAVAILABLE, waitReason);
+      } else {
+        return false;
+      }
+    } catch (RpcException e) {
+      committer.failAfterCommit(command.responder(), e);
+    }
+    return true;
+  }
+
+  private void respond(Responder<AdminResponse> responder, AdminResponse.Builder builder) {
+    AdminResponse response = builder.setMapVersion(metadata.getMap().getVersion()).build();
+    committer.respondAfterCommit(responder, version -> response);
+  }
+
+  private Operation startOperation(AdminRequest request) throws RpcException {
+    switch (request.getCommandCase()) {
+      case CREATE_TABLE -> {
+        return awaitOpenRanges(tables.createTable(request.getCreateTable()));
+      }
+      case SPLIT_RANGE -> {
+        return startSplit(request.getSplitRange());
+      }
+      case MOVE_RANGE -> {
+        return startMove(request.getMoveRange());
+      }
+      case SET_SERVER_STATE -> {
+        return setServerState(request.getSetServerState());
+      }
+      case ALTER_TABLE -> tables.alterTable(request.getAlterTable());
+      case SET_GRANT -> {
+        tables.setGrant(request.getSetGrant());
+        return awaitMapPropagation(metadata.getMap().getVersion());
+      }
+      case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
+      default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
+    }
+    return COMPLETE;
+  }
+
+  private static Operation awaitOpenRanges(Table table) {
+    return () ->
+        table.openingRangeCount == 0
+            ? null
+            : "%d of the %d ranges of table '%s' are not open yet"
+                .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
+  }
+
+  /** Servers check grants against their own map, so a change holds only once they have it. */
+  private Operation awaitMapPropagation(long version) {
+    return () ->
+        metadata.getServers().stream()
+            .filter(Server::isResponsive)
+            .filter(server -> server.log != null && server.log.appliedMapVersion < version)
+            .findFirst()
+            .map(server -> "server " + server + " has not received map version " + version + " yet")
+            .orElse(null);
+  }
+
+  private Operation startSplit(AdminRequest.SplitRange command) throws RpcException {
+    long rangeId = command.getRangeId();
+    if (metadata.isRangeIdIssued(rangeId) && metadata.getRange(rangeId) == null) {
+      return COMPLETE;
+    }
+    Range range = getRange(rangeId);
+    Range.Split split = new Range.Split(command.getSplitKey());
+    if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "the split key must lie inside range %d, above its start key, and have at most %d bytes"
+              .formatted(rangeId, Limits.MAX_ROW_KEY_BYTES));
+    }
+    return new Operation() {
+      @Override
+      public @Nullable String advanceCommand() {
+        if (metadata.getRange(rangeId) == null) {
+          return null;
+        }
+        if (range.request == null) {
+          assigner.setRequest(range, split);
+        }
+        return "range " + rangeId + " has not split yet; without a split key it needs two rows";
+      }
+
+      @Override
+      public void cancel() {
+        if (split.equals(range.request)) {
+          assigner.setRequest(range, null);
+        }
+      }
+    };
+  }
+
+  private Operation startMove(AdminRequest.MoveRange command) throws RpcException {
+    Server target = getServer(command.getServerAddress());
+    return () -> {
+      Range range = getRange(command.getRangeId());
+      if (target.isLeaving()) {
+        throw new RpcException(
+            Code.INVALID_ARGUMENT, "server " + target + " is " + target.info.getState());
+      }
+      if (range.getOwner().server == target && range.request == null) {
+        return range.isOpen() ? null : "range " + range.id + " is not open on " + target + " yet";
+      }
+      if (!target.isResponsive()) {
+        return "server " + target + " does not respond";
+      }
+      // Waiting for the open keeps two conflicting commands from passing the range back and forth.
+      if (range.request == null && range.isOpen()) {
+        assigner.requestMove(range, target);
+        Balancer.pinRange(range, loop.getMonotonicNanos(), config);
+      }
+      return "range " + range.id + " has not been released by " + range.getOwner().server + " yet";
+    };
+  }
+
+  private Operation setServerState(AdminRequest.SetServerState command) throws RpcException {
+    Server server = getServer(command.getServerAddress());
+    ServerInfo.State requestedState = command.getState();
+    if (requestedState == ServerInfo.State.UNRECOGNIZED) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, "state=" + command.getStateValue() + " is unknown");
+    }
+    // Only the coordinator declares a decommission complete.
+    boolean decommission = isDecommission(requestedState);
+    ServerInfo.State state = decommission ? ServerInfo.State.DECOMMISSIONING : requestedState;
+    if (server.info.getState() != state
+        && !(decommission && isDecommission(server.info.getState()))) {
+      if (state != ServerInfo.State.ACTIVE) {
+        verifyRemainingMachines(server);
+      }
+      metadata.putServer(server.info.toBuilder().setState(state));
+    }
+    return () -> {
+      if (state != ServerInfo.State.ACTIVE && !server.getRanges().isEmpty()) {
+        return "server " + server + " still owns " + server.getRanges().size() + " ranges";
+      }
+      if (decommission && server.info.getState() != ServerInfo.State.DECOMMISSIONED) {
+        return "server "
+            + server
+            + " still holds "
+            + metadata.getFiles().getFileCount(server.id)
+            + " referenced files";
+      }
+      return null;
+    };
+  }
+
+  /** A leaving server receives no new file, and every file needs three machines. */
+  private void verifyRemainingMachines(Server leavingServer) throws RpcException {
+    long machineCount =
+        Server.countMachines(
+            metadata.getServers().stream()
+                .filter(
+                    server -> server != leavingServer && server.log != null && !server.isLeaving())
+                .toList());
+    if (machineCount < Server.MIN_MACHINE_COUNT) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "without server %s only %d machines would be in service, but writes need %d"
+              .formatted(leavingServer, machineCount, Server.MIN_MACHINE_COUNT));
+    }
+  }
+
+  private static boolean isDecommission(ServerInfo.State state) {
+    return state == ServerInfo.State.DECOMMISSIONING || state == ServerInfo.State.DECOMMISSIONED;
+  }
+
+  private Range getRange(long rangeId) throws RpcException {
+    Range range = metadata.getRange(rangeId);
+    if (range == null) {
+      throw new RpcException(Code.NOT_FOUND, "no range has range_id=" + rangeId);
+    }
+    return range;
+  }
+
+  private Server getServer(String clientAddress) throws RpcException {
+    Server server = metadata.getServer(clientAddress);
+    if (server == null) {
+      throw new RpcException(Code.NOT_FOUND, "no server has the address '" + clientAddress + "'");
+    }
+    return server;
+  }
+
+  public void close() {
+    pendingCommands.forEach(command -> Coordinator.failAsStandby(command.responder()));
+  }
+}

@@ -1,0 +1,64 @@
+package io.rowshard.coordinator.service;
+
+import com.google.common.hash.Hashing;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.protocol.proto.Assignment;
+import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.RangeRecord;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/** Describes the ranges assigned to a log. */
+final class AssignmentLists {
+  /** Ranges whose records exceed this total are listed once earlier ones have opened. */
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private AssignmentLists() {}
+
+  /** Returns a non-zero hash of the list's content that does not depend on its order. */
+  static long computeTag(Log log) {
+    long tag = log.id;
+    for (Range range : log.ranges) {
+      long hash =
+          HashCommon.murmurHash3(
+              HashCommon.murmurHash3(range.id) + 2L * range.getEpoch() + (range.isOpen() ? 1 : 0));
+      if (range.request instanceof Range.Split split) {
+        hash ^= Hashing.farmHashFingerprint64().hashBytes(split.key().toByteArray()).asLong();
+      } else if (range.request instanceof Range.Move) {
+        hash++;
+      }
+      tag += HashCommon.murmurHash3(hash);
+    }
+    return tag == 0 ? 1 : tag;
+  }
+
+  static AssignmentList buildList(Metadata metadata, Log log, long tag) {
+    AssignmentList.Builder list = AssignmentList.newBuilder().setTag(tag);
+    IntSet listedLogIds = new IntOpenHashSet();
+    long recordBytes = 0;
+    for (Range range : log.ranges) {
+      Assignment.Builder assignment =
+          Assignment.newBuilder().setRangeId(range.id).setEpoch(range.getEpoch());
+      if (!range.isOpen()) {
+        recordBytes += range.getRecordBytes();
+        if (recordBytes > MAX_RECORD_BYTES) {
+          continue;
+        }
+        RangeRecord record = range.decodeRecord();
+        assignment.setRecord(record);
+        Log dataLog = metadata.getLog(record.getDataLogId());
+        if (dataLog != null && listedLogIds.add(dataLog.id)) {
+          list.addClosedLogs(dataLog.record);
+        }
+      }
+      if (range.request instanceof Range.Split split) {
+        assignment.setSplit(true).setSplitKey(split.key());
+      }
+      list.addAssignments(assignment.setRelease(range.request instanceof Range.Move));
+    }
+    return list.build();
+  }
+}

@@ -1,0 +1,92 @@
+package io.rowshard.coordinator.service;
+
+import com.google.common.collect.Comparators;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.health.ServerHealth;
+import io.rowshard.coordinator.health.SlowServerDetector;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.RangeStatus;
+import io.rowshard.protocol.proto.ServerStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Summarizes the cluster for operators, in time proportional to the number of servers. */
+public final class ClusterReport {
+  private static final int BUSIEST_RANGE_COUNT = 20;
+
+  private ClusterReport() {}
+
+  static List<Range> selectBusiestRanges(Stream<Range> ranges) {
+    return ranges.collect(
+        Comparators.greatest(
+            BUSIEST_RANGE_COUNT,
+            Comparator.<Range>comparingDouble(range -> range.rowsPerSecond)
+                .thenComparingLong(range -> -range.id)));
+  }
+
+  /** Returns the number of the server's ranges that take no write now. */
+  public static int countUnavailableRanges(Server server) {
+    return isUnreachable(server) ? server.getRanges().size() : server.getOpeningRangeCount();
+  }
+
+  private static boolean isUnreachable(Server server) {
+    return server.log != null
+        && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
+  }
+
+  static ClusterStatus buildStatus(
+      CoordinatorConfig config, Metadata metadata, int moveCount, List<Integer> missingMembers) {
+    Collection<Server> servers = metadata.getServers();
+    ClusterStatus.Builder status =
+        ClusterStatus.newBuilder()
+            .setClusterId(metadata.getClusterId())
+            .setActiveCoordinatorAddress(config.getAddress().toString())
+            .setRangeCount(metadata.getRangeCount())
+            .setUnavailableRangeCount(
+                servers.stream().mapToInt(ClusterReport::countUnavailableRanges).sum())
+            .setMovingRangeCount(moveCount);
+    config.coordinators().forEach(address -> status.addCoordinatorAddresses(address.toString()));
+    missingMembers.forEach(
+        index ->
+            status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
+    servers.forEach(server -> status.addServers(buildServerStatus(config, server)));
+    metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
+    Stream<Range> candidates =
+        servers.stream()
+            .flatMap(server -> server.busiestRanges.stream().filter(server.getRanges()::contains));
+    for (Range range : selectBusiestRanges(candidates)) {
+      status.addBusiestRanges(
+          RangeStatus.newBuilder()
+              .setRoute(Metadata.toRoute(range.decodeRecord(), range.getOwner()))
+              .setRowsPerSecond((float) range.rowsPerSecond)
+              .setStoredBytes(range.storedBytes));
+    }
+    return status.build();
+  }
+
+  private static ServerStatus buildServerStatus(CoordinatorConfig config, Server server) {
+    HeartbeatRequest heartbeat =
+        server.log == null || isUnreachable(server)
+            ? HeartbeatRequest.getDefaultInstance()
+            : server.health.heartbeat;
+    return ServerStatus.newBuilder()
+        .setServer(server.info)
+        .setRangeCount(server.getRanges().size())
+        .setOpeningRangeCount(server.getOpeningRangeCount())
+        .setUnreachable(isUnreachable(server))
+        .setSlow(SlowServerDetector.isSlow(server.health, config))
+        .setRowsPerSecond(heartbeat.getRowsPerSecond())
+        .setMaxWriteLatencyMillis(heartbeat.getMaxWriteLatencyMillis())
+        .setDiskTotalBytes(heartbeat.getDiskTotalBytes())
+        .setDiskFreeBytes(heartbeat.getDiskFreeBytes())
+        .setRepairBacklogRunCount(heartbeat.getRepairBacklogRunCount())
+        .setCompactionBacklogBytes(heartbeat.getCompactionBacklogBytes())
+        .build();
+  }
+}

@@ -1,0 +1,182 @@
+package io.rowshard.coordinator.service;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.MessageLite;
+import io.rowshard.coordinator.CoordinatorMetrics;
+import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.FileIdList;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies servers' commits to their logs and ranges. */
+public final class CommitService {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitService.class);
+
+  /** Reserves space in a stored record for a range's bounds. */
+  private static final int MAX_MANIFEST_BYTES =
+      MetadataStore.MAX_VALUE_BYTES - 3 * Limits.MAX_ROW_KEY_BYTES;
+
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final Assigner assigner;
+  private final CoordinatorMetrics metrics;
+
+  public CommitService(
+      Metadata metadata, GroupCommitter committer, Assigner assigner, CoordinatorMetrics metrics) {
+    this.metadata = metadata;
+    this.committer = committer;
+    this.assigner = assigner;
+    this.metrics = metrics;
+  }
+
+  public void handleCommit(CommitRequest request, Responder<CommitResponse> responder) {
+    Log log = metadata.getOpenLog(request.getLogId());
+    if (log != null && request.getSequence() > log.record.getCommitSequence()) {
+      try {
+        validateCommit(log, request);
+        applyCommit(log, request);
+      } catch (RpcException e) {
+        // The committed manifests and the log still hold all data, so a recovery loses nothing.
+        LOG.error(
+            "Closing log {} of server {} after an invalid commit: {}",
+            log.id,
+            log.server,
+            e.getMessage());
+        metrics.invalidCommits.increment();
+        assigner.restartLog(log.server);
+      }
+    }
+    CommitResponse.Builder response =
+        CommitResponse.newBuilder().setLogClosed(log == null || log.isClosed());
+    for (RangeUpdate update : request.getRangesList()) {
+      Range range = findAssignedRange(request, update);
+      if (update.getKind() == RangeUpdate.Kind.SERVE && (range == null || !range.isOpen())) {
+        response.addStaleRangeIds(update.getRangeId());
+      }
+    }
+    committer.respondAfterCommit(
+        responder, version -> response.setMetadataVersion(version).build());
+  }
+
+  private @Nullable Range findAssignedRange(CommitRequest request, RangeUpdate update) {
+    Range range = metadata.getRange(update.getRangeId());
+    return range != null
+            && range.getOwner().id == request.getLogId()
+            && range.getEpoch() == update.getEpoch()
+        ? range
+        : null;
+  }
+
+  private void validateCommit(Log log, CommitRequest request) throws RpcException {
+    validateManifest(request.getLog(), FileReferences.listFiles(request.getLog()));
+    LongSet servedRangeIds = new LongOpenHashSet();
+    for (RangeUpdate update : request.getRangesList()) {
+      Range range = findAssignedRange(request, update);
+      if (range == null) {
+        continue;
+      }
+      validateManifest(update.getManifest(), FileReferences.listFiles(update.getManifest()));
+      if (update.getKind() == RangeUpdate.Kind.SERVE) {
+        servedRangeIds.add(range.id);
+      } else if (update.getKind() != RangeUpdate.Kind.RELEASE) {
+        throw createViolation("range %d has an update of kind %d", range.id, update.getKindValue());
+      } else if (!update.hasManifest() && (range.isOpen() || servedRangeIds.contains(range.id))) {
+        throw createViolation(
+            "range %d is open in log %d, but its release has no manifest", range.id, log.id);
+      } else if (!update.getSplitKey().isEmpty()
+          && !(update.hasManifest()
+              && Range.isStrictlyInside(range.decodeRecord(), update.getSplitKey()))) {
+        throw createViolation(
+            "a split of range %d needs a manifest and a key inside the range", range.id);
+      }
+    }
+  }
+
+  private void validateManifest(MessageLite manifest, List<FileInfo> files) throws RpcException {
+    if (manifest.getSerializedSize() > MAX_MANIFEST_BYTES) {
+      throw createViolation(
+          "a manifest has %d bytes, above the limit of %d",
+          manifest.getSerializedSize(), MAX_MANIFEST_BYTES);
+    }
+    for (FileInfo file : files) {
+      if (metadata.isGarbage(file.getFileId())) {
+        throw createViolation(
+            "file %d of log %d is garbage, and may have been deleted",
+            file.getFileId(), FileIds.getLogId(file.getFileId()));
+      }
+    }
+  }
+
+  @FormatMethod
+  private static RpcException createViolation(String format, Object... arguments) {
+    return new RpcException(Code.INVALID_ARGUMENT, String.format(format, arguments));
+  }
+
+  private void applyCommit(Log log, CommitRequest request) {
+    LogRecord.Builder record =
+        log.record.toBuilder()
+            .setCommitSequence(request.getSequence())
+            .setFileIdFloor(Math.max(log.record.getFileIdFloor(), request.getFileIdFloor()));
+    if (request.hasLog()) {
+      record.setManifest(request.getLog());
+    }
+    metadata.putLog(record.build());
+    for (RangeUpdate update : request.getRangesList()) {
+      Range range = findAssignedRange(request, update);
+      if (range != null) {
+        applyUpdate(range, update);
+      }
+    }
+  }
+
+  private void applyUpdate(Range range, RangeUpdate update) {
+    RangeRecord.Builder record = range.decodeRecord().toBuilder();
+    if (update.getKind() == RangeUpdate.Kind.SERVE) {
+      if (!range.isOpen()) {
+        committer.expediteBatch(); // Writes to the range wait for this commit.
+      }
+      record
+          .setManifest(update.getManifest())
+          .setDataLogId(record.getOwnerLogId())
+          .setDataEpoch(record.getEpoch());
+      metadata.updateRange(range, record.build());
+      return;
+    }
+    if (update.hasManifest()) {
+      record.setManifest(update.getManifest()).clearDataLogId().clearDataEpoch();
+    }
+    if (update.getSplitKey().isEmpty()) {
+      assigner.reassignReleasedRange(range, record);
+    } else {
+      assigner.splitReleasedRange(range, record.build(), update.getSplitKey());
+    }
+  }
+
+  /** A file that is garbage stays garbage, so even a deposed coordinator's answer is right. */
+  public void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
+    FileIdList.Builder garbage = FileIdList.newBuilder();
+    request.getFileIdsList().stream().filter(metadata::isGarbage).forEach(garbage::addFileIds);
+    committer.respondAfterCommit(responder, version -> garbage.setMetadataVersion(version).build());
+  }
+}

@@ -1,0 +1,78 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.proto.MapUpdate;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/** Encodes each page of the cluster map once for all the servers that ask for it. */
+final class MapPages {
+  private static final int LARGE_PAGE_BYTES = 64 << 10;
+  private static final long MAX_CACHE_BYTES = 32 << 20;
+  private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
+
+  /** Concatenated protobuf encodings merge, so this suffix marks any page as complete. */
+  private static final ByteString COMPLETE_SUFFIX =
+      MapUpdate.newBuilder().setComplete(true).build().toByteString();
+
+  /** An encoded {@link MapUpdate}. */
+  record Page(ByteString encoding, boolean complete) {
+    boolean isLarge() {
+      return encoding.size() >= LARGE_PAGE_BYTES;
+    }
+  }
+
+  private record CachedPage(ByteString encoding, long version) {}
+
+  private final ClusterMap map;
+  private final Long2ObjectMap<CachedPage> pagesByStartVersion = new Long2ObjectOpenHashMap<>();
+  private long cacheBytes;
+  private long expiryNanos;
+
+  MapPages(ClusterMap map) {
+    this.map = map;
+  }
+
+  /** Returns a page that holds no entry, and tells the server to ask again. */
+  static Page createEmptyPage(long sinceVersion) {
+    return new Page(MapUpdate.newBuilder().setVersion(sinceVersion).build().toByteString(), false);
+  }
+
+  /**
+   * Returns the entries above {@code sinceVersion}. A large page outlives later changes of the map,
+   * and is then served as an incomplete one: its successor replaces the entries that changed.
+   */
+  Page getPage(long sinceVersion) {
+    CachedPage cached = pagesByStartVersion.get(sinceVersion);
+    if (cached == null
+        || (cached.version() != map.getVersion() && cached.encoding().size() < LARGE_PAGE_BYTES)) {
+      MapUpdate update = map.getUpdate(sinceVersion, table -> true);
+      cached =
+          new CachedPage(
+              update.toBuilder().clearComplete().build().toByteString(), update.getVersion());
+      if (cacheBytes > MAX_CACHE_BYTES) {
+        clearCache();
+      }
+      pagesByStartVersion.put(sinceVersion, cached);
+      cacheBytes += cached.encoding().size();
+    }
+    boolean complete = cached.version() == map.getVersion();
+    return new Page(
+        complete ? cached.encoding().concat(COMPLETE_SUFFIX) : cached.encoding(), complete);
+  }
+
+  void expirePages(long nowNanos) {
+    if (nowNanos >= expiryNanos) {
+      expiryNanos = nowNanos + LIFETIME_NANOS;
+      clearCache();
+    }
+  }
+
+  private void clearCache() {
+    pagesByStartVersion.clear();
+    cacheBytes = 0;
+  }
+}

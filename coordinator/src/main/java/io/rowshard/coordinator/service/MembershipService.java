@@ -1,0 +1,148 @@
+package io.rowshard.coordinator.service;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.rowshard.coordinator.health.FailureDetector;
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.RegisterResponse;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves servers' registrations and heartbeats. */
+public final class MembershipService {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
+  private static final int MAX_SERVER_INFO_BYTES = 4 << 10;
+
+  /** The weight of a new load report against the previous estimate. */
+  private static final double LOAD_SMOOTHING = 0.5;
+
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final Assigner assigner;
+  private final FailureDetector detector;
+  private final OpenFailurePolicy openFailurePolicy;
+
+  public MembershipService(
+      Metadata metadata,
+      GroupCommitter committer,
+      Assigner assigner,
+      FailureDetector detector,
+      OpenFailurePolicy openFailurePolicy) {
+    this.metadata = metadata;
+    this.committer = committer;
+    this.assigner = assigner;
+    this.detector = detector;
+    this.openFailurePolicy = openFailurePolicy;
+  }
+
+  /** Returns whether the request is valid, and otherwise fails it. */
+  public boolean validateRegistration(
+      RegisterRequest request, Responder<RegisterResponse> responder) {
+    ServerInfo info = request.getServer();
+    try {
+      checkArgument(
+          info.getSerializedSize() <= MAX_SERVER_INFO_BYTES,
+          "the server's addresses and labels have %s bytes, above the limit of %s",
+          info.getSerializedSize(),
+          MAX_SERVER_INFO_BYTES);
+      Address.parse(info.getClientAddress());
+      Address.parse(info.getPeerAddress());
+      checkArgument(
+          request.getClusterId().isEmpty()
+              || request.getClusterId().equals(metadata.getClusterId()),
+          "the directory of server %s belongs to cluster_id=%s, but these coordinators have cluster_id=%s",
+          info.getClientAddress(),
+          request.getClusterId(),
+          metadata.getClusterId());
+      return true;
+    } catch (IllegalArgumentException e) {
+      responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      return false;
+    }
+  }
+
+  public void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
+    Server server = metadata.getServer(request.getServer().getClientAddress());
+    if (server == null || server.registration.getToken() != request.getToken()) {
+      server = registerServer(server, request);
+    }
+    detector.watchConnection(server, responder);
+    RegisterResponse.Builder response =
+        RegisterResponse.newBuilder()
+            .setClusterId(metadata.getClusterId())
+            .setServerId(server.id)
+            .setLogId(server.registration.getLogId());
+    committer.respondAfterCommit(
+        responder, version -> response.setMetadataVersion(version).build());
+  }
+
+  private Server registerServer(@Nullable Server previous, RegisterRequest request) {
+    Server server =
+        metadata.putServer(
+            request.getServer().toBuilder()
+                .setServerId(previous == null ? metadata.allocateServerId() : previous.id)
+                .setState(previous == null ? ServerInfo.State.ACTIVE : previous.info.getState())
+                .setLive(true));
+    detector.recordRegistration(server);
+    assigner.replaceLog(server, request.getToken());
+    LOG.info(
+        "Server {} registered with server_id={} log_id={} range_count={}",
+        server,
+        server.id,
+        server.registration.getLogId(),
+        server.getRanges().size());
+    return server;
+  }
+
+  public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    Log log = metadata.getOpenLog(request.getLogId());
+    if (log != null) {
+      Server server = log.server;
+      detector.recordHeartbeat(server, request);
+      detector.watchConnection(server, responder);
+      openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
+      if (request.getRangeLoadsCount() > 0) {
+        recordLoads(log, request.getRangeLoadsList());
+      }
+      if (request.getDiskFull() != server.info.getDiskFull()) {
+        metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
+      }
+      // Only committed transactions add to this list, so the response need not wait.
+      response.addAllGarbageFileIds(server.garbageFileIds);
+      server.garbageFileIds.clear();
+    }
+    responder.respond(
+        response
+            .setMetadataVersion(
+                response.getGarbageFileIdsCount() == 0 ? 0 : committer.getCommittedVersion())
+            .build());
+  }
+
+  private void recordLoads(Log log, List<RangeLoad> loads) {
+    for (RangeLoad load : loads) {
+      Range range = metadata.getRange(load.getRangeId());
+      if (range != null && range.getOwner() == log && Float.isFinite(load.getRowsPerSecond())) {
+        range.rowsPerSecond += LOAD_SMOOTHING * (load.getRowsPerSecond() - range.rowsPerSecond);
+        range.storedBytes = load.getStoredBytes();
+      }
+    }
+    log.server.busiestRanges = ClusterReport.selectBusiestRanges(log.ranges.stream());
+  }
+}

@@ -1,0 +1,187 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.UnknownFieldSet;
+import io.rowshard.coordinator.Coordinator;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Serves the long polls for the cluster map and for each log's assignments. */
+public final class WatchService {
+  private static final int MAX_WAIT_MILLIS = 60_000;
+
+  private record Watch(
+      WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
+
+  private final EventLoop loop;
+  private final ReferenceClock clock;
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final MapPages pages;
+  private final MapDistributor distributor;
+  private final Map<Log, Watch> watches = new LinkedHashMap<>();
+
+  /**
+   * Logs whose watch waits for a transfer of the map to end. Those with part of an update go first,
+   * since they become sources when they have the rest.
+   */
+  private final ObjectLinkedOpenHashSet<Log> queuedLogs = new ObjectLinkedOpenHashSet<>();
+
+  private long notifiedMapVersion;
+
+  public WatchService(
+      EventLoop loop,
+      ReferenceClock clock,
+      CoordinatorConfig config,
+      Metadata metadata,
+      GroupCommitter committer) {
+    this.loop = loop;
+    this.clock = clock;
+    this.metadata = metadata;
+    this.committer = committer;
+    this.pages = new MapPages(metadata.getMap());
+    this.distributor = new MapDistributor(loop, config, metadata);
+    this.notifiedMapVersion = metadata.getMap().getVersion();
+  }
+
+  public void handleWatch(WatchRequest request, Responder<WatchResponse> responder) {
+    long waitNanos = MILLISECONDS.toNanos(Math.min(request.getWaitMillis(), MAX_WAIT_MILLIS));
+    Watch watch = new Watch(request, responder, loop.getMonotonicNanos() + waitNanos);
+    Log log = metadata.getOpenLog(request.getLogId());
+    if (log == null) {
+      respondClosed(watch);
+      return;
+    }
+    if (!request.getPendingMap()) {
+      log.appliedMapVersion = request.getMapVersion();
+    }
+    log.isMapSource = request.getAcceptsReferral();
+    Watch replaced = watches.put(log, watch);
+    if (replaced != null) {
+      replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
+    }
+    distributor.endTransfer(log);
+    if (request.getPendingMap()) {
+      queuedLogs.addAndMoveToFirst(log);
+    }
+    resumeQueuedWatches();
+    evaluateWatch(log);
+  }
+
+  /** Answers the watches that the changes since the previous call concern. */
+  public void publishChanges() {
+    Set<Log> changedLogs = metadata.takeChangedLogs();
+    // New owners first, since a failover waits for them.
+    changedLogs.forEach(this::evaluateWatch);
+    if (notifiedMapVersion != metadata.getMap().getVersion()) {
+      notifiedMapVersion = metadata.getMap().getVersion();
+      List.copyOf(watches.keySet()).forEach(this::evaluateWatch);
+    }
+  }
+
+  public void expireWatches() {
+    long nowNanos = loop.getMonotonicNanos();
+    pages.expirePages(nowNanos);
+    distributor.expireTransfers();
+    resumeQueuedWatches();
+    watches.entrySet().stream()
+        .filter(entry -> entry.getValue().deadlineNanos() <= nowNanos)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::evaluateWatch);
+  }
+
+  private void resumeQueuedWatches() {
+    while (!queuedLogs.isEmpty()) {
+      Log log = queuedLogs.first();
+      evaluateWatch(log);
+      if (queuedLogs.contains(log)) {
+        return;
+      }
+    }
+  }
+
+  private void evaluateWatch(Log log) {
+    Watch watch = watches.get(log);
+    if (watch != null && !log.isClosed() && !tryRespond(log, watch)) {
+      queuedLogs.add(log);
+      return;
+    }
+    queuedLogs.remove(log);
+    if (watch != null && log.isClosed()) {
+      watches.remove(log);
+      respondClosed(watch);
+    }
+  }
+
+  /**
+   * Answers a watch if there is a reason to. Returns false if that needs a free source of the map.
+   */
+  private boolean tryRespond(Log log, Watch watch) {
+    WatchRequest request = watch.request();
+    boolean expired = loop.getMonotonicNanos() >= watch.deadlineNanos();
+    MapPages.Page page = pages.getPage(request.getMapVersion());
+    WatchResponse.Builder response = WatchResponse.newBuilder();
+    boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
+    if (!isMapCurrent) {
+      MapDistributor.Transfer transfer = distributor.startTransfer(log, request, page);
+      if (transfer == null && !expired) {
+        return false;
+      }
+      if (transfer == null || transfer.peer() != null) {
+        page = MapPages.createEmptyPage(request.getMapVersion());
+      }
+      if (transfer != null && transfer.peer() != null) {
+        response.setMapSource(transfer.peer().server.info.getPeerAddress());
+      }
+    }
+    if (page.complete()) {
+      long tag = AssignmentLists.computeTag(log);
+      if (tag != request.getAssignmentTag()) {
+        response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
+      } else if (isMapCurrent && !expired && !request.getPendingMap()) {
+        return true;
+      }
+    }
+    watches.remove(log);
+    sendResponse(watch, response, page);
+    return true;
+  }
+
+  private void respondClosed(Watch watch) {
+    sendResponse(
+        watch,
+        WatchResponse.newBuilder().setLogClosed(true),
+        MapPages.createEmptyPage(watch.request().getMapVersion()));
+  }
+
+  private void sendResponse(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
+    response.setReferenceClockMillis(clock.readMillis());
+    // An unknown field is written verbatim, so the page is copied and not encoded again.
+    response.setUnknownFields(
+        UnknownFieldSet.newBuilder()
+            .addField(
+                WatchResponse.MAP_FIELD_NUMBER,
+                UnknownFieldSet.Field.newBuilder().addLengthDelimited(page.encoding()).build())
+            .build());
+    committer.respondAfterCommit(
+        watch.responder(), version -> response.setMetadataVersion(version).build());
+  }
+
+  public void close() {
+    watches.values().forEach(watch -> Coordinator.failAsStandby(watch.responder()));
+  }
+}
