@@ -1,6 +1,6 @@
 package io.rowshard.client;
 
-import io.rowshard.client.internal.AsyncAdmin;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.ClusterStatus;
 import java.util.List;
 import java.util.Set;

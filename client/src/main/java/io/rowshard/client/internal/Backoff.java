@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.random.RandomGenerator;
 
 /** Retry delays with full jitter, so that clients that fail together do not retry together. */
-final class Backoff {
+public final class Backoff {
   private static final long FIRST_CEILING_NANOS = MILLISECONDS.toNanos(10);
   private static final long PROMPT_CEILING_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_CEILING_NANOS = SECONDS.toNanos(1);
@@ -17,7 +17,7 @@ final class Backoff {
   private Backoff() {}
 
   /** Returns an exponential delay, for a peer that did not answer. */
-  static long computeAfterFailure(RandomGenerator random, int failureCount) {
+  public static long computeAfterFailure(RandomGenerator random, int failureCount) {
     return random.nextLong(Math.min(computeCeiling(failureCount), MAX_CEILING_NANOS));
   }
 
@@ -25,7 +25,8 @@ final class Backoff {
    * Returns a delay for a peer that refused, and so may be about to open the range. The delay is
    * short at first and grows in proportion to {@code stallNanos}.
    */
-  static long computeAfterRefusal(RandomGenerator random, int refusalCount, long stallNanos) {
+  public static long computeAfterRefusal(
+      RandomGenerator random, int refusalCount, long stallNanos) {
     long promptNanos = Math.min(computeCeiling(refusalCount), PROMPT_CEILING_NANOS);
     return random.nextLong(
         Math.min(Math.max(promptNanos, stallNanos / STALL_DIVISOR), MAX_CEILING_NANOS));

@@ -50,7 +50,8 @@ public final class CallbackDispatcher {
   }
 
   /** Queues the outcome of {@code completion}. Must be called on the loop. */
-  <T> void dispatch(Completion<T> completion, @Nullable T value, @Nullable Throwable failure) {
+  public <T> void dispatch(
+      Completion<T> completion, @Nullable T value, @Nullable Throwable failure) {
     completion.setOutcome(value, failure);
     if (batchTail == null) {
       // Deferred, so that all replies of this loop iteration cost one lock and one thread wake-up.

@@ -6,7 +6,7 @@ import io.rowshard.protocol.WriteRequest;
 import io.rowshard.runtime.EventLoop;
 
 /** What every state machine of one client shares. */
-record ClientContext(
+public record ClientContext(
     EventLoop loop,
     ClientTuning tuning,
     long lingerNanos,
@@ -14,7 +14,7 @@ record ClientContext(
     long bufferBytes,
     MetricCounters counters) {
 
-  long getNowNanos() {
+  public long getNowNanos() {
     return loop.getMonotonicNanos();
   }
 
@@ -22,7 +22,7 @@ record ClientContext(
    * Returns the part of the linger that a request spends on its server. There it is grouped with
    * the requests of all other clients, which saves far more CPU than the same wait in this buffer.
    */
-  int getServerDelayMicros() {
+  public int getServerDelayMicros() {
     return (int) Math.min(WriteRequest.MAX_DELAY_MICROS, lingerNanos / 1000 / 6);
   }
 
@@ -30,19 +30,19 @@ record ClientContext(
    * Returns when a row has spent the rest of the linger in the buffer. The time is rounded down by
    * up to 1% of the linger, so that the timers of all clients on a loop share a few wake-ups.
    */
-  long getSendNanos(long enqueueNanos) {
+  public long getSendNanos(long enqueueNanos) {
     return roundDown(
         enqueueNanos + lingerNanos - 1000L * getServerDelayMicros(), getLingerStepNanos());
   }
 
-  long getLingerStepNanos() {
+  public long getLingerStepNanos() {
     return lingerNanos / 100;
   }
 
   /**
    * Rounds up a time at which to look for late replies, so that these timers share wake-ups too.
    */
-  long alignTimeout(long nanos) {
+  public long alignTimeout(long nanos) {
     long stepNanos = Math.min(tuning.lateNanos(), deliveryTimeoutNanos) / 16;
     return roundDown(nanos + stepNanos, stepNanos);
   }
@@ -52,27 +52,27 @@ record ClientContext(
   }
 
   /** Returns the interval at which a client reassesses the servers that it waits for. */
-  long getHealthCheckIntervalNanos() {
+  public long getHealthCheckIntervalNanos() {
     return tuning.lateNanos() / 8;
   }
 
   /** Returns the ready bytes that end a server's linger early. */
-  long getBatchBytes() {
+  public long getBatchBytes() {
     return Math.min(tuning.batchBytes(), bufferBytes / 4);
   }
 
   /** Returns a request's timeout, which leaves time for a retry within the delivery timeout. */
-  long getRequestTimeoutNanos(int earlierTimeoutCount) {
+  public long getRequestTimeoutNanos(int earlierTimeoutCount) {
     long firstNanos = Math.min(tuning.requestTimeoutNanos(), deliveryTimeoutNanos / 3);
     return Math.min(firstNanos << Math.min(earlierTimeoutCount, 10), deliveryTimeoutNanos);
   }
 
   /** Returns how long a range may refuse before the client suspects that it has another owner. */
-  long getRefusalWatchNanos() {
+  public long getRefusalWatchNanos() {
     return Math.min(tuning.unhealthyNanos(), deliveryTimeoutNanos / 2);
   }
 
-  String describeDeliveryTimeout() {
+  public String describeDeliveryTimeout() {
     return "delivery_timeout_ms=" + NANOSECONDS.toMillis(deliveryTimeoutNanos);
   }
 }

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A future that users see. {@link CallbackDispatcher} completes it, off the event loop. */
-class Completion<T> extends CompletableFuture<T> {
+public class Completion<T> extends CompletableFuture<T> {
   /** Guarded by the dispatcher's lock once its batch is published. */
   @Nullable Completion<?> nextCompletion;
 

@@ -1,26 +1,27 @@
 package io.rowshard.client.internal;
 
 import io.rowshard.client.ClientMetrics;
+import io.rowshard.client.internal.write.WriteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The counters behind {@link ClientMetrics}. Thread-safe. */
-final class MetricCounters implements ClientMetrics {
-  final AtomicLong writeRequestCount = new AtomicLong();
-  final AtomicLong locationRequestCount = new AtomicLong();
-  final AtomicLong readRequestCount = new AtomicLong();
-  final AtomicLong sentRowCount = new AtomicLong();
-  final AtomicLong retriedRowCount = new AtomicLong();
-  final AtomicLong savedRowCount = new AtomicLong();
-  final AtomicLong notAppliedRowCount = new AtomicLong();
-  final AtomicLong unknownRowCount = new AtomicLong();
-  final AtomicLong queueTimeNanos = new AtomicLong();
-  final AtomicLong requestTimeNanos = new AtomicLong();
+public final class MetricCounters implements ClientMetrics {
+  public final AtomicLong writeRequestCount = new AtomicLong();
+  public final AtomicLong locationRequestCount = new AtomicLong();
+  public final AtomicLong readRequestCount = new AtomicLong();
+  public final AtomicLong sentRowCount = new AtomicLong();
+  public final AtomicLong retriedRowCount = new AtomicLong();
+  public final AtomicLong savedRowCount = new AtomicLong();
+  public final AtomicLong notAppliedRowCount = new AtomicLong();
+  public final AtomicLong unknownRowCount = new AtomicLong();
+  public final AtomicLong queueTimeNanos = new AtomicLong();
+  public final AtomicLong requestTimeNanos = new AtomicLong();
   final AtomicLong blockedTimeNanos = new AtomicLong();
-  volatile List<String> unhealthyServers = List.of();
+  public volatile List<String> unhealthyServers = List.of();
 
   /** Written under the lock of {@link WriteBuffer}. */
-  final AtomicLong bufferedBytes = new AtomicLong();
+  public final AtomicLong bufferedBytes = new AtomicLong();
 
   @Override
   public long getWriteRequestCount() {

@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One read or administrative step, attempted until it succeeds, fails permanently or times out. */
-final class Operation<T> {
+public final class Operation<T> {
   private final ClientContext context;
   private final Locator locator;
   private final Supplier<String> description;
@@ -54,7 +55,7 @@ final class Operation<T> {
   }
 
   /** Returns the code of a failure that retries cannot resolve, otherwise null. */
-  static @Nullable ErrorCode getPermanentCode(IOException failure) {
+  public static @Nullable ErrorCode getPermanentCode(IOException failure) {
     return switch (RpcException.getCode(failure)) {
       case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
       case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
@@ -65,15 +66,15 @@ final class Operation<T> {
     };
   }
 
-  CompletableFuture<T> getResult() {
+  public CompletableFuture<T> getResult() {
     return result;
   }
 
-  long getRequestTimeoutNanos() {
+  public long getRequestTimeoutNanos() {
     return context.getRequestTimeoutNanos(timeoutCount);
   }
 
-  void startAttempt() {
+  public void startAttempt() {
     attemptCount++;
     hasMoved = null;
     owner = null;
@@ -82,29 +83,29 @@ final class Operation<T> {
   }
 
   /** Notes where this attempt goes, so that it is repeated as soon as its range moves. */
-  void setTarget(@Nullable Address owner, BooleanSupplier hasMoved) {
+  public void setTarget(@Nullable Address owner, BooleanSupplier hasMoved) {
     this.owner = owner;
     this.hasMoved = hasMoved;
   }
 
   /** Stops the attempt's clock while it waits in a queue. {@code dequeue} runs if it ends there. */
-  void suspendAttempt(Runnable dequeue) {
+  public void suspendAttempt(Runnable dequeue) {
     setTimer(Long.MAX_VALUE, this::expire);
     this.dequeue = dequeue;
   }
 
-  void resumeAttempt() {
+  public void resumeAttempt() {
     setTimer(context.tuning().lateNanos(), this::handleLateAttempt);
   }
 
-  void handleMapChange() {
+  public void handleMapChange() {
     if (hasMoved != null && !result.isDone() && hasMoved.getAsBoolean()) {
       startAttempt();
     }
   }
 
   /** Continues this attempt with the value of {@code future}, or handles its failure. */
-  <R> void await(CompletableFuture<R> future, Consumer<R> continuation) {
+  public <R> void await(CompletableFuture<R> future, Consumer<R> continuation) {
     int awaitingAttempt = attemptCount;
     context
         .loop()
@@ -123,21 +124,21 @@ final class Operation<T> {
   }
 
   /** Continues this attempt once the map, and the routes of {@code table} if given, are fresh. */
-  void refreshMap(@Nullable String table, Runnable continuation) {
+  public void refreshMap(@Nullable String table, Runnable continuation) {
     await(locator.refreshMap(table, deadlineNanos), unused -> continuation.run());
   }
 
-  void complete(@Nullable T value) {
+  public void complete(@Nullable T value) {
     cancelTimer();
     result.complete(value);
   }
 
-  void fail(ErrorCode code, String reason) {
+  public void fail(ErrorCode code, String reason) {
     cancelTimer();
     result.completeExceptionally(new RowshardException(code, description.get() + ": " + reason));
   }
 
-  void handleFailure(IOException failure) {
+  public void handleFailure(IOException failure) {
     ErrorCode permanentCode = getPermanentCode(failure);
     lastFailure = String.valueOf(failure.getMessage());
     if (permanentCode != null) {

@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.internal.routing.Locator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits work from any thread to the loop until the client closes, and tracks its operations. */
-final class Operations {
+public final class Operations {
   private static final int MAX_OUTSTANDING_COUNT = 1 << 16;
 
   private final ClientContext context;
@@ -34,13 +35,13 @@ final class Operations {
    * Runs {@code task} on the loop, and completes the result there like the future that it returns.
    * The result fails at once if the client is closed or overloaded. Thread-safe.
    */
-  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     return submit(task, result, (value, failure) -> completeDirectly(result, value, failure));
   }
 
   /** Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop. */
-  <T> CompletableFuture<T> submit(
+  public <T> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> task, CallbackDispatcher dispatcher) {
     Completion<T> result = new Completion<>();
     return submit(task, result, (value, failure) -> dispatcher.dispatch(result, value, failure));
@@ -92,7 +93,7 @@ final class Operations {
   }
 
   /** Admits no more tasks, and returns false if that was so already. Thread-safe. */
-  synchronized boolean close() {
+  public synchronized boolean close() {
     boolean wasOpen = !isClosed;
     isClosed = true;
     return wasOpen;
@@ -103,11 +104,11 @@ final class Operations {
   }
 
   /** Returns the deadline of a call that starts now. Thread-safe. */
-  long computeDeadlineNanos() {
+  public long computeDeadlineNanos() {
     return context.getNowNanos() + context.deliveryTimeoutNanos();
   }
 
-  <T> CompletableFuture<T> start(
+  public <T> CompletableFuture<T> start(
       Supplier<String> description, long deadlineNanos, Consumer<Operation<T>> attempt) {
     if (isStopped) {
       return CompletableFuture.failedFuture(createClosedException());
@@ -120,7 +121,7 @@ final class Operations {
     return result;
   }
 
-  void handleMapChange() {
+  public void handleMapChange() {
     List.copyOf(running).forEach(Operation::handleMapChange);
   }
 

@@ -74,18 +74,18 @@ enum InjectedBug {
           replaceBody("server.session.RangeSessions", "isExpired", "return false;");
       case NO_PREFIX_RULE ->
           replaceUses(
-              "client.internal.WriteCall",
+              "client.internal.write.WriteCall",
               "addPrefix",
               "getHead",
               "$_ = $proceed(); if ($_.attemptCount == 1 && $_.nextInRange != null) { $_.attemptCount++; $_ = $_.nextInRange; }");
       case NEW_NONCE_ON_RETRY ->
           replaceUses(
-              "client.internal.WriteSender",
+              "client.internal.write.WriteSender",
               "buildCall",
               "session",
               "$_ = new java.util.UUID(loop.getRandom().nextLong(), 0L);");
       case UNKNOWN_REPORTED_AS_NOT_APPLIED ->
-          prependCode("client.internal.WriteLedger", "fail", "$1.unansweredCount = 0;");
+          prependCode("client.internal.write.WriteLedger", "fail", "$1.unansweredCount = 0;");
       case RELEASE_WITHOUT_FLUSH ->
           replaceUses("server.RangeReleaser", "close", "flush", "$2.run();");
       case FLUSH_REPORTED_EARLY ->
@@ -98,7 +98,10 @@ enum InjectedBug {
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
-              "coordinator.metadata.Metadata", "isGarbage", "getFileIdFloor", "$_ = Long.MAX_VALUE;");
+              "coordinator.metadata.Metadata",
+              "isGarbage",
+              "getFileIdFloor",
+              "$_ = Long.MAX_VALUE;");
       case COORDINATOR_REPLY_BEFORE_COMMIT ->
           replaceBody(
               "coordinator.metadata.GroupCommitter",

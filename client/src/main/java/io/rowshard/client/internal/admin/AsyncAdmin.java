@@ -1,0 +1,370 @@
+package io.rowshard.client.internal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.client.Admin;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.NodeMetrics;
+import io.rowshard.client.Permission;
+import io.rowshard.client.RangeLocation;
+import io.rowshard.client.RowKeys;
+import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.Operation;
+import io.rowshard.client.internal.Operations;
+import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.client.internal.routing.LocationCache;
+import io.rowshard.client.internal.routing.TableRoutes;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of {@link Admin} with futures, which complete on the event loop. Thread-safe. Every
+ * command is idempotent, and goes through a random server to the active coordinator.
+ */
+public final class AsyncAdmin {
+  private final ClientContext context;
+  private final Cluster cluster;
+  private final LocationCache cache;
+  private final Operations operations;
+  private final ServerCalls serverCalls;
+
+  public AsyncAdmin(ClientContext context, Cluster cluster, Operations operations) {
+    this.context = context;
+    this.cluster = cluster;
+    this.cache = cluster.cache();
+    this.operations = operations;
+    this.serverCalls = new ServerCalls(cluster);
+  }
+
+  public CompletableFuture<Void> createTable(String table, List<byte[]> splitKeys) {
+    return createTable(table, splitKeys, TableOptions.DEFAULT);
+  }
+
+  public CompletableFuture<Void> createTable(
+      String table, List<byte[]> splitKeys, TableOptions options) {
+    AdminRequest.CreateTable.Builder command = AdminRequest.CreateTable.newBuilder().setName(table);
+    splitKeys.stream()
+        .map(ByteString::copyFrom)
+        .sorted(ByteString.unsignedLexicographicalComparator())
+        .forEach(command::addSplitKeys);
+    command
+        .getOptionsBuilder()
+        .setTimeToLiveMillis(options.timeToLive().toMillis())
+        .setIdempotencyKeyRetentionMillis(options.idempotencyKeyRetention().toMillis());
+    return runOperation(
+        "createTable of table=" + table,
+        operation -> {
+          if (command.getToken() == 0) {
+            command.setToken(context.loop().getRandom().nextLong() | 1);
+          }
+          if (command.build().getSerializedSize() > Limits.MAX_MUTATION_BYTES) {
+            operation.fail(
+                ErrorCode.INVALID_ARGUMENT,
+                MutationView.describeExcess(
+                    "split key list",
+                    command.build().getSerializedSize(),
+                    Limits.MAX_MUTATION_BYTES));
+          } else {
+            sendCommand(operation, AdminRequest.newBuilder().setCreateTable(command));
+          }
+        });
+  }
+
+  public CompletableFuture<Void> alterTable(String table, TableOptions options) {
+    return changeTable(
+        "alterTable",
+        table,
+        info ->
+            AdminRequest.newBuilder()
+                .setAlterTable(
+                    AdminRequest.AlterTable.newBuilder()
+                        .setTableId(info.getTableId())
+                        .setTimeToLiveMillis(options.timeToLive().toMillis())
+                        .setIdempotencyKeyRetentionMillis(
+                            options.idempotencyKeyRetention().toMillis())));
+  }
+
+  public CompletableFuture<Void> dropTable(String table) {
+    return changeTable(
+        "dropTable",
+        table,
+        info ->
+            AdminRequest.newBuilder()
+                .setDropTable(AdminRequest.DropTable.newBuilder().setTableId(info.getTableId())));
+  }
+
+  public CompletableFuture<Void> grant(String table, String identity, Set<Permission> permissions) {
+    Set<Permission> granted = Set.copyOf(permissions);
+    return changeGrant("grant", table, identity, current -> current.addAll(granted));
+  }
+
+  public CompletableFuture<Void> revoke(
+      String table, String identity, Set<Permission> permissions) {
+    Set<Permission> revoked = Set.copyOf(permissions);
+    return changeGrant("revoke", table, identity, current -> current.removeAll(revoked));
+  }
+
+  public CompletableFuture<List<TableDescription>> listTables() {
+    return runOnFreshMap(
+        "listTables",
+        null,
+        operation ->
+            operation.complete(cache.getTables().stream().map(AsyncAdmin::describeTable).toList()));
+  }
+
+  public CompletableFuture<List<RangeLocation>> listRanges(String table) {
+    return runOnFreshMap(
+        "listRanges of table=" + table,
+        table,
+        operation -> {
+          TableRoutes routes = getRoutes(table);
+          operation.complete(
+              IntStream.range(0, routes.getRangeCount())
+                  .mapToObj(
+                      index ->
+                          new RangeLocation(
+                              routes.getStartKey(index),
+                              routes.getEndKey(index),
+                              Objects.toString(cache.getAddress(routes.getServerId(index)), null)))
+                  .toList());
+        });
+  }
+
+  public CompletableFuture<Void> flushTable(String table) {
+    LongSet flushedRangeIds = new LongOpenHashSet();
+    return runOnFreshMap(
+        "flushTable of table=" + table,
+        table,
+        operation -> serverCalls.flushRanges(operation, getRoutes(table), flushedRangeIds));
+  }
+
+  public CompletableFuture<Void> splitRange(String table, byte[] splitKey) {
+    ByteString key = ByteString.copyFrom(splitKey);
+    return runOnFreshMap(
+        "splitRange of table=" + table + " at key=" + RowKeys.abbreviate(splitKey),
+        table,
+        operation -> {
+          TableRoutes routes = getRoutes(table);
+          int index = routes.findRange(key.toByteArray());
+          if (Arrays.equals(routes.getStartKey(index), key.toByteArray())) {
+            operation.complete(null);
+            return;
+          }
+          AdminRequest.Builder request = AdminRequest.newBuilder();
+          request.getSplitRangeBuilder().setRangeId(routes.getRangeId(index)).setSplitKey(key);
+          // The range may have been split at another key meanwhile, so check again.
+          operation.await(
+              sendRangeCommand(operation, request), response -> operation.startAttempt());
+        });
+  }
+
+  public CompletableFuture<Void> moveRange(String table, byte[] rowKey, String serverAddress) {
+    byte[] key = rowKey.clone();
+    Address target = Address.parse(serverAddress);
+    return runOnFreshMap(
+        "moveRange of table=" + table + " row=" + RowKeys.abbreviate(key),
+        table,
+        operation -> {
+          if (isKnownServer(operation, target)) {
+            TableRoutes routes = getRoutes(table);
+            AdminRequest.Builder request = AdminRequest.newBuilder();
+            request
+                .getMoveRangeBuilder()
+                .setRangeId(routes.getRangeId(routes.findRange(key)))
+                .setServerAddress(target.toString());
+            operation.await(
+                sendRangeCommand(operation, request), response -> operation.complete(null));
+          }
+        });
+  }
+
+  public CompletableFuture<Void> drainServer(String serverAddress) {
+    return setServerState("drainServer", serverAddress, ServerInfo.State.DRAINING);
+  }
+
+  public CompletableFuture<Void> undrainServer(String serverAddress) {
+    return setServerState("undrainServer", serverAddress, ServerInfo.State.ACTIVE);
+  }
+
+  public CompletableFuture<Void> decommissionServer(String serverAddress) {
+    return setServerState("decommissionServer", serverAddress, ServerInfo.State.DECOMMISSIONED);
+  }
+
+  public CompletableFuture<ClusterStatus> getClusterStatus() {
+    AdminRequest request =
+        AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()).build();
+    return runOperation(
+        "getClusterStatus",
+        operation ->
+            operation.await(
+                serverCalls.callAnyServer(
+                    Methods.ADMIN, request, operation.getRequestTimeoutNanos()),
+                response -> operation.complete(response.getStatus())));
+  }
+
+  public CompletableFuture<List<NodeMetrics>> getNodeMetrics() {
+    return runOnFreshMap("getNodeMetrics", null, serverCalls::collectMetrics);
+  }
+
+  private <T> CompletableFuture<T> runOperation(
+      String description, Consumer<Operation<T>> attempt) {
+    long deadlineNanos = operations.computeDeadlineNanos();
+    return operations.submit(() -> operations.start(() -> description, deadlineNanos, attempt));
+  }
+
+  private <T> CompletableFuture<T> runOnFreshMap(
+      String description, @Nullable String table, Consumer<Operation<T>> attempt) {
+    return runOperation(
+        description, operation -> operation.refreshMap(table, () -> attempt.accept(operation)));
+  }
+
+  /** Looks the table up once, so that a retry can never affect a later table of the same name. */
+  private CompletableFuture<Void> changeTable(
+      String verb, String table, Function<TableInfo, AdminRequest.Builder> createRequest) {
+    long deadlineNanos = operations.computeDeadlineNanos();
+    Supplier<String> description = () -> verb + " of table=" + table;
+    Consumer<Operation<AdminRequest.Builder>> lookUp =
+        operation ->
+            operation.refreshMap(
+                table,
+                () ->
+                    operation.complete(createRequest.apply(requireNonNull(cache.getTable(table)))));
+    return operations.submit(
+        () ->
+            operations
+                .start(description, deadlineNanos, lookUp)
+                .thenCompose(
+                    request ->
+                        operations.<Void>start(
+                            description,
+                            deadlineNanos,
+                            operation -> sendCommand(operation, request))));
+  }
+
+  private CompletableFuture<Void> changeGrant(
+      String verb, String table, String identity, Consumer<Set<Permission>> change) {
+    return changeTable(
+        verb,
+        table,
+        info -> {
+          Set<Permission> permissions = EnumSet.noneOf(Permission.class);
+          permissions.addAll(describeTable(info).grants().getOrDefault(identity, Set.of()));
+          change.accept(permissions);
+          return AdminRequest.newBuilder()
+              .setSetGrant(
+                  AdminRequest.SetGrant.newBuilder()
+                      .setTableId(info.getTableId())
+                      .setClientName(identity)
+                      .setRead(permissions.contains(Permission.READ))
+                      .setWrite(permissions.contains(Permission.WRITE)));
+        });
+  }
+
+  private CompletableFuture<Void> setServerState(
+      String verb, String serverAddress, ServerInfo.State state) {
+    Address target = Address.parse(serverAddress);
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getSetServerStateBuilder().setServerAddress(target.toString()).setState(state);
+    return runOnFreshMap(
+        verb + " of server=" + target,
+        null,
+        operation -> {
+          if (isKnownServer(operation, target)) {
+            sendCommand(operation, request);
+          }
+        });
+  }
+
+  /** Returns true, or fails the operation. */
+  private boolean isKnownServer(Operation<?> operation, Address address) {
+    boolean isKnown = cache.containsServer(address);
+    if (!isKnown) {
+      operation.fail(ErrorCode.INVALID_ARGUMENT, "the cluster has no server at " + address);
+    }
+    return isKnown;
+  }
+
+  private void sendCommand(Operation<Void> operation, AdminRequest.Builder request) {
+    operation.await(callCoordinator(operation, request), response -> operation.complete(null));
+  }
+
+  /** Sends a command about a range. If the range is gone, the next attempt finds its successor. */
+  private CompletableFuture<AdminResponse> sendRangeCommand(
+      Operation<?> operation, AdminRequest.Builder request) {
+    return callCoordinator(operation, request)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure.getCause() instanceof RpcException cause
+                            && cause.getCode() == Code.NOT_FOUND
+                        ? new RpcException(Code.UNAVAILABLE, String.valueOf(cause.getMessage()))
+                        : failure));
+  }
+
+  private CompletableFuture<AdminResponse> callCoordinator(
+      Operation<?> operation, AdminRequest.Builder request) {
+    long timeoutNanos = ServerCalls.COMMAND_WAIT_NANOS + operation.getRequestTimeoutNanos();
+    return serverCalls
+        .callAnyServer(Methods.ADMIN, request.build(), timeoutNanos)
+        .thenApply(
+            response -> {
+              cluster.locator().requireVersion(response.getMapVersion());
+              return response;
+            });
+  }
+
+  private TableRoutes getRoutes(String table) {
+    return requireNonNull(cache.getRoutes(table));
+  }
+
+  private static TableDescription describeTable(TableInfo table) {
+    var options = table.getOptions();
+    SortedMap<String, Set<Permission>> grants = new TreeMap<>();
+    BiConsumer<String, Permission> addGrant =
+        (identity, permission) ->
+            grants
+                .computeIfAbsent(identity, key -> EnumSet.noneOf(Permission.class))
+                .add(permission);
+    options.getReadersList().forEach(identity -> addGrant.accept(identity, Permission.READ));
+    options.getWritersList().forEach(identity -> addGrant.accept(identity, Permission.WRITE));
+    long retentionMillis = options.getIdempotencyKeyRetentionMillis();
+    return new TableDescription(
+        table.getName(),
+        new TableOptions(
+            Duration.ofMillis(options.getTimeToLiveMillis()),
+            retentionMillis == 0
+                ? TableOptions.DEFAULT.idempotencyKeyRetention()
+                : Duration.ofMillis(retentionMillis)),
+        grants);
+  }
+}

@@ -1,0 +1,144 @@
+package io.rowshard.client.internal.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.client.NodeMetrics;
+import io.rowshard.client.internal.Operation;
+import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.client.internal.routing.LocationCache;
+import io.rowshard.client.internal.routing.ServerChannels;
+import io.rowshard.client.internal.routing.TableRoutes;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.FlushRangesRequest;
+import io.rowshard.protocol.proto.GetMetricsRequest;
+import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Administrative calls that go to any one server, or to many at once. */
+final class ServerCalls {
+  /** The coordinator holds a command for up to about 5 s while it takes effect. */
+  static final long COMMAND_WAIT_NANOS = SECONDS.toNanos(6);
+
+  private static final int FLUSH_WAIT_MILLIS = 2_000;
+
+  private final LocationCache cache;
+  private final ServerChannels channels;
+
+  ServerCalls(Cluster cluster) {
+    cache = cluster.cache();
+    channels = cluster.channels();
+  }
+
+  /** Calls a random responsive server. */
+  <Q, R> CompletableFuture<R> callAnyServer(Method<Q, R> method, Q request, long timeoutNanos) {
+    RpcChannel channel = channels.chooseChannel(null);
+    return channel
+        .call(method, request, timeoutNanos)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null && !channel.isOpen()) {
+                channels.avoidServer(channel.getAddress());
+              }
+            });
+  }
+
+  /** Asks the owners of the ranges not yet in {@code flushedRangeIds} to flush them. */
+  void flushRanges(Operation<Void> operation, TableRoutes routes, LongSet flushedRangeIds) {
+    long[] rangeIds =
+        IntStream.range(0, routes.getRangeCount()).mapToLong(routes::getRangeId).toArray();
+    Map<Address, FlushRangesRequest.Builder> requests = new LinkedHashMap<>();
+    for (int index = 0; index < rangeIds.length; index++) {
+      Address owner = cache.getAddress(routes.getServerId(index));
+      if (owner != null && !flushedRangeIds.contains(rangeIds[index])) {
+        requests
+            .computeIfAbsent(
+                owner, key -> FlushRangesRequest.newBuilder().setWaitMillis(FLUSH_WAIT_MILLIS))
+            .addRangeIds(rangeIds[index]);
+      }
+    }
+    long timeoutNanos =
+        MILLISECONDS.toNanos(FLUSH_WAIT_MILLIS) + operation.getRequestTimeoutNanos();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    requests.forEach(
+        (owner, request) ->
+            calls.add(
+                channels
+                    .getChannel(owner)
+                    .call(Methods.FLUSH_RANGES, request.build(), timeoutNanos)
+                    .thenAccept(
+                        response -> flushedRangeIds.addAll(response.getFlushedRangeIdsList()))));
+    operation.await(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+        unused -> {
+          long remainingCount =
+              Arrays.stream(rangeIds).filter(id -> !flushedRangeIds.contains(id)).count();
+          if (remainingCount == 0) {
+            operation.complete(null);
+          } else {
+            operation.handleFailure(
+                new RpcException(Code.UNAVAILABLE, remainingCount + " ranges have not finished"));
+          }
+        });
+  }
+
+  /** Asks every live server for its own metrics, and one that answered for the coordinators'. */
+  void collectMetrics(Operation<List<NodeMetrics>> operation) {
+    long timeoutNanos = operation.getRequestTimeoutNanos();
+    SortedMap<String, NodeMetrics> nodes = new TreeMap<>();
+    Consumer<GetMetricsResponse> addNodes =
+        response ->
+            response
+                .getNodesList()
+                .forEach(
+                    node ->
+                        nodes.putIfAbsent(
+                            node.getRole() + " " + node.getAddress(),
+                            new NodeMetrics(
+                                node.getRole(),
+                                node.getAddress(),
+                                node.getIncarnation(),
+                                new TreeMap<>(node.getValuesMap()))));
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Address address : cache.getLiveServers()) {
+      calls.add(
+          channels
+              .getChannel(address)
+              .call(Methods.GET_METRICS, GetMetricsRequest.getDefaultInstance(), timeoutNanos)
+              .whenComplete(
+                  (response, failure) -> {
+                    if (failure == null) {
+                      addNodes.accept(response);
+                    } else {
+                      channels.avoidServer(address);
+                    }
+                  })
+              .exceptionally(failure -> GetMetricsResponse.getDefaultInstance()));
+    }
+    GetMetricsRequest request = GetMetricsRequest.newBuilder().setIncludeCoordinators(true).build();
+    operation.await(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+        unused ->
+            operation.await(
+                callAnyServer(Methods.GET_METRICS, request, COMMAND_WAIT_NANOS + timeoutNanos),
+                response -> {
+                  addNodes.accept(response);
+                  operation.complete(List.copyOf(nodes.values()));
+                }));
+  }
+}

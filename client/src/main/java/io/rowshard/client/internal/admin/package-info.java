@@ -1,0 +1,5 @@
+/** Administrative calls. */
+@NullMarked
+package io.rowshard.client.internal.admin;
+
+import org.jspecify.annotations.NullMarked;

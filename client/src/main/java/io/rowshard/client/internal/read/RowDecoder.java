@@ -1,0 +1,96 @@
+package io.rowshard.client.internal.read;
+
+import com.google.common.primitives.Longs;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rowshard.client.Append;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.MutationView;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Copies rows and results out of response buffers. */
+public final class RowDecoder {
+  private final CellCursor cells = new CellCursor();
+  private final List<byte[]> columns = new ArrayList<>();
+  private final List<byte[]> values = new ArrayList<>();
+
+  /**
+   * Decodes the next {@code cellsLength} bytes of {@code source} as the cells of row {@code key}.
+   *
+   * @throws IndexOutOfBoundsException if the cell block is truncated
+   */
+  Row readRow(byte[] key, ByteBuf source, int cellsLength) {
+    cells.wrap(source, source.readerIndex(), cellsLength);
+    source.skipBytes(cellsLength);
+    columns.clear();
+    values.clear();
+    while (cells.next()) {
+      columns.add(ByteBufUtil.getBytes(source, cells.getNameOffset(), cells.getNameLength()));
+      values.add(ByteBufUtil.getBytes(source, cells.getValueOffset(), cells.getValueLength()));
+    }
+    return new Row(key, columns.toArray(byte[][]::new), values.toArray(byte[][]::new));
+  }
+
+  /** Returns a mutation with the same effect as {@code encoding}, which must not be a resolve. */
+  public static Mutation decodeMutation(String table, byte[] encoding) {
+    ByteBuf source = Unpooled.wrappedBuffer(encoding);
+    MutationView view = new MutationView().wrap(source, 0);
+    byte[] key = ByteBufUtil.getBytes(source, view.getKeyOffset(), view.getKeyLength());
+    byte[] idempotencyKey =
+        ByteBufUtil.getBytes(
+            source, view.getIdempotencyKeyOffset(), view.getIdempotencyKeyLength());
+    return switch (view.getType()) {
+      case PUT -> addCells(view, new Put(table, key), Put::add);
+      case DELETE ->
+          addCells(view, new Delete(table, key), (delete, column, value) -> delete.add(column));
+      case INCREMENT -> {
+        Increment increment = new Increment(table, key);
+        yield addCells(
+            view,
+            idempotencyKey.length == 0 ? increment : increment.idempotencyKey(idempotencyKey),
+            (target, column, delta) -> target.add(column, Longs.fromByteArray(delta)));
+      }
+      case APPEND -> {
+        Append append = new Append(table, key);
+        yield addCells(
+            view,
+            idempotencyKey.length == 0 ? append : append.idempotencyKey(idempotencyKey),
+            Append::add);
+      }
+      case RESOLVE -> throw new IllegalArgumentException("a resolve has no mutation");
+    };
+  }
+
+  private interface CellAdder<M> {
+    void addCell(M mutation, byte[] column, byte[] value);
+  }
+
+  private static <M extends Mutation> M addCells(
+      MutationView view, M mutation, CellAdder<M> adder) {
+    ByteBuf source = view.getBuffer();
+    for (CellCursor cursor = view.openCells(); cursor.next(); ) {
+      adder.addCell(
+          mutation,
+          ByteBufUtil.getBytes(source, cursor.getNameOffset(), cursor.getNameLength()),
+          ByteBufUtil.getBytes(source, cursor.getValueOffset(), cursor.getValueLength()));
+    }
+    return mutation;
+  }
+
+  /** Returns the column names of an encoded mutation. */
+  public static byte[][] getColumns(byte[] encoding) {
+    ByteBuf source = Unpooled.wrappedBuffer(encoding);
+    List<byte[]> names = new ArrayList<>(1);
+    for (CellCursor cursor = new MutationView().wrap(source, 0).openCells(); cursor.next(); ) {
+      names.add(ByteBufUtil.getBytes(source, cursor.getNameOffset(), cursor.getNameLength()));
+    }
+    return names.toArray(byte[][]::new);
+  }
+}

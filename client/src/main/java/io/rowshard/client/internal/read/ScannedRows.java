@@ -1,0 +1,71 @@
+package io.rowshard.client.internal.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowPage;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.ScanPage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a {@link ScanPage}, each decoded when it is first read. Decoding thus runs on the
+ * user's thread, while the server prepares the next page. Thread-safe.
+ */
+final class ScannedRows extends AbstractList<Row> {
+  private final ByteBuf page;
+  private final IntArrayList rowOffsets;
+  private final @Nullable Row[] rows;
+  private final RowDecoder decoder = new RowDecoder();
+
+  private ScannedRows(ByteBuf page, IntArrayList rowOffsets) {
+    this.page = page;
+    this.rowOffsets = rowOffsets;
+    rows = new Row[rowOffsets.size()];
+  }
+
+  /**
+   * Copies and checks a page. Its next start key is null if it has no resume key.
+   *
+   * @throws IndexOutOfBoundsException if the page is truncated
+   */
+  static RowPage readPage(ByteBuf body) {
+    ByteBuf page = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body));
+    IntArrayList rowOffsets = new IntArrayList();
+    CellCursor cells = new CellCursor();
+    for (int keyLength; (keyLength = page.readUnsignedShort()) != 0; ) {
+      rowOffsets.add(page.readerIndex() - Short.BYTES);
+      int cellsLength = page.readInt();
+      if (cellsLength < 0) {
+        throw new IndexOutOfBoundsException("row has cellsLength " + cellsLength);
+      }
+      cells.wrap(page, page.skipBytes(keyLength).readerIndex(), cellsLength);
+      page.skipBytes(cellsLength);
+      while (cells.next()) {
+        // The cursor checks each cell's bounds.
+      }
+    }
+    byte[] resumeKey = page.isReadable() ? ByteBufUtil.getBytes(page) : null;
+    return new RowPage(new ScannedRows(page, rowOffsets), resumeKey);
+  }
+
+  @Override
+  public synchronized Row get(int index) {
+    Row row = rows[index];
+    if (row == null) {
+      byte[] key = new byte[page.readerIndex(rowOffsets.getInt(index)).readUnsignedShort()];
+      int cellsLength = page.readInt();
+      row = decoder.readRow(key, page.readBytes(key), cellsLength);
+      rows[index] = row;
+    }
+    return row;
+  }
+
+  @Override
+  public int size() {
+    return rows.length;
+  }
+}

@@ -1,0 +1,139 @@
+package io.rowshard.client.internal.routing;
+
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.runtime.Address;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The client's copy of the cluster map: all servers and tables, and the routes of those in use. */
+public final class LocationCache {
+  private record Server(Address address, boolean isLive) {}
+
+  private final Int2ObjectMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
+  private final SortedMap<String, TableInfo> tables = new TreeMap<>();
+  private final Map<String, TableRoutes> routesByTable = new LinkedHashMap<>();
+  private List<Address> liveServers = List.of();
+
+  /** The version of the servers and tables. Each table's routes have that or a lower version. */
+  private long version;
+
+  long getVersion() {
+    return version;
+  }
+
+  /** Returns the version from which an update brings every cached table up to date. */
+  public long getOldestVersion() {
+    return routesByTable.values().stream()
+        .mapToLong(routes -> routes.version)
+        .min()
+        .orElse(version);
+  }
+
+  /** Returns the address of a server, or null for 0, the owner of unassigned ranges. */
+  public @Nullable Address getAddress(int serverId) {
+    Server server = servers.get(serverId);
+    return server == null ? null : server.address();
+  }
+
+  public boolean containsServer(Address address) {
+    return servers.values().stream().anyMatch(server -> server.address().equals(address));
+  }
+
+  public List<Address> getLiveServers() {
+    return liveServers;
+  }
+
+  public @Nullable TableInfo getTable(String name) {
+    return tables.get(name);
+  }
+
+  public Collection<TableInfo> getTables() {
+    return tables.values();
+  }
+
+  public @Nullable TableRoutes getRoutes(String table) {
+    return routesByTable.get(table);
+  }
+
+  Set<String> getCachedTableNames() {
+    return routesByTable.keySet();
+  }
+
+  /**
+   * Applies the complete answer to a request for {@code tableNames}. The request's version was 0
+   * or, if all those tables are cached, at most {@link #getOldestVersion}. The update's version
+   * must be at least {@link #getVersion}.
+   *
+   * @param deniedTables those of {@code tableNames} whose routes the answer lacks
+   * @return whether a location may have changed
+   */
+  public boolean apply(List<String> tableNames, Set<String> deniedTables, MapUpdate update) {
+    boolean isChanged = update.getVersion() > getOldestVersion();
+    applyServers(update.getServersList());
+    applyTables(update.getTablesList());
+    version = update.getVersion();
+    for (String name : tableNames) {
+      TableInfo table = tables.get(name);
+      if (deniedTables.contains(name)) {
+        isChanged |= routesByTable.remove(name) != null;
+      } else if (table != null) {
+        applyRoutes(table, update);
+      }
+    }
+    return isChanged;
+  }
+
+  private void applyServers(List<ServerInfo> changedServers) {
+    for (ServerInfo server : changedServers) {
+      servers.put(
+          server.getServerId(),
+          new Server(Address.parse(server.getClientAddress()), server.getLive()));
+    }
+    if (!changedServers.isEmpty()) {
+      liveServers = servers.values().stream().filter(Server::isLive).map(Server::address).toList();
+    }
+  }
+
+  private void applyTables(List<TableInfo> changedTables) {
+    for (TableInfo table : changedTables) {
+      TableInfo known = tables.get(table.getName());
+      int knownId = known == null ? 0 : known.getTableId();
+      if (table.getTableId() < knownId) {
+        continue; // An earlier table of the same name.
+      }
+      if (table.getDropped() || table.getTableId() != knownId) {
+        routesByTable.remove(table.getName());
+      }
+      if (table.getDropped()) {
+        tables.remove(table.getName());
+      } else {
+        tables.put(table.getName(), table);
+      }
+    }
+  }
+
+  private void applyRoutes(TableInfo table, MapUpdate update) {
+    TableRoutes routes =
+        routesByTable.computeIfAbsent(table.getName(), name -> new TableRoutes(table.getTableId()));
+    routes.apply(
+        update.getRoutesList().stream()
+            .filter(
+                route ->
+                    route.getTableId() == routes.tableId && route.getMapVersion() > routes.version)
+            .toList());
+    routes.version = update.getVersion();
+    if (!routes.isComplete()) {
+      routesByTable.remove(table.getName());
+    }
+  }
+}

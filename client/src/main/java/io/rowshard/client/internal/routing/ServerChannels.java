@@ -1,0 +1,94 @@
+package io.rowshard.client.internal.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The client's connections, one per server, and the choice of a server when any will do. */
+public final class ServerChannels {
+  private static final long AVOID_NANOS = SECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<Address> bootstrapServers;
+  private final LocationCache cache;
+  private final Map<Address, RpcChannel> channels = new LinkedHashMap<>();
+  private final Map<Address, Long> avoidedUntilNanos = new HashMap<>();
+  private @Nullable RpcChannel lastResponder;
+
+  ServerChannels(
+      EventLoop loop, Network network, List<Address> bootstrapServers, LocationCache cache) {
+    this.loop = loop;
+    this.network = network;
+    this.bootstrapServers = bootstrapServers;
+    this.cache = cache;
+  }
+
+  public RpcChannel getChannel(Address address) {
+    return channels.computeIfAbsent(address, key -> new RpcChannel(loop, network, key));
+  }
+
+  /** Makes {@link #chooseChannel} pass over a server that failed or is late, for a while. */
+  public void avoidServer(Address address) {
+    avoidedUntilNanos.put(address, loop.getMonotonicNanos() + AVOID_NANOS);
+  }
+
+  /**
+   * Returns the channel of a random live server, other than {@code excluded} if possible. Bootstrap
+   * servers are the fallback, so the client recovers even if all the servers it knows are gone.
+   */
+  public RpcChannel chooseChannel(@Nullable Address excluded) {
+    List<Address> liveServers = cache.getLiveServers();
+    Address address = chooseResponsive(liveServers, excluded);
+    if (address == null) {
+      address = chooseResponsive(bootstrapServers, excluded);
+    }
+    if (address == null) {
+      int index = loop.getRandom().nextInt(liveServers.size() + bootstrapServers.size());
+      address =
+          index < liveServers.size()
+              ? liveServers.get(index)
+              : bootstrapServers.get(index - liveServers.size());
+    }
+    return getChannel(address);
+  }
+
+  public void recordReply(RpcChannel channel) {
+    lastResponder = channel;
+  }
+
+  /**
+   * Returns the server that answered a write last, unless it is avoided. After a rack's loss, it is
+   * more likely to be alive than a random one.
+   */
+  RpcChannel chooseLastResponder(@Nullable Address excluded) {
+    RpcChannel channel = lastResponder;
+    return channel != null && chooseResponsive(List.of(channel.getAddress()), excluded) != null
+        ? channel
+        : chooseChannel(excluded);
+  }
+
+  private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {
+    long nowNanos = loop.getMonotonicNanos();
+    List<Address> candidates =
+        servers.stream()
+            .filter(address -> avoidedUntilNanos.getOrDefault(address, 0L) <= nowNanos)
+            .filter(address -> !address.equals(excluded))
+            .toList();
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(loop.getRandom().nextInt(candidates.size()));
+  }
+
+  public void disconnectAll() {
+    List.copyOf(channels.values()).forEach(RpcChannel::disconnect);
+  }
+}

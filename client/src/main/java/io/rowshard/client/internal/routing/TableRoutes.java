@@ -1,0 +1,189 @@
+package io.rowshard.client.internal.routing;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.client.internal.write.PendingWrite;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.Redirect;
+import io.rowshard.protocol.proto.RangeRoute;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** One table's ranges in key order, as parallel arrays: 20 bytes per range plus its start key. */
+public final class TableRoutes {
+  private static final byte[] UNBOUNDED = new byte[0];
+  private static final Comparator<RangeRoute> KEY_ORDER =
+      Comparator.comparing(RangeRoute::getStartKey, ByteString.unsignedLexicographicalComparator());
+
+  public final int tableId;
+
+  /** The map version that these routes reflect. */
+  long version;
+
+  /** The start keys, concatenated. Range {@code i} has those from keyOffsets[i] to [i + 1]. */
+  private byte[] keys = new byte[0];
+
+  private int[] keyOffsets = {0};
+  private long[] rangeIds = new long[0];
+  private int[] epochs = new int[0];
+  private int[] serverIds = new int[0];
+
+  TableRoutes(int tableId) {
+    this.tableId = tableId;
+  }
+
+  /** Returns whether every key has a range. */
+  boolean isComplete() {
+    return getRangeCount() > 0 && keyOffsets[1] == 0;
+  }
+
+  public int getRangeCount() {
+    return rangeIds.length;
+  }
+
+  public int findRange(PendingWrite write) {
+    return findRange(write.getEncoding(), MutationView.HEADER_BYTES, write.getKeyLength());
+  }
+
+  public int findRange(byte[] key) {
+    return findRange(key, 0, key.length);
+  }
+
+  /** Returns the index of the last range that starts at or before the key, or -1. */
+  public int findRange(byte[] array, int keyOffset, int keyLength) {
+    int low = 0;
+    int high = getRangeCount() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order =
+          Arrays.compareUnsigned(
+              keys,
+              keyOffsets[middle],
+              keyOffsets[middle + 1],
+              array,
+              keyOffset,
+              keyOffset + keyLength);
+      if (order <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return high;
+  }
+
+  public long getRangeId(int index) {
+    return rangeIds[index];
+  }
+
+  public int getEpoch(int index) {
+    return epochs[index];
+  }
+
+  /** Returns the owner, or 0 if the range is unassigned. */
+  public int getServerId(int index) {
+    return serverIds[index];
+  }
+
+  public byte[] getStartKey(int index) {
+    return Arrays.copyOfRange(keys, keyOffsets[index], keyOffsets[index + 1]);
+  }
+
+  public byte[] getEndKey(int index) {
+    return index + 1 == getRangeCount() ? UNBOUNDED : getStartKey(index + 1);
+  }
+
+  /**
+   * Moves a range ahead of {@link #version}. Returns false if that has been done, or it has split.
+   */
+  boolean applyRedirect(int index, long rangeId, Redirect redirect) {
+    if (rangeIds[index] != rangeId || epochs[index] >= redirect.epoch()) {
+      return false;
+    }
+    epochs[index] = redirect.epoch();
+    serverIds[index] = redirect.serverId();
+    return true;
+  }
+
+  /** Applies routes in version order. A move costs one search; new ranges cost one array copy. */
+  public void apply(List<RangeRoute> routes) {
+    List<RangeRoute> added = new ArrayList<>();
+    for (RangeRoute route : routes) {
+      byte[] startKey = route.getStartKey().toByteArray();
+      int index = findRange(startKey);
+      if (index >= 0 && Arrays.equals(startKey, getStartKey(index))) {
+        setRoute(index, route);
+      } else {
+        added.add(route);
+      }
+    }
+    if (!added.isEmpty()) {
+      insertRoutes(sortDistinct(added));
+    }
+  }
+
+  /** Sorts by key. Pages of one update may repeat a key, and then the last entry counts. */
+  private static List<RangeRoute> sortDistinct(List<RangeRoute> routes) {
+    routes.sort(KEY_ORDER);
+    List<RangeRoute> distinct = new ArrayList<>(routes.size());
+    for (int i = 0; i < routes.size(); i++) {
+      if (i + 1 == routes.size()
+          || !routes.get(i).getStartKey().equals(routes.get(i + 1).getStartKey())) {
+        distinct.add(routes.get(i));
+      }
+    }
+    return distinct;
+  }
+
+  private void insertRoutes(List<RangeRoute> added) {
+    int rangeCount = getRangeCount() + added.size();
+    TableRoutes merged = new TableRoutes(tableId);
+    merged.keys =
+        new byte[keys.length + added.stream().mapToInt(route -> route.getStartKey().size()).sum()];
+    merged.keyOffsets = new int[rangeCount + 1];
+    merged.rangeIds = new long[rangeCount];
+    merged.epochs = new int[rangeCount];
+    merged.serverIds = new int[rangeCount];
+    int sourceIndex = 0;
+    int targetIndex = 0;
+    for (RangeRoute route : added) {
+      byte[] startKey = route.getStartKey().toByteArray();
+      for (int last = findRange(startKey); sourceIndex <= last; sourceIndex++) {
+        merged.copyRange(targetIndex++, this, sourceIndex);
+      }
+      merged.setStartKey(targetIndex, startKey, 0, startKey.length);
+      merged.setRoute(targetIndex++, route);
+    }
+    while (sourceIndex < getRangeCount()) {
+      merged.copyRange(targetIndex++, this, sourceIndex++);
+    }
+    keys = merged.keys;
+    keyOffsets = merged.keyOffsets;
+    rangeIds = merged.rangeIds;
+    epochs = merged.epochs;
+    serverIds = merged.serverIds;
+  }
+
+  private void copyRange(int index, TableRoutes source, int sourceIndex) {
+    int keyOffset = source.keyOffsets[sourceIndex];
+    setStartKey(index, source.keys, keyOffset, source.keyOffsets[sourceIndex + 1] - keyOffset);
+    rangeIds[index] = source.rangeIds[sourceIndex];
+    epochs[index] = source.epochs[sourceIndex];
+    serverIds[index] = source.serverIds[sourceIndex];
+  }
+
+  private void setStartKey(int index, byte[] array, int keyOffset, int keyLength) {
+    System.arraycopy(array, keyOffset, keys, keyOffsets[index], keyLength);
+    keyOffsets[index + 1] = keyOffsets[index] + keyLength;
+  }
+
+  private void setRoute(int index, RangeRoute route) {
+    if (rangeIds[index] == route.getRangeId() && epochs[index] > route.getEpoch()) {
+      return; // A redirect has overtaken the map.
+    }
+    rangeIds[index] = route.getRangeId();
+    epochs[index] = route.getEpoch();
+    serverIds[index] = route.getServerId();
+  }
+}

@@ -1,0 +1,151 @@
+package io.rowshard.client.internal.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.client.Append;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowKeys;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/** Converts mutations to the {@link MutationView} encoding, on the caller's thread. */
+public final class MutationEncoder {
+  private static final byte[] EMPTY = new byte[0];
+
+  private MutationEncoder() {}
+
+  /**
+   * Returns a write that holds a copy of {@code mutation}.
+   *
+   * @throws IllegalArgumentException if no server would accept the mutation
+   */
+  public static PendingWrite encode(Mutation mutation) {
+    MutationType type = getType(mutation);
+    Mutation sorted = hasAscendingColumns(mutation) ? mutation : sortColumns(mutation, type);
+    byte[] key = mutation.getRowKey();
+    checkRowKey(key);
+    byte[] idempotencyKey = mutation.getIdempotencyKey();
+    if (idempotencyKey == null) {
+      idempotencyKey = EMPTY;
+    } else {
+      checkArgument(idempotencyKey.length > 0, "idempotency key is empty");
+      checkLimit("idempotency key", idempotencyKey.length, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+    }
+    int columnCount = sorted.getColumnCount();
+    checkArgument(columnCount > 0 || type == MutationType.DELETE, "the mutation has no column");
+    long cellsLength = 0;
+    for (int i = 0; i < columnCount; i++) {
+      int nameLength = sorted.getColumn(i).length;
+      int valueLength = sorted.getValue(i).length;
+      checkLimit("column name", nameLength, Limits.MAX_COLUMN_NAME_BYTES);
+      checkLimit("cell", valueLength, Limits.MAX_CELL_BYTES);
+      cellsLength += CellCursor.HEADER_BYTES + nameLength + valueLength;
+    }
+    long length = cellsLength + MutationView.HEADER_BYTES + key.length + idempotencyKey.length;
+    checkLimit("mutation", length, Limits.MAX_MUTATION_BYTES);
+
+    byte[] encoding = new byte[(int) length];
+    ByteBuf target = Unpooled.wrappedBuffer(encoding).clear();
+    MutationView.writePrefix(target, type, 0, 0, key, idempotencyKey, (int) cellsLength);
+    for (int i = 0; i < columnCount; i++) {
+      byte[] name = sorted.getColumn(i);
+      byte[] value = sorted.getValue(i);
+      CellCursor.writeHeader(target, name.length, value.length).writeBytes(name).writeBytes(value);
+    }
+    return new PendingWrite(type, columnCount, mutation, encoding, null);
+  }
+
+  /** Returns the operation that asks for the outcome of {@code original}. */
+  static PendingWrite encodeResolve(UnknownWrite original, Mutation mutation) {
+    int cellsLength = CellCursor.HEADER_BYTES + 2 * Long.BYTES;
+    byte[] encoding = new byte[MutationView.HEADER_BYTES + original.key.length + cellsLength];
+    ByteBuf target = Unpooled.wrappedBuffer(encoding).clear();
+    MutationView.writePrefix(target, MutationType.RESOLVE, 0, 0, original.key, EMPTY, cellsLength);
+    CellCursor.writeHeader(target, 0, 2 * Long.BYTES)
+        .writeLong(original.sequence)
+        .writeLong(original.deadlineMillis);
+    return new PendingWrite(MutationType.RESOLVE, 1, mutation, encoding, original);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code key} can be a row's key. */
+  public static void checkRowKey(byte[] key) {
+    checkArgument(key.length > 0, "row key is empty");
+    checkLimit("row key", key.length, Limits.MAX_ROW_KEY_BYTES);
+  }
+
+  private static void checkLimit(String subject, long actualBytes, int limitBytes) {
+    if (actualBytes > limitBytes) {
+      throw new IllegalArgumentException(
+          MutationView.describeExcess(subject, actualBytes, limitBytes));
+    }
+  }
+
+  private static MutationType getType(Mutation mutation) {
+    if (mutation instanceof Put) {
+      return MutationType.PUT;
+    }
+    if (mutation instanceof Increment) {
+      return MutationType.INCREMENT;
+    }
+    return mutation instanceof Append ? MutationType.APPEND : MutationType.DELETE;
+  }
+
+  private static boolean hasAscendingColumns(Mutation mutation) {
+    for (int i = 1; i < mutation.getColumnCount(); i++) {
+      if (Arrays.compareUnsigned(mutation.getColumn(i - 1), mutation.getColumn(i)) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the cells in column order, with the operands of a repeated column combined. */
+  private static Mutation sortColumns(Mutation mutation, MutationType type) {
+    int[] order = new int[mutation.getColumnCount()];
+    Arrays.setAll(order, index -> index);
+    IntArrays.mergeSort(
+        order,
+        (left, right) ->
+            Arrays.compareUnsigned(mutation.getColumn(left), mutation.getColumn(right)));
+    Put sorted = new Put(mutation.getTable(), mutation.getRowKey());
+    int position = 0;
+    while (position < order.length) {
+      byte[] column = mutation.getColumn(order[position]);
+      byte[] value = mutation.getValue(order[position++]);
+      while (position < order.length
+          && Arrays.equals(column, mutation.getColumn(order[position]))) {
+        value = combineOperands(type, column, value, mutation.getValue(order[position++]));
+      }
+      sorted.add(column, value);
+    }
+    return sorted;
+  }
+
+  private static byte[] combineOperands(
+      MutationType type, byte[] column, byte[] earlier, byte[] later) {
+    if (type == MutationType.APPEND) {
+      checkLimit("cell", (long) earlier.length + later.length, Limits.MAX_CELL_BYTES);
+      return Bytes.concat(earlier, later);
+    }
+    if (type != MutationType.INCREMENT) {
+      return later;
+    }
+    try {
+      return Longs.toByteArray(
+          Math.addExact(Longs.fromByteArray(earlier), Longs.fromByteArray(later)));
+    } catch (ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "the sum of the deltas for column=" + RowKeys.abbreviate(column) + " overflows", e);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.rowshard.client.internal.write;
+
+import io.rowshard.client.WriteStatus;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An increment or append that failed with an unanswered attempt. Requests to its range list it, so
+ * that the server keeps its outcome for a resolve.
+ */
+public final class UnknownWrite {
+  /** Identifies the client that made the write. */
+  public final WriteLedger ledger;
+
+  final byte[] key;
+  final long sequence;
+  final long deadlineMillis;
+  final long expiryNanos;
+
+  /**
+   * The queue that lists this write. Once it is null, the server may have discarded the outcome,
+   * and its answer that the write was not applied would prove nothing.
+   */
+  public @Nullable RangeQueue queue;
+
+  WriteStatus status = WriteStatus.UNKNOWN;
+
+  /** The resolve in progress. A second one could acknowledge the outcome that the first reads. */
+  @Nullable CompletableFuture<WriteStatus> resolution;
+
+  UnknownWrite(WriteLedger ledger, PendingWrite write, long expiryNanos) {
+    this.ledger = ledger;
+    this.key = write.copyKey();
+    this.sequence = write.sequence;
+    this.deadlineMillis = write.deadlineMillis;
+    this.expiryNanos = expiryNanos;
+  }
+}

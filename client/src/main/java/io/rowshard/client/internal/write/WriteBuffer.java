@@ -1,0 +1,174 @@
+package io.rowshard.client.internal.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.rowshard.client.internal.ClientContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands writes from users' threads to the event loop, numbers them, and counts the bytes of those
+ * that have no outcome yet. Thread-safe.
+ *
+ * <p>A blocking writer adds its row first and then waits for {@link #whenWritable}. The loop thus
+ * sees every row at once and can refuse one for an unhealthy server, and sequence order is also
+ * deadline order. The capacity is exceeded by at most one row per blocked thread.
+ */
+public final class WriteBuffer {
+  /** The result of {@link #add}. */
+  public enum Admission {
+    ACCEPTED,
+    FULL,
+    CLOSED
+  }
+
+  private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
+
+  private final ClientContext context;
+  private final AtomicLong usedBytes;
+  private final Runnable pollTask;
+
+  // Guarded by this.
+  private @Nullable PendingWrite head;
+  private @Nullable PendingWrite tail;
+  private long undrainedBytes;
+  private long lastSequence;
+  private boolean isClosed;
+  private boolean wasFull;
+  private boolean isPollScheduled;
+  private boolean isDrainDeferred;
+  private @Nullable CompletableFuture<Void> writable;
+
+  /** Creates a buffer that runs {@code pollTask} on the loop when it needs draining. */
+  WriteBuffer(ClientContext context, Runnable pollTask) {
+    this.context = context;
+    this.usedBytes = context.counters().bufferedBytes;
+    this.pollTask = pollTask;
+  }
+
+  public Admission add(PendingWrite write, boolean mayExceedCapacity) {
+    int sizeBytes = write.getSizeBytes();
+    Admission admission;
+    boolean needsPoll;
+    boolean isUrgent;
+    synchronized (this) {
+      if (isClosed) {
+        return Admission.CLOSED;
+      }
+      long newUsedBytes = usedBytes.getPlain() + sizeBytes;
+      boolean isFull = newUsedBytes > context.bufferBytes();
+      wasFull |= isFull;
+      if (isFull && !mayExceedCapacity && newUsedBytes > sizeBytes) {
+        admission = Admission.FULL;
+      } else {
+        admission = Admission.ACCEPTED;
+        usedBytes.setRelease(newUsedBytes);
+        undrainedBytes += sizeBytes;
+        append(write);
+      }
+      isUrgent = isFull || undrainedBytes >= context.getBatchBytes();
+      needsPoll = !isPollScheduled && (!isDrainDeferred || isUrgent);
+      isPollScheduled |= needsPoll;
+    }
+    if (needsPoll) {
+      schedulePoll(isUrgent ? 0 : 2 * context.getLingerStepNanos());
+    }
+    return admission;
+  }
+
+  private void schedulePoll(long maxDelayNanos) {
+    try {
+      context.loop().executeWithin(maxDelayNanos, pollTask);
+    } catch (RejectedExecutionException e) {
+      // A concurrent close has given the write its outcome and stopped the loop.
+      checkState(isClosed(), "ClientResources was closed before its client");
+    }
+  }
+
+  private void append(PendingWrite write) {
+    write.sequence = ++lastSequence;
+    write.enqueueNanos = context.getNowNanos();
+    if (tail == null) {
+      head = write;
+    } else {
+      tail.next = write;
+    }
+    tail = write;
+  }
+
+  /** Returns a future that completes, on the loop, when the buffer is within its capacity. */
+  public CompletableFuture<Void> whenWritable() {
+    if (usedBytes.get() <= context.bufferBytes()) {
+      return WRITABLE;
+    }
+    synchronized (this) {
+      if (usedBytes.get() <= context.bufferBytes()) {
+        return WRITABLE;
+      }
+      if (writable == null) {
+        writable = new CompletableFuture<>();
+      }
+      return writable;
+    }
+  }
+
+  /** Returns the writes added since the last call, linked by {@link PendingWrite#next}. */
+  synchronized @Nullable PendingWrite drain() {
+    PendingWrite first = head;
+    head = null;
+    tail = null;
+    undrainedBytes = 0;
+    isPollScheduled = true; // Until endPoll, which looks for later writes.
+    return first;
+  }
+
+  /** Frees {@code sizeBytes}, and returns whether the buffer was full since the last call. */
+  boolean release(long sizeBytes) {
+    CompletableFuture<Void> unblocked = null;
+    boolean result;
+    synchronized (this) {
+      result = wasFull;
+      wasFull = usedBytes.addAndGet(-sizeBytes) > context.bufferBytes();
+      if (!wasFull) {
+        unblocked = writable;
+        writable = null;
+      }
+    }
+    if (unblocked != null) {
+      unblocked.complete(null);
+    }
+    return result;
+  }
+
+  /**
+   * Ends the poll that {@link #drain} began.
+   *
+   * @param hasLingerTimer whether the loop will poll again within the linger time anyway, in which
+   *     case a write need not wake it
+   */
+  void endPoll(boolean hasLingerTimer) {
+    synchronized (this) {
+      isDrainDeferred = hasLingerTimer;
+      isPollScheduled =
+          head != null && (!hasLingerTimer || wasFull || undrainedBytes >= context.getBatchBytes());
+      if (!isPollScheduled) {
+        return;
+      }
+    }
+    context.loop().execute(pollTask);
+  }
+
+  synchronized long getLastSequence() {
+    return lastSequence;
+  }
+
+  public synchronized void close() {
+    isClosed = true;
+  }
+
+  private synchronized boolean isClosed() {
+    return isClosed;
+  }
+}

@@ -1,0 +1,137 @@
+package io.rowshard.client.internal.write;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.routing.ClusterClock;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+
+/** One write request: a prefix of each of its ranges' queues, encoded straight into the frame. */
+public final class WriteCall {
+  /** {@link Methods#WRITE} with this class as its request. */
+  static final Method<WriteCall, ByteBuf> METHOD =
+      new Method<>(
+          Methods.WRITE.id(),
+          Methods.WRITE.name(),
+          Methods.WRITE.requiredRole(),
+          new Encoder(),
+          Methods.WRITE.responseCodec());
+
+  public final ServerQueue server;
+  public final long sendNanos;
+  public final List<RangeQueue> ranges = new ArrayList<>(2);
+
+  /** The first {@link RangeQueue#sentCount} writes of each range, in the order of the ranges. */
+  final List<PendingWrite> writes = new ArrayList<>(2);
+
+  public int sizeBytes = WriteRequest.HEADER_BYTES;
+
+  /** How long the server may delay this request; 0 if a caller waits for it. */
+  int maxDelayMicros;
+
+  public boolean isFinished;
+
+  private final UUID session;
+
+  WriteCall(UUID session, ServerQueue server, long sendNanos) {
+    this.session = session;
+    this.server = server;
+    this.sendNanos = sendNanos;
+  }
+
+  public boolean hasCapacity(long limitBytes) {
+    return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
+  }
+
+  /** Adds the oldest writes of {@code queue}: at least one, and more up to {@code limitBytes}. */
+  void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
+    addRange(queue);
+    long predecessorMillis = 0;
+    long queueTimeNanos = 0;
+    int retriedCount = 0;
+    PendingWrite write = queue.getHead();
+    while (write != null && (queue.sentCount == 0 || hasCapacity(limitBytes))) {
+      if (write.attemptCount == 0) {
+        long ageNanos = sendNanos - write.enqueueNanos;
+        queueTimeNanos += ageNanos;
+        write.deadlineMillis =
+            clock.assignDeadline(
+                sendNanos, context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
+      } else {
+        retriedCount++;
+      }
+      predecessorMillis = write.deadlineMillis;
+      addWrite(queue, write);
+      write = write.nextInRange;
+    }
+    if (write != null) {
+      maxDelayMicros = 0; // The rest of the range's backlog waits for this reply.
+    }
+    context.counters().queueTimeNanos.addAndGet(queueTimeNanos);
+    if (retriedCount > 0) {
+      context.counters().retriedRowCount.addAndGet(retriedCount);
+    }
+  }
+
+  private void addRange(RangeQueue queue) {
+    ranges.add(queue);
+    queue.sentCount = 0;
+    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
+  }
+
+  /** Adds the next write of the range that was added last. */
+  private void addWrite(RangeQueue queue, PendingWrite write) {
+    writes.add(write);
+    queue.sentCount++;
+    sizeBytes += write.getEncoding().length;
+    write.attemptCount++;
+    write.unansweredCount++;
+  }
+
+  private static final class Encoder implements Codec<WriteCall> {
+    @Override
+    public int estimateSize(WriteCall call) {
+      return call.sizeBytes;
+    }
+
+    @Override
+    public void encode(WriteCall call, ByteBuf target) {
+      WriteRequest.writeHeader(
+          target,
+          call.maxDelayMicros,
+          call.session.getMostSignificantBits(),
+          call.session.getLeastSignificantBits());
+      int writeIndex = 0;
+      for (RangeQueue queue : call.ranges) {
+        Collection<UnknownWrite> unknownWrites = queue.getUnknownWrites();
+        WriteRequest.writeBatchHeader(
+            target, queue.rangeId, queue.epoch, unknownWrites.size(), queue.sentCount);
+        for (UnknownWrite unknown : unknownWrites) {
+          target.writeLong(unknown.sequence);
+        }
+        for (int i = 0; i < queue.sentCount; i++) {
+          PendingWrite write = call.writes.get(writeIndex++);
+          int offset = target.writerIndex();
+          target
+              .writeBytes(write.getEncoding())
+              .setLong(offset + MutationView.SEQUENCE_OFFSET, write.sequence)
+              .setLong(offset + MutationView.DEADLINE_OFFSET, write.deadlineMillis);
+        }
+      }
+    }
+
+    @Override
+    public WriteCall decode(ByteBuf source) throws IOException {
+      throw new IOException("a client does not receive write requests");
+    }
+  }
+}

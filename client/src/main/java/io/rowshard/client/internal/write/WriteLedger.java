@@ -1,0 +1,201 @@
+package io.rowshard.client.internal.write;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.routing.ClusterClock;
+import io.rowshard.protocol.Limits;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks every accepted write until it has its one outcome, and decides what a failure may claim: a
+ * write is {@code NOT_APPLIED} only if a server rejected it or none of its attempts is unanswered.
+ */
+public final class WriteLedger {
+  private record Flush(long sequence, Runnable listener) {}
+
+  private final ClientContext context;
+  private final CallbackDispatcher dispatcher;
+  private final FailureLog failureLog;
+  private final ClusterClock clock;
+  private final Consumer<RangeQueue> shrinkListener;
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>(1);
+
+  /** In order of expiry. */
+  private final ArrayDeque<UnknownWrite> unknownWrites = new ArrayDeque<>(1);
+
+  // The pending writes in sequence order, which is also deadline order.
+  private @Nullable PendingWrite oldest;
+  private @Nullable PendingWrite newest;
+
+  private long releasedBytes;
+
+  /**
+   * Creates a ledger that passes each queue from which it removes a write to {@code
+   * shrinkListener}.
+   */
+  WriteLedger(
+      ClientContext context,
+      CallbackDispatcher dispatcher,
+      FailureLog failureLog,
+      ClusterClock clock,
+      Consumer<RangeQueue> shrinkListener) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+    this.failureLog = failureLog;
+    this.clock = clock;
+    this.shrinkListener = shrinkListener;
+  }
+
+  @Nullable PendingWrite getOldest() {
+    return oldest;
+  }
+
+  public @Nullable PendingWrite getNewest() {
+    return newest;
+  }
+
+  public void add(PendingWrite write) {
+    write.previous = newest;
+    write.next = null;
+    if (newest == null) {
+      oldest = write;
+    } else {
+      newest.next = write;
+    }
+    newest = write;
+  }
+
+  /** Finishes a write that a server reported as saved. */
+  void completeAsSaved(PendingWrite write, WriteResult result) {
+    if (write.resolveTarget != null) {
+      finishResolve(write, write.resolveTarget, WriteStatus.SAVED);
+    } else {
+      remove(write);
+      context.counters().savedRowCount.incrementAndGet();
+      dispatcher.dispatch(write, result, null);
+    }
+  }
+
+  /** Finishes a write that a server has guaranteed never to apply. */
+  void completeAsRejected(PendingWrite write, String reason) {
+    if (write.resolveTarget != null) {
+      finishResolve(write, write.resolveTarget, WriteStatus.NOT_APPLIED);
+    } else {
+      finishFailure(write, WriteStatus.NOT_APPLIED, ErrorCode.INVALID_ARGUMENT, reason, null);
+    }
+  }
+
+  /** Gives up on a write. */
+  public void fail(PendingWrite write, ErrorCode code, String reason) {
+    if (write.resolveTarget != null) {
+      finishResolve(write, write.resolveTarget, WriteStatus.UNKNOWN);
+    } else if (write.unansweredCount == 0) {
+      finishFailure(write, WriteStatus.NOT_APPLIED, code, reason, null);
+    } else if (write.type.isReadModifyWrite() && write.queue != null) {
+      long retentionNanos =
+          MILLISECONDS.toNanos(Limits.OUTCOME_RETENTION_MILLIS) + context.deliveryTimeoutNanos();
+      UnknownWrite unknown = new UnknownWrite(this, write, context.getNowNanos() + retentionNanos);
+      write.queue.addUnknownWrite(unknown);
+      unknownWrites.add(unknown);
+      String advice = "; it may have been applied, so call resolve before writing it again";
+      finishFailure(write, WriteStatus.UNKNOWN, code, reason + advice, unknown);
+    } else {
+      finishFailure(write, WriteStatus.UNKNOWN, code, reason + "; it may have been applied", null);
+    }
+  }
+
+  /** Stops listing the unknown writes that servers no longer keep, or that exceed the bound. */
+  void expireUnknownWrites(long nowNanos) {
+    while (!unknownWrites.isEmpty()
+        && (unknownWrites.element().expiryNanos <= nowNanos
+            || unknownWrites.size() > context.tuning().maxUnknownWrites())) {
+      removeFromQueue(unknownWrites.remove());
+    }
+  }
+
+  /** Runs {@code listener} when no write up to {@code sequence} is pending. */
+  void addFlush(long sequence, Runnable listener) {
+    flushes.add(new Flush(sequence, listener));
+  }
+
+  void finishFlushes() {
+    while (!flushes.isEmpty()
+        && (oldest == null || oldest.sequence > flushes.element().sequence())) {
+      flushes.remove().listener().run();
+    }
+  }
+
+  /** Returns the buffer bytes of the writes finished since the last call. */
+  long takeReleasedBytes() {
+    long sizeBytes = releasedBytes;
+    releasedBytes = 0;
+    return sizeBytes;
+  }
+
+  private void finishFailure(
+      PendingWrite write,
+      WriteStatus status,
+      ErrorCode code,
+      String reason,
+      @Nullable UnknownWrite unknown) {
+    WriteException failure = new WriteException(status, code, write.getMutation(), reason, unknown);
+    remove(write);
+    failureLog.add(failure);
+    dispatcher.dispatch(write, null, failure);
+  }
+
+  private void finishResolve(PendingWrite resolve, UnknownWrite target, WriteStatus answer) {
+    remove(resolve);
+    if (answer == WriteStatus.SAVED
+        || (answer == WriteStatus.NOT_APPLIED && target.queue != null)) {
+      target.status = answer;
+      removeFromQueue(target);
+    }
+    CompletableFuture<WriteStatus> resolution = requireNonNull(target.resolution);
+    target.resolution = null;
+    resolution.complete(target.status);
+  }
+
+  private void removeFromQueue(UnknownWrite unknown) {
+    RangeQueue queue = unknown.queue;
+    if (queue != null) {
+      queue.removeUnknownWrite(unknown);
+      shrinkListener.accept(queue);
+    }
+  }
+
+  private void remove(PendingWrite write) {
+    if (write.previous == null) {
+      oldest = write.next;
+    } else {
+      write.previous.next = write.next;
+    }
+    if (write.next == null) {
+      newest = write.previous;
+    } else {
+      write.next.previous = write.previous;
+    }
+    write.previous = null;
+    write.next = null;
+    RangeQueue queue = write.queue;
+    if (queue != null) {
+      queue.remove(write);
+      shrinkListener.accept(queue);
+    }
+    if (write.unansweredCount > 0) {
+      clock.recordUnanswered(write.deadlineMillis);
+    }
+    releasedBytes += write.getSizeBytes();
+    write.markFinished();
+  }
+}

@@ -1,0 +1,177 @@
+package io.rowshard.client.internal.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.read.RowDecoder;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.Redirect;
+import io.rowshard.protocol.WriteOutcome;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A response to a {@link WriteCall}, checked as a whole before any entry is used. Valid only as
+ * long as the response's buffer.
+ */
+final class WriteReply {
+  private static final int OUTCOME_OFFSET = Long.BYTES;
+  private static final int PAYLOAD_LENGTH_OFFSET = OUTCOME_OFFSET + 1;
+
+  final long mapVersion;
+  final long wallClockMillis;
+  final long retryAfterNanos;
+
+  private final ByteBuf body;
+  private final List<PendingWrite> writes;
+
+  // Parallel to writes.
+  private final int[] entryOffsets;
+  private final WriteOutcome[] outcomes;
+
+  /** Built only if the entries are not in the order of the request. */
+  private @Nullable Long2IntMap indexBySequence;
+
+  /**
+   * Parses {@code body}.
+   *
+   * @throws IOException unless it has exactly one valid entry for each write of {@code call}
+   */
+  WriteReply(WriteCall call, ByteBuf body) throws IOException {
+    this.body = body;
+    writes = call.writes;
+    entryOffsets = new int[writes.size()];
+    outcomes = new WriteOutcome[writes.size()];
+    try {
+      mapVersion = body.readLong();
+      wallClockMillis = body.readLong();
+      retryAfterNanos = MILLISECONDS.toNanos(body.readUnsignedInt());
+      readEntries();
+    } catch (IndexOutOfBoundsException e) {
+      throw new IOException("the response is truncated", e);
+    }
+    checkEntries(call.ranges);
+  }
+
+  WriteOutcome getOutcome(int index) {
+    return outcomes[index];
+  }
+
+  /** Returns the reason if the server refused a write as overloaded, and otherwise null. */
+  @Nullable String findOverloadReason() {
+    int index = Arrays.asList(outcomes).indexOf(WriteOutcome.OVERLOADED);
+    return index < 0 ? null : WriteOutcome.OVERLOADED + " " + getMessage(index);
+  }
+
+  String getMessage(int index) {
+    return outcomes[index] == WriteOutcome.WRONG_OWNER
+        ? ""
+        : body.toString(getPayloadOffset(index), getPayloadLength(index), UTF_8);
+  }
+
+  @Nullable Redirect findRedirect(int index) {
+    return outcomes[index] == WriteOutcome.WRONG_OWNER
+        ? Redirect.decode(body, getPayloadOffset(index), getPayloadLength(index))
+        : null;
+  }
+
+  /** Returns the result of a saved write. */
+  WriteResult getResult(int index) {
+    PendingWrite write = writes.get(index);
+    if (write.type != MutationType.INCREMENT) {
+      return WriteResult.EMPTY;
+    }
+    long[] values = new long[write.columnCount];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = body.getLong(getPayloadOffset(index) + i * Long.BYTES);
+    }
+    return new WriteResult(RowDecoder.getColumns(write.getEncoding()), values);
+  }
+
+  private void readEntries() throws IOException {
+    int index = -1;
+    while (body.isReadable()) {
+      int entryOffset = body.readerIndex();
+      long sequence = body.readLong();
+      index = findWrite(sequence, index + 1);
+      if (index < 0 || outcomes[index] != null) {
+        throw new IOException("sequence " + sequence + " is repeated or was not requested");
+      }
+      entryOffsets[index] = entryOffset;
+      outcomes[index] = WriteOutcome.fromId(body.readByte());
+      int payloadLength = body.readInt();
+      if (payloadLength < 0) {
+        throw new IOException("sequence " + sequence + " has payloadLength " + payloadLength);
+      }
+      body.skipBytes(payloadLength);
+    }
+  }
+
+  private int findWrite(long sequence, int likelyIndex) {
+    if (likelyIndex < writes.size() && writes.get(likelyIndex).sequence == sequence) {
+      return likelyIndex;
+    }
+    if (indexBySequence == null) {
+      indexBySequence = new Long2IntOpenHashMap(writes.size());
+      for (int i = 0; i < writes.size(); i++) {
+        indexBySequence.put(writes.get(i).sequence, i);
+      }
+    }
+    return indexBySequence.getOrDefault(sequence, -1);
+  }
+
+  private void checkEntries(List<RangeQueue> ranges) throws IOException {
+    int index = 0;
+    for (RangeQueue queue : ranges) {
+      boolean isRefused = false;
+      for (int end = index + queue.sentCount; index < end; index++) {
+        String violation = findViolation(index, isRefused);
+        if (violation != null) {
+          throw new IOException("sequence " + writes.get(index).sequence + " " + violation);
+        }
+        isRefused = outcomes[index].isRefusal();
+      }
+    }
+  }
+
+  private @Nullable String findViolation(int index, boolean followsRefusal) {
+    PendingWrite write = writes.get(index);
+    WriteOutcome outcome = outcomes[index];
+    if (outcome == null) {
+      return "has no entry";
+    }
+    if (followsRefusal && !outcome.isRefusal()) {
+      return "is " + outcome + " after a refusal in its range";
+    }
+    if (write.isFinished()) {
+      return null; // Its outcome may have been acknowledged and discarded.
+    }
+    if (outcome == WriteOutcome.UNKNOWN && write.type != MutationType.RESOLVE) {
+      return "is UNKNOWN but is not a resolve";
+    }
+    if (outcome == WriteOutcome.SAVED
+        && write.type == MutationType.INCREMENT
+        && getPayloadLength(index) != write.columnCount * Long.BYTES) {
+      return "has "
+          + getPayloadLength(index)
+          + " result bytes for "
+          + write.columnCount
+          + " columns";
+    }
+    return null;
+  }
+
+  private int getPayloadOffset(int index) {
+    return entryOffsets[index] + WriteOutcome.ENTRY_HEADER_BYTES;
+  }
+
+  private int getPayloadLength(int index) {
+    return body.getInt(entryOffsets[index] + PAYLOAD_LENGTH_OFFSET);
+  }
+}
