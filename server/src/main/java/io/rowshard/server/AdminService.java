@@ -24,6 +24,8 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.server.lifecycle.RangeHost;
+import io.rowshard.server.range.Range;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -69,21 +69,21 @@ public record ServerConfig(
         .segment(SegmentConfig.defaults());
   }
 
-  long getMaxMemtableBytes() {
+  public long getMaxMemtableBytes() {
     return memoryBytes * 3 / 10;
   }
 
   /** Returns the memtable or log size at which one range is flushed, whatever the others hold. */
-  long getRangeFlushBytes() {
+  public long getRangeFlushBytes() {
     return Math.min(getMaxMemtableBytes() / 8, maxLogBytes / 4);
   }
 
   /** Returns the limit on each of: uncommitted groups, parked batches, and reads in progress. */
-  long getMaxQueueBytes() {
+  public long getMaxQueueBytes() {
     return memoryBytes / 32;
   }
 
-  long getMaxSessionBytes() {
+  public long getMaxSessionBytes() {
     return memoryBytes / 10;
   }
 

@@ -4,10 +4,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
+import io.rowshard.server.admission.ResponseBacklog;
+import io.rowshard.server.cluster.CoordinatorClient;
+import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.storage.StorageEngine;
 
 /** The parts of a server that live as long as its process. */
-record ServerContext(
+public record ServerContext(
     ServerConfig config,
     EventLoop loop,
     ByteBufAllocator allocator,

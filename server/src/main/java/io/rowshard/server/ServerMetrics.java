@@ -11,28 +11,28 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** The server's meters. */
-final class ServerMetrics {
-  final Counter writeRequests;
-  final Counter writeRows;
-  final Counter duplicateRows;
-  final Counter rejectedRows;
-  final Counter refusedRows;
-  final Counter parkedBatches;
-  final Counter resolves;
-  final Counter reads;
-  final Counter refusedReads;
-  final Counter mapRequests;
-  final Counter logGroups;
-  final Counter logBytes;
-  final Counter flushes;
-  final Counter openedRanges;
-  final Counter replayedRecords;
-  final Counter releasedRanges;
-  final Counter splitRanges;
-  final Counter closedLogs;
-  final Counter peerMapPages;
-  final Counter expiredSessions;
-  final Counter deletedFiles;
+public final class ServerMetrics {
+  public final Counter writeRequests;
+  public final Counter writeRows;
+  public final Counter duplicateRows;
+  public final Counter rejectedRows;
+  public final Counter refusedRows;
+  public final Counter parkedBatches;
+  public final Counter resolves;
+  public final Counter reads;
+  public final Counter refusedReads;
+  public final Counter mapRequests;
+  public final Counter logGroups;
+  public final Counter logBytes;
+  public final Counter flushes;
+  public final Counter openedRanges;
+  public final Counter replayedRecords;
+  public final Counter releasedRanges;
+  public final Counter splitRanges;
+  public final Counter closedLogs;
+  public final Counter peerMapPages;
+  public final Counter expiredSessions;
+  public final Counter deletedFiles;
 
   private final MeterRegistry registry;
   private final Timer writeLatency;
@@ -71,13 +71,13 @@ final class ServerMetrics {
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 
-  void recordWriteLatency(long latencyNanos) {
+  public void recordWriteLatency(long latencyNanos) {
     writeLatency.record(latencyNanos, NANOSECONDS);
     maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, latencyNanos);
   }
 
   /** Returns the longest write latency since the last call. */
-  long takeMaxWriteLatencyNanos() {
+  public long takeMaxWriteLatencyNanos() {
     long latencyNanos = maxWriteLatencyNanos;
     maxWriteLatencyNanos = 0;
     return latencyNanos;
@@ -88,7 +88,7 @@ final class ServerMetrics {
   }
 
   /** Registers a gauge. Any thread may call {@code value}, which may then return a stale number. */
-  void registerGauge(String name, String description, Supplier<Number> value) {
+  public void registerGauge(String name, String description, Supplier<Number> value) {
     Gauge.builder("rowshard.server." + name, value).description(description).register(registry);
   }
 }

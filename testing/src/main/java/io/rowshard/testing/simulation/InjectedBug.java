@@ -47,7 +47,8 @@ enum InjectedBug {
               "isComplete",
               "$_ = $0.getAcknowledgedCount() == 2;");
       case REPLY_BEFORE_COMMIT ->
-          replaceUses("server.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
+          replaceUses(
+              "server.write.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
       case RESTARTED_REPLICA_TRUSTED ->
           replaceUses(
@@ -57,17 +58,17 @@ enum InjectedBug {
               "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
       case NO_READ_BARRIER ->
           replaceUses(
-              "server.ReadProcessor$Read",
+              "server.read.ReadProcessor$Read",
               "holdResponse",
               "holdForAppendedGroups",
               "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
-          replaceBody("server.RangeLogPosition", "isWrittenIn", "return false;");
+          replaceBody("server.range.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->
           replaceBody("server.session.RangeSessions", "createCheckpoint", "return new byte[0];");
       case SESSIONS_NOT_REPLAYED ->
           prependCode(
-              "server.MutationRecord",
+              "server.write.MutationRecord",
               "replay",
               "$2 = new io.rowshard.server.session.RangeSessions(new byte[0], $3);");
       case NO_EXPIRY_FLOOR ->
@@ -87,13 +88,14 @@ enum InjectedBug {
       case UNKNOWN_REPORTED_AS_NOT_APPLIED ->
           prependCode("client.internal.write.WriteLedger", "fail", "$1.unansweredCount = 0;");
       case RELEASE_WITHOUT_FLUSH ->
-          replaceUses("server.RangeReleaser", "close", "flush", "$2.run();");
+          replaceUses("server.lifecycle.RangeReleaser", "close", "flush", "$2.run();");
       case FLUSH_REPORTED_EARLY ->
-          prependCode("server.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
+          prependCode("server.range.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
       case FLUSHED_RECORDS_REPLAYED ->
-          replaceUses("server.RangeOpener", "readLog", "getFlushedLsn", "$_ = 0L;");
+          replaceUses("server.lifecycle.RangeOpener", "readLog", "getFlushedLsn", "$_ = 0L;");
       case LOG_RELEASED_EARLY ->
-          replaceBody("server.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
+          replaceBody(
+              "server.range.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case NO_FILE_ID_FLOOR ->

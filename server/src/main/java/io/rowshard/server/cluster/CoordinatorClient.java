@@ -1,0 +1,110 @@
+package io.rowshard.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends calls to the active coordinator, which it finds by trying each in turn. */
+public final class CoordinatorClient {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+  private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final List<RpcChannel> channels;
+  private int activeIndex;
+
+  /** The last failure of each coordinator since the last response of any. */
+  private final Map<Address, String> failures = new LinkedHashMap<>();
+
+  private long nextWarningNanos;
+
+  public CoordinatorClient(EventLoop loop, Network network, List<Address> addresses) {
+    this.loop = loop;
+    channels = addresses.stream().map(address -> new RpcChannel(loop, network, address)).toList();
+  }
+
+  public List<RpcChannel> getChannels() {
+    return channels;
+  }
+
+  /** Makes one attempt. A failure that suggests another coordinator redirects later calls. */
+  public <Q, R> void call(
+      Method<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Consumer<R> onResponse,
+      Consumer<IOException> onFailure) {
+    int index = activeIndex;
+    RpcChannel channel = channels.get(index);
+    loop.observe(
+        channel.call(method, request, timeoutNanos),
+        response -> {
+          failures.clear();
+          onResponse.accept(response);
+        },
+        failure -> {
+          recordFailure(channel.getAddress(), failure);
+          if (index == activeIndex
+              && (!channel.isOpen() || RpcException.getCode(failure) == Code.NOT_ACTIVE)) {
+            activeIndex = (index + 1) % channels.size();
+          }
+          onFailure.accept(failure);
+        });
+  }
+
+  private void recordFailure(Address address, IOException failure) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (failures.isEmpty()) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+    }
+    failures.put(address, String.valueOf(failure.getMessage()));
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOG.warn("No active coordinator responds; the last failures are {}", failures);
+    }
+  }
+
+  /** Repeats a call until it succeeds, as long as {@code needed} holds. */
+  public <Q, R> void callUntilAnswered(
+      Method<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      BooleanSupplier needed,
+      Consumer<R> onResponse) {
+    if (!needed.getAsBoolean()) {
+      return;
+    }
+    call(
+        method,
+        request,
+        timeoutNanos,
+        onResponse,
+        failure -> {
+          Code code = RpcException.getCode(failure);
+          long delayNanos = loop.getRandom().nextLong(MAX_RETRY_DELAY_NANOS);
+          if (code == Code.INVALID_ARGUMENT || code == Code.PERMISSION_DENIED) {
+            LOG.error("The coordinator refused {}: {}", method.name(), failure.getMessage());
+            delayNanos += timeoutNanos;
+          }
+          loop.schedule(
+              delayNanos,
+              () -> callUntilAnswered(method, request, timeoutNanos, needed, onResponse));
+        });
+  }
+}

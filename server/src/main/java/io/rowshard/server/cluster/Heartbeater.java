@@ -1,0 +1,111 @@
+package io.rowshard.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Ints;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.range.Range;
+import java.util.List;
+
+/** Reports one log's health and load to the active coordinator, with one request outstanding. */
+public final class Heartbeater {
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
+
+  private final ServerContext context;
+  private final int logId;
+  private final ReplicatedLog log;
+  private final GarbageCollector garbageCollector;
+  private List<RangeLoad> unsentLoads = List.of();
+  private boolean outstanding;
+  private long lastSendNanos;
+  private double lastRowCount;
+  private long roundTripNanos;
+
+  public Heartbeater(
+      ServerContext context, int logId, ReplicatedLog log, GarbageCollector garbageCollector) {
+    this.context = context;
+    this.logId = logId;
+    this.log = log;
+    this.garbageCollector = garbageCollector;
+    lastRowCount = context.metrics().writeRows.count();
+  }
+
+  /**
+   * Sends a heartbeat, with the open failures of {@code ranges} and the load of {@code
+   * measuredRanges}.
+   */
+  public void send(List<Range> ranges, List<Range> measuredRanges) {
+    if (!measuredRanges.isEmpty()) {
+      unsentLoads = measuredRanges.stream().map(Heartbeater::describeLoad).toList();
+    }
+    if (outstanding) {
+      return;
+    }
+    long nowNanos = context.loop().getMonotonicNanos();
+    double rowCount = context.metrics().writeRows.count();
+    SegmentService.DiskStatus disk = context.segments().getDiskStatus();
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder()
+            .setLogId(logId)
+            .setWallClockMillis(context.loop().getWallClockMillis())
+            .setLogStallMillis(
+                toMillis(Math.max(log.getStallNanos(), context.identity().getStallNanos())))
+            .setMaxWriteLatencyMillis(toMillis(context.metrics().takeMaxWriteLatencyNanos()))
+            .addAllLateServerIds(context.segments().getLateServerIds())
+            .setDiskTotalBytes(disk.totalBytes())
+            .setDiskFreeBytes(disk.freeBytes())
+            .setDiskFull(disk.full())
+            .setRoundTripMillis(toMillis(roundTripNanos))
+            .addAllRangeLoads(unsentLoads)
+            .addAllFailedRangeIds(
+                ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
+            .setRepairBacklogRunCount(context.engine().getRepairBacklogRunCount())
+            .setCompactionBacklogBytes(context.engine().getCompactionBacklogBytes())
+            .setRowsPerSecond(
+                (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)))
+            .build();
+    unsentLoads = List.of();
+    lastSendNanos = nowNanos;
+    lastRowCount = rowCount;
+    outstanding = true;
+    context
+        .coordinator()
+        .call(
+            Methods.HEARTBEAT,
+            request,
+            TIMEOUT_NANOS,
+            response -> {
+              outstanding = false;
+              roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
+              garbageCollector.deleteFiles(
+                  response.getGarbageFileIdsList(), response.getMetadataVersion());
+            },
+            failure -> outstanding = false);
+  }
+
+  /** Makes an idle log that cannot reach its followers report a stall, so that it gets no range. */
+  public void probeLog() {
+    if (log.getStallNanos() == 0) {
+      log.confirmOwnership(() -> {});
+    }
+  }
+
+  private static RangeLoad describeLoad(Range range) {
+    return RangeLoad.newBuilder()
+        .setRangeId(range.getId())
+        .setRowsPerSecond((float) range.getLoad().getRowsPerSecond())
+        .setBytesPerSecond((float) range.getLoad().getBytesPerSecond())
+        .setStoredBytes(range.getStore().getStoredBytes())
+        .build();
+  }
+
+  private static int toMillis(long nanos) {
+    return Ints.saturatedCast(NANOSECONDS.toMillis(nanos));
+  }
+}

@@ -1,0 +1,161 @@
+package io.rowshard.server.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers the server's cluster, and the highest metadata version that it has acted on.
+ * Coordinators use that version to detect that their own disks are old.
+ *
+ * <p>The file has two blocks that are overwritten alternately, so an update needs no free space and
+ * a torn one leaves its predecessor. Each is {@code crc32c:u32 formatVersion:u32
+ * metadataVersion:u64 clusterIdLength:u16 clusterId}, padded with zeros; the checksum covers the
+ * rest of the block.
+ */
+public final class IdentityFile {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+  private static final String NAME = "identity";
+  private static final int FORMAT_VERSION = 1;
+  private static final int SLOT_COUNT = 2;
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+
+  private record Waiter(long metadataVersion, Runnable action) {}
+
+  private final EventLoop loop;
+  private final Disk.File file;
+  private final ByteBuffer block;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private String clusterId = "";
+  private long metadataVersion;
+  private long durableVersion;
+  private int nextSlot;
+  private boolean writing;
+  private long writeStartNanos;
+
+  /** Opens or creates the file. A file with no valid block is equivalent to a new disk. */
+  public IdentityFile(EventLoop loop, Disk disk) throws IOException {
+    this.loop = loop;
+    block = disk.allocateAligned(Disk.BLOCK_BYTES);
+    if (disk.list().contains(NAME)) {
+      file = disk.open(NAME, Disk.Mode.DIRECT_SYNC);
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        readSlot(slot);
+      }
+    } else {
+      file = disk.create(NAME, Disk.Mode.DIRECT_SYNC);
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        writeSlot(slot, "", 0);
+      }
+    }
+    disk.syncDirectory();
+    durableVersion = metadataVersion;
+  }
+
+  /** Returns the cluster's ID, which is empty until the first registration. */
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  /** Sets the cluster's ID, which is stored with the next version. */
+  public void setClusterId(String clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  public long getMetadataVersion() {
+    return metadataVersion;
+  }
+
+  /**
+   * Runs {@code action}, possibly at once, when a version of at least {@code version} is durable.
+   */
+  public void storeVersion(long version, Runnable action) {
+    if (version <= durableVersion) {
+      action.run();
+      return;
+    }
+    metadataVersion = Math.max(metadataVersion, version);
+    waiters.add(new Waiter(version, action));
+    if (!writing) {
+      writing = true;
+      writeStartNanos = loop.getMonotonicNanos();
+      startWrite();
+    }
+  }
+
+  /** Returns the age of the write in progress, or 0. Meanwhile no range can open or move. */
+  long getStallNanos() {
+    return writing ? loop.getMonotonicNanos() - writeStartNanos : 0;
+  }
+
+  private void startWrite() {
+    int slot = nextSlot;
+    String id = clusterId;
+    long version = metadataVersion;
+    loop.observe(
+        loop.submit(EventLoop.Pool.LOG, () -> writeSlot(slot, id, version)),
+        this::finishWrite,
+        failure -> {
+          LOG.warn("Cannot store metadata version {}: {}", version, failure.toString());
+          loop.schedule(RETRY_NANOS, this::startWrite);
+        });
+  }
+
+  private void finishWrite(long version) {
+    durableVersion = version;
+    nextSlot = (nextSlot + 1) % SLOT_COUNT;
+    writing = false;
+    List<Waiter> pending = List.copyOf(waiters);
+    waiters.clear();
+    pending.forEach(waiter -> storeVersion(waiter.metadataVersion(), waiter.action()));
+  }
+
+  private void readSlot(int slot) throws IOException {
+    if (file.read((long) slot * Disk.BLOCK_BYTES, block.clear()) < Disk.BLOCK_BYTES
+        || block.getInt(0) != computeChecksum()) {
+      return;
+    }
+    int formatVersion = block.position(Integer.BYTES).getInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "file '"
+              + NAME
+              + "' has format version "
+              + formatVersion
+              + ", expected "
+              + FORMAT_VERSION);
+    }
+    long version = block.getLong();
+    if (version > metadataVersion) {
+      byte[] id = new byte[block.getShort()];
+      block.get(id);
+      clusterId = new String(id, UTF_8);
+      metadataVersion = version;
+      nextSlot = (slot + 1) % SLOT_COUNT;
+    }
+  }
+
+  private long writeSlot(int slot, String id, long version) throws IOException {
+    byte[] idBytes = id.getBytes(UTF_8);
+    block.clear().putInt(0).putInt(FORMAT_VERSION).putLong(version);
+    block.putShort((short) idBytes.length).put(idBytes).put(new byte[block.remaining()]);
+    block.putInt(0, computeChecksum());
+    file.write((long) slot * Disk.BLOCK_BYTES, block.clear());
+    return version;
+  }
+
+  private int computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block.slice(Integer.BYTES, Disk.BLOCK_BYTES - Integer.BYTES));
+    return (int) checksum.getValue();
+  }
+}

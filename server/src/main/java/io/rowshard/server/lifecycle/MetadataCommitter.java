@@ -1,0 +1,225 @@
+package io.rowshard.server.lifecycle;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.range.Range;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings metadata up to date with this log's segments and ranges. Each request carries the current
+ * state of whatever has changed, and one request is outstanding at a time.
+ */
+final class MetadataCommitter {
+  private static final int MAX_REQUEST_BYTES = 192 << 10;
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
+  /** Receives the results of requests. */
+  interface Listener {
+    /**
+     * Reports a committed update. If {@code stale}, the range is no longer assigned to this log.
+     */
+    void onRangeCommit(Range range, RangeUpdate update, boolean stale);
+
+    /** Follows the last {@link #onRangeCommit} of a request. */
+    void onRequestCommit();
+
+    void onLogClosed();
+  }
+
+  private final ServerContext context;
+  private final int logId;
+  private final Listener listener;
+  private final LongSupplier committedLsn;
+  private final LongSupplier fileIdFloor;
+  private final Set<Range> changedRanges = new LinkedHashSet<>();
+  private @Nullable LogManifest changedLog;
+  private CompletableFuture<Void> logRegistration = new CompletableFuture<>();
+  private long sequence;
+  private long sentFileIdFloor;
+  private long dueNanos = NOT_DUE;
+  private EventLoop.@Nullable Timer timer;
+  private boolean outstanding;
+  private boolean closed;
+
+  MetadataCommitter(
+      ServerContext context,
+      int logId,
+      Listener listener,
+      LongSupplier committedLsn,
+      LongSupplier fileIdFloor) {
+    this.context = context;
+    this.logId = logId;
+    this.listener = listener;
+    this.committedLsn = committedLsn;
+    this.fileIdFloor = fileIdFloor;
+  }
+
+  /** Returns a future that completes when {@code manifest} or a later one is committed. */
+  CompletableFuture<Void> commitLog(LogManifest manifest, boolean urgent) {
+    changedLog = manifest;
+    scheduleRequest(urgent);
+    return logRegistration;
+  }
+
+  /** Commits the range's state as it is when the request is built. */
+  void commitRange(Range range, boolean urgent) {
+    changedRanges.add(range);
+    scheduleRequest(urgent);
+  }
+
+  /** Commits the file ID floor if it has risen, so that abandoned files can be collected. */
+  void commitFileIdFloor() {
+    if (fileIdFloor.getAsLong() > sentFileIdFloor) {
+      scheduleRequest(false);
+    }
+  }
+
+  private void scheduleRequest(boolean urgent) {
+    scheduleRequestAt(
+        context.loop().getMonotonicNanos() + (urgent ? 0 : context.config().commitIntervalNanos()));
+  }
+
+  private void scheduleRequestAt(long requestedNanos) {
+    if (requestedNanos < dueNanos) {
+      dueNanos = requestedNanos;
+      startTimer();
+    }
+  }
+
+  private void startTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (!outstanding && !closed && dueNanos != NOT_DUE) {
+      timer =
+          context
+              .loop()
+              .schedule(
+                  Math.max(0, dueNanos - context.loop().getMonotonicNanos()), this::sendRequest);
+    }
+  }
+
+  private void sendRequest() {
+    dueNanos = NOT_DUE;
+    outstanding = true;
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setLogId(logId)
+            .setSequence(++sequence)
+            .setHighestMetadataVersion(context.identity().getMetadataVersion());
+    if (changedLog != null) {
+      request.setLog(changedLog);
+      changedLog = null;
+    }
+    CompletableFuture<Void> registration = logRegistration;
+    logRegistration = new CompletableFuture<>();
+    List<Range> sentRanges = addRangeUpdates(request);
+    // A range that was left out may hold new files below the current floor.
+    if (changedRanges.isEmpty()) {
+      sentFileIdFloor = fileIdFloor.getAsLong();
+    }
+    CommitRequest sent = request.setFileIdFloor(sentFileIdFloor).build();
+    context
+        .coordinator()
+        .callUntilAnswered(
+            Methods.COMMIT,
+            sent,
+            TIMEOUT_NANOS,
+            () -> !closed,
+            response ->
+                context
+                    .identity()
+                    .storeVersion(
+                        response.getMetadataVersion(),
+                        () -> handleResponse(sent, sentRanges, registration, response)));
+  }
+
+  private List<Range> addRangeUpdates(CommitRequest.Builder request) {
+    List<Range> sentRanges = new ArrayList<>();
+    int sizeBytes = 0;
+    for (Iterator<Range> iterator = changedRanges.iterator(); iterator.hasNext(); ) {
+      Range range = iterator.next();
+      if (sizeBytes >= MAX_REQUEST_BYTES) {
+        scheduleRequest(true);
+        break;
+      }
+      if (range.getState() == Range.State.DROPPED) {
+        iterator.remove();
+      } else if (range.getLogPosition().getFlushedLsn() > committedLsn.getAsLong()) {
+        scheduleRequestAt(context.loop().getMonotonicNanos() + MILLISECONDS.toNanos(20));
+
+      } else if (range.getState() != Range.State.RECOVERING) {
+        RangeUpdate update = createUpdate(range);
+        request.addRanges(update);
+        // The coordinator rewrites the whole record, with its keys.
+        RangeRecord record = range.getRecord();
+        sizeBytes +=
+            update.getSerializedSize() + record.getStartKey().size() + record.getEndKey().size();
+        sentRanges.add(range);
+        iterator.remove();
+      }
+    }
+    return sentRanges;
+  }
+
+  private static RangeUpdate createUpdate(Range range) {
+    RangeUpdate.Builder update =
+        RangeUpdate.newBuilder().setRangeId(range.getId()).setEpoch(range.getEpoch());
+    if (range.getState() == Range.State.RELEASING) {
+      update.setKind(RangeUpdate.Kind.RELEASE).setSplitKey(range.getSplitKey());
+    }
+    if (range.isRecovered()) {
+      update.setManifest(
+          RangeManifest.newBuilder()
+              .addAllRuns(range.getStore().getRuns())
+              .setFlushedLsn(range.getLogPosition().getFlushedLsn()));
+    }
+    return update.build();
+  }
+
+  private void handleResponse(
+      CommitRequest request,
+      List<Range> sentRanges,
+      CompletableFuture<Void> registration,
+      CommitResponse response) {
+    if (closed) {
+      return;
+    }
+    if (response.getLogClosed()) {
+      listener.onLogClosed();
+      return;
+    }
+    for (int i = 0; i < sentRanges.size(); i++) {
+      Range range = sentRanges.get(i);
+      listener.onRangeCommit(
+          range, request.getRanges(i), response.getStaleRangeIdsList().contains(range.getId()));
+    }
+    listener.onRequestCommit();
+    registration.complete(null);
+    outstanding = false;
+    startTimer();
+  }
+
+  void close() {
+    closed = true;
+    startTimer();
+  }
+}

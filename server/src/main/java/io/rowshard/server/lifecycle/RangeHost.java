@@ -1,0 +1,272 @@
+package io.rowshard.server.lifecycle;
+
+import io.rowshard.protocol.proto.Assignment;
+import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.admission.RecoveryQueue;
+import io.rowshard.server.admission.WriteAdmission;
+import io.rowshard.server.cluster.GarbageCollector;
+import io.rowshard.server.cluster.Heartbeater;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.read.ReadProcessor;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.write.Flusher;
+import io.rowshard.server.write.GroupCommitter;
+import io.rowshard.server.write.WriteProcessor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Everything that belongs to one log: its ranges and the components that serve them. When the log
+ * is closed, the whole object is discarded, so no state of a former owner can reach a later one.
+ */
+public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitter.Listener {
+  /** The ticks in one window of load measurement, and between sweeps of one range's sessions. */
+  private static final int WINDOW_TICK_COUNT = 20;
+
+  private final ServerContext context;
+  private final Runnable onLogClosed;
+  private final RangeTable ranges = new RangeTable();
+  private final MetadataCommitter committer;
+  private final SegmentService.Writer files;
+  private final GroupCommitter groups;
+  private final Flusher flusher;
+  private final WriteAdmission admission;
+  private final WriteProcessor writes;
+  private final ReadProcessor reads;
+  private final RangeOpener opener;
+  private final RangeReleaser releaser;
+  private final Heartbeater heartbeater;
+  private final GarbageCollector garbageCollector;
+
+  /** The assignments that ask for a release or a split. */
+  private List<Assignment> directives = List.of();
+
+  private long tickCount;
+  private long windowStartNanos;
+  private long sessionBytes;
+  private long unflushedLogBytes;
+  private boolean closed;
+
+  public RangeHost(ServerContext context, int serverId, int logId, Runnable onLogClosed) {
+    this.context = context;
+    this.onLogClosed = onLogClosed;
+    committer =
+        new MetadataCommitter(context, logId, this, this::getCommittedLsn, this::getFileIdFloor);
+    files = context.segments().openWriter(serverId, logId, this);
+    groups = new GroupCommitter(context, files.getLog(), this::pollFlusher);
+    flusher = new Flusher(context, groups, files.getLog());
+    RecoveryQueue recoveries = new RecoveryQueue();
+    admission = new WriteAdmission(context, groups, flusher, recoveries);
+    writes = new WriteProcessor(context, ranges, groups, flusher, admission);
+    reads = new ReadProcessor(context, ranges, groups);
+    opener = new RangeOpener(context, serverId, files.getRunFiles(), committer, recoveries);
+    releaser = new RangeReleaser(context, flusher, committer);
+    garbageCollector = new GarbageCollector(context);
+    heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);
+    windowStartNanos = context.loop().getMonotonicNanos();
+    context.loop().execute(this::runTick);
+  }
+
+  public WriteProcessor getWrites() {
+    return writes;
+  }
+
+  public ReadProcessor getReads() {
+    return reads;
+  }
+
+  public RangeTable getRanges() {
+    return ranges;
+  }
+
+  public Flusher getFlusher() {
+    return flusher;
+  }
+
+  public long getSessionBytes() {
+    return sessionBytes;
+  }
+
+  public long getUnflushedLogBytes() {
+    return unflushedLogBytes;
+  }
+
+  /** Makes the ranges here match the coordinator's complete list. */
+  public void applyAssignments(AssignmentList list) {
+    Map<Long, Integer> epochs = new HashMap<>();
+    list.getAssignmentsList()
+        .forEach(assignment -> epochs.put(assignment.getRangeId(), assignment.getEpoch()));
+    for (Range range : ranges.getAll()) {
+      if (epochs.getOrDefault(range.getId(), -1) != range.getEpoch()) {
+        dropRange(range);
+      }
+    }
+    Map<Integer, List<Range>> newRangesByDataLog = new LinkedHashMap<>();
+    for (Assignment assignment : list.getAssignmentsList()) {
+      if (assignment.hasRecord() && ranges.find(assignment.getRangeId()) == null) {
+        Range range = new Range(assignment.getRecord(), context.map());
+        ranges.add(range);
+        newRangesByDataLog
+            .computeIfAbsent(range.getRecord().getDataLogId(), unused -> new ArrayList<>())
+            .add(range);
+      }
+    }
+    newRangesByDataLog.forEach(
+        (dataLogId, newRanges) ->
+            opener.open(newRanges, dataLogId == 0 ? null : findClosedLog(list, dataLogId)));
+    directives =
+        list.getAssignmentsList().stream()
+            .filter(assignment -> assignment.getRelease() || assignment.getSplit())
+            .toList();
+    followDirectives();
+  }
+
+  private static LogRecord findClosedLog(AssignmentList list, int logId) {
+    return list.getClosedLogsList().stream()
+        .filter(log -> log.getLogId() == logId && log.getClosed())
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("assignments lack the closed log " + logId));
+  }
+
+  private void followDirectives() {
+    for (Assignment directive : directives) {
+      Range range = ranges.find(directive.getRangeId(), directive.getEpoch());
+      if (range != null && directive.getSplit()) {
+        releaser.splitRange(range, directive.getSplitKey().toByteArray());
+      }
+      if (range != null && directive.getRelease()) {
+        releaser.releaseRange(range);
+      }
+    }
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    context.loop().schedule(context.config().tickNanos(), this::runTick);
+    List<Range> openRanges =
+        ranges.getAll().stream().filter(range -> range.getState() == Range.State.OPEN).toList();
+    int phase = (int) (++tickCount % WINDOW_TICK_COUNT);
+    expireSessions(openRanges, phase);
+    if (phase == 0) {
+      endLoadWindow(openRanges);
+      committer.commitFileIdFloor();
+      heartbeater.probeLog();
+    }
+    admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes);
+    followDirectives();
+    flusher.poll();
+    unflushedLogBytes = flusher.getUnflushedLogBytes();
+    garbageCollector.poll();
+    heartbeater.send(ranges.getAll(), phase == 0 ? openRanges : List.of());
+  }
+
+  private void expireSessions(List<Range> openRanges, int phase) {
+    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    long totalBytes = 0;
+    for (Range range : openRanges) {
+      if (range.getId() % WINDOW_TICK_COUNT == phase) {
+        context.metrics().expiredSessions.increment(range.getSessions().expireSessions(now));
+      }
+      totalBytes += range.getSessions().getMemoryBytes();
+    }
+    sessionBytes = totalBytes;
+  }
+
+  private void endLoadWindow(List<Range> openRanges) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    double windowSeconds = (nowNanos - windowStartNanos) / 1e9;
+    windowStartNanos = nowNanos;
+    for (Range range : openRanges) {
+      byte[] loadSplitKey =
+          range.getLoad().endWindow(windowSeconds, context.config().splitRowsPerSecond());
+      if (loadSplitKey != null) {
+        releaser.splitRange(range, loadSplitKey);
+      } else if (range.getStore().getStoredBytes() >= context.config().splitBytes()) {
+        releaser.splitRange(range, new byte[0]);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> registerManifest(LogManifest manifest, boolean urgent) {
+    return committer.commitLog(manifest, urgent);
+  }
+
+  @Override
+  public void onRangeCommit(Range range, RangeUpdate update, boolean stale) {
+    range.getLogPosition().onManifestCommit(update.getManifest().getFlushedLsn());
+    if (update.getKind() == RangeUpdate.Kind.RELEASE) {
+      (update.getSplitKey().isEmpty()
+              ? context.metrics().releasedRanges
+              : context.metrics().splitRanges)
+          .increment();
+      dropRange(range);
+    } else if (stale) {
+      dropRange(range);
+    } else if (range.getState() == Range.State.OPENING) {
+      context.metrics().openedRanges.increment();
+      range.enterState(Range.State.OPEN);
+    }
+  }
+
+  @Override
+  public void onRequestCommit() {
+    long releasedLsn = groups.getCommittedLsn();
+    for (Range range : ranges.getAll()) {
+      releasedLsn = Math.min(releasedLsn, range.getLogPosition().getFirstNeededLsn() - 1);
+    }
+    files.getLog().release(releasedLsn);
+  }
+
+  @Override
+  public void onFenced() {
+    onLogClosed();
+  }
+
+  @Override
+  public void onLogClosed() {
+    onLogClosed.run();
+  }
+
+  /** Drops every range, and answers every held request as indeterminate. */
+  public void close() {
+    closed = true;
+    committer.close();
+    writes.close();
+    ranges.getAll().forEach(this::dropRange);
+    files.close();
+    groups.close();
+  }
+
+  private void dropRange(Range range) {
+    ranges.drop(range);
+    flusher.remove(range);
+    releaser.remove(range);
+    opener.remove(range);
+  }
+
+  private void pollFlusher() {
+    flusher.poll();
+  }
+
+  private long getCommittedLsn() {
+    return groups.getCommittedLsn();
+  }
+
+  private long getFileIdFloor() {
+    return files.getFileIdFloor();
+  }
+}

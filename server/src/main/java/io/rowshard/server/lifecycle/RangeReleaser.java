@@ -1,0 +1,119 @@
+package io.rowshard.server.lifecycle;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.write.Flusher;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives up ranges for a move or a split. Flushes run while the range still takes writes, each
+ * smaller than the one before, so that writes stall only for a last, small flush and the commit.
+ */
+final class RangeReleaser {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeReleaser.class);
+
+  /** Bounds the preparation of a range that takes writes as fast as it can be flushed. */
+  private static final int MAX_PREPARING_FLUSH_COUNT = 5;
+
+  /** A range closes once its memtable is below this share of the size that causes a flush. */
+  private static final double CLOSING_MEMTABLE_SHARE = 1.0 / 64;
+
+  private final ServerContext context;
+  private final Flusher flusher;
+  private final MetadataCommitter committer;
+
+  /** The open ranges whose preparing flushes, or search for a split key, are running. */
+  private final Set<Range> preparingRanges = new LinkedHashSet<>();
+
+  RangeReleaser(ServerContext context, Flusher flusher, MetadataCommitter committer) {
+    this.context = context;
+    this.flusher = flusher;
+    this.committer = committer;
+  }
+
+  /** Starts a release, unless one has started or the open is being committed. */
+  void releaseRange(Range range) {
+    if (range.getState() == Range.State.RECOVERING) {
+      commitRelease(range);
+    } else {
+      prepareRelease(range, () -> close(range, ByteString.EMPTY));
+    }
+  }
+
+  /**
+   * Starts to split an open range at {@code key} or, if that is empty, in the middle of its data.
+   */
+  void splitRange(Range range, byte[] key) {
+    prepareRelease(
+        range,
+        () -> {
+          if (key.length > 0) {
+            splitAt(range, key);
+          } else {
+            context
+                .loop()
+                .observe(
+                    range.getStore().findSplitKey(),
+                    found -> splitAt(range, found),
+                    failure -> {
+                      LOG.warn("Cannot find a split key for {}: {}", range, failure.getMessage());
+                      splitAt(range, null);
+                    });
+          }
+        });
+  }
+
+  /** Removes a dropped range. */
+  void remove(Range range) {
+    preparingRanges.remove(range);
+  }
+
+  private void prepareRelease(Range range, Runnable next) {
+    if (range.getState() == Range.State.OPEN && preparingRanges.add(range)) {
+      flushUntilSmall(range, MAX_PREPARING_FLUSH_COUNT, next);
+    }
+  }
+
+  private void flushUntilSmall(Range range, int maxFlushCount, Runnable next) {
+    flusher.flush(
+        range,
+        () -> {
+          double maxBytes = CLOSING_MEMTABLE_SHARE * context.config().getRangeFlushBytes();
+          if (maxFlushCount > 1 && range.getLogPosition().getMemtableLogBytes() > maxBytes) {
+            flushUntilSmall(range, maxFlushCount - 1, next);
+          } else {
+            next.run();
+          }
+        });
+  }
+
+  private void splitAt(Range range, byte @Nullable [] key) {
+    if (key != null
+        && range.containsKey(key)
+        && !ByteString.copyFrom(key).equals(range.getRecord().getStartKey())) {
+      close(range, ByteString.copyFrom(key));
+    } else {
+      preparingRanges.remove(range);
+    }
+  }
+
+  private void close(Range range, ByteString splitKey) {
+    preparingRanges.remove(range);
+    if (range.getState() != Range.State.OPEN) {
+      return;
+    }
+    range.setSplitKey(splitKey);
+    range.enterState(Range.State.CLOSING);
+    flusher.flush(range, () -> commitRelease(range));
+  }
+
+  private void commitRelease(Range range) {
+    range.enterState(Range.State.RELEASING);
+    committer.commitRange(range, true);
+  }
+}

@@ -1,0 +1,190 @@
+package io.rowshard.server.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnknownFieldSet;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.FetchMapRequest;
+import io.rowshard.protocol.proto.FetchMapResponse;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.range.Grants;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Serves the cluster map to clients, so that no location request reaches a coordinator. */
+public final class MapService {
+  /** {@link Methods#GET_MAP} with a response that is already encoded. */
+  public static final Method<GetMapRequest, ByteBuf> METHOD =
+      new Method<>(
+          Methods.GET_MAP.id(),
+          Methods.GET_MAP.name(),
+          Methods.GET_MAP.requiredRole(),
+          Methods.GET_MAP.requestCodec(),
+          Codec.RAW,
+          Methods.GET_MAP.maxRequestBytes());
+
+  private static final long MAX_CACHED_BYTES = 16 << 20;
+  private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final long MAX_POLL_BYTES = 32 << 20;
+
+  // Estimates of the heap that a retained request takes, apart from the text of its table names.
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  private static final int TABLE_NAME_OVERHEAD_BYTES = 56;
+
+  private final ServerContext context;
+  private final Set<Poll> polls = new LinkedHashSet<>();
+  private long pollBytes;
+
+  /** After a failover every client asks for the same update, so it is encoded once. */
+  private final LoadingCache<Query, byte[]> encodedUpdates =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher(
+              (Query query, byte[] update) -> estimateHeapBytes(query.tableNames()) + update.length)
+          .build(CacheLoader.from(this::encodeUpdate));
+
+  /** Everything that a response depends on, apart from the clock. */
+  private record Query(
+      PeerIdentity caller, Set<String> tableNames, long sinceVersion, long mapVersion) {}
+
+  /** A request that waits for a newer map. */
+  private final class Poll {
+    final GetMapRequest request;
+    final Responder<ByteBuf> responder;
+    final EventLoop.Timer timeout;
+    final long sizeBytes;
+
+    Poll(GetMapRequest request, Responder<ByteBuf> responder) {
+      this.request = request;
+      this.responder = responder;
+      sizeBytes = estimateHeapBytes(request.getTableNamesList());
+      pollBytes += sizeBytes;
+      int waitMillis = Math.min(request.getWaitMillis(), MAX_WAIT_MILLIS);
+      timeout = context.loop().schedule(MILLISECONDS.toNanos(waitMillis), this::finish);
+    }
+
+    void finish() {
+      timeout.cancel();
+      polls.remove(this);
+      pollBytes -= sizeBytes;
+      sendResponse(request, responder);
+    }
+  }
+
+  public MapService(ServerContext context) {
+    this.context = context;
+  }
+
+  public void handleRequest(GetMapRequest request, Responder<ByteBuf> responder) {
+    context.metrics().mapRequests.increment();
+    long version = context.map().getVersion();
+    if (version == 0) {
+      responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
+    } else if (version > request.getVersion() || request.getWaitMillis() <= 0) {
+      sendResponse(request, responder);
+    } else if (pollBytes >= MAX_POLL_BYTES) {
+      responder.fail(Code.UNAVAILABLE, "the server holds " + polls.size() + " map requests");
+    } else {
+      polls.add(
+          new Poll(
+              request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build(),
+              responder));
+    }
+  }
+
+  /** Serves a server that the coordinator has referred here. */
+  public void handleFetch(FetchMapRequest request, Responder<FetchMapResponse> responder) {
+    String clusterId = context.identity().getClusterId();
+    long version = context.map().getVersion();
+    if (!request.getClusterId().equals(clusterId) || request.getVersion() >= version) {
+      responder.fail(
+          Code.UNAVAILABLE,
+          "the request has cluster_id=%s version=%d, but this server has cluster_id=%s version=%d"
+              .formatted(request.getClusterId(), request.getVersion(), clusterId, version));
+      return;
+    }
+    responder.respond(
+        FetchMapResponse.newBuilder()
+            .setMap(context.map().getUpdate(request.getVersion(), table -> true))
+            .setMetadataVersion(context.identity().getMetadataVersion())
+            .build());
+  }
+
+  public void onMapChanged() {
+    encodedUpdates.invalidateAll();
+    for (Poll poll : List.copyOf(polls)) {
+      if (context.map().getVersion() > poll.request.getVersion()) {
+        poll.finish();
+      }
+    }
+  }
+
+  private static int estimateHeapBytes(Collection<String> tableNames) {
+    return REQUEST_OVERHEAD_BYTES
+        + tableNames.stream().mapToInt(name -> TABLE_NAME_OVERHEAD_BYTES + name.length()).sum();
+  }
+
+  private void sendResponse(GetMapRequest request, Responder<ByteBuf> responder) {
+    long version = context.map().getVersion();
+    Query query =
+        new Query(
+            responder.getCaller(),
+            Set.copyOf(request.getTableNamesList()),
+            Longs.constrainToRange(request.getVersion(), 0, version),
+            version);
+    GetMapResponse clock =
+        GetMapResponse.newBuilder().setWallClockMillis(context.loop().getWallClockMillis()).build();
+    // Concatenated encodings merge.
+    ByteBuf body = Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), clock.toByteArray());
+    if (!context.responses().trySend(responder, body, body.readableBytes())) {
+      responder.fail(
+          Code.UNAVAILABLE, "the server is overloaded: clients have not read its responses");
+    }
+    body.release();
+  }
+
+  private byte[] encodeUpdate(Query query) {
+    GetMapResponse.Builder response = GetMapResponse.newBuilder();
+    Set<String> tableNames = new HashSet<>(query.tableNames());
+    for (TableInfo table : context.map().getTables()) {
+      if (!table.getDropped()
+          && tableNames.contains(table.getName())
+          && !Grants.canLocate(query.caller(), table)) {
+        tableNames.remove(table.getName());
+        response.addDeniedTableNames(table.getName());
+      }
+    }
+    MapUpdate update =
+        context
+            .map()
+            .getUpdate(query.sinceVersion(), table -> tableNames.contains(table.getName()));
+    response.setMap(
+        update.toBuilder()
+            .clearTables()
+            .addAllTables(
+                Lists.transform(
+                    update.getTablesList(), table -> Grants.redactGrants(query.caller(), table))));
+    return response.build().toByteArray();
+  }
+}

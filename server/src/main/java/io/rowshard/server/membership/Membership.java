@@ -1,0 +1,179 @@
+package io.rowshard.server.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Network;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.cluster.IdentityFile;
+import io.rowshard.server.lifecycle.RangeHost;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the server in the cluster. It registers a log, follows the map and that log's assignments,
+ * and starts again with a new log whenever the current one is closed.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int WATCH_WAIT_MILLIS = 10_000;
+
+  /** A new log always has an update, so this bounds only the wait for a source of the map. */
+  private static final int JOIN_WAIT_MILLIS = 1_000;
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final ServerContext context;
+  private final Network network;
+  private final long incarnation;
+  private final Runnable onMapChanged;
+  private @Nullable Registration registration;
+  private volatile @Nullable RangeHost host;
+
+  public Membership(
+      ServerContext context, Network network, long incarnation, Runnable onMapChanged) {
+    this.context = context;
+    this.network = network;
+    this.incarnation = incarnation;
+    this.onMapChanged = onMapChanged;
+  }
+
+  /** Returns the ranges of the current log, or null between logs. */
+  public @Nullable RangeHost getHost() {
+    return host;
+  }
+
+  public void register() {
+    ServerConfig config = context.config();
+    IdentityFile identity = context.identity();
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(
+                ServerInfo.newBuilder()
+                    .setClientAddress(config.clientAddress().toString())
+                    .setPeerAddress(config.peerAddress().toString())
+                    .setMachine(config.machine())
+                    .setRack(config.rack())
+                    .setIncarnation(incarnation))
+            .setToken(context.loop().getRandom().nextLong())
+            .setClusterId(identity.getClusterId())
+            .setHighestMetadataVersion(identity.getMetadataVersion())
+            .build();
+    context
+        .coordinator()
+        .callUntilAnswered(
+            Methods.REGISTER,
+            request,
+            TIMEOUT_NANOS,
+            () -> true,
+            response -> {
+              identity.setClusterId(response.getClusterId());
+              identity.storeVersion(
+                  response.getMetadataVersion(),
+                  () -> {
+                    registration = new Registration(response.getServerId(), response.getLogId());
+                    registration.watchCoordinator();
+                  });
+            });
+  }
+
+  /** The period during which one log is open. */
+  private final class Registration {
+    private final int serverId;
+    private final int logId;
+    private final MapReceiver mapReceiver = new MapReceiver(context, network, onMapChanged);
+    private long assignmentTag;
+
+    Registration(int serverId, int logId) {
+      this.serverId = serverId;
+      this.logId = logId;
+    }
+
+    private boolean isCurrent() {
+      return registration == this;
+    }
+
+    void watchCoordinator() {
+      if (!isCurrent()) {
+        return;
+      }
+      WatchRequest request =
+          WatchRequest.newBuilder()
+              .setLogId(logId)
+              .setMapVersion(mapReceiver.getReceivedVersion())
+              .setPendingMap(mapReceiver.hasPendingPages())
+              .setAcceptsReferral(mapReceiver.acceptsReferral())
+              .setAssignmentTag(assignmentTag)
+              .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS)
+              .setHighestMetadataVersion(context.identity().getMetadataVersion())
+              .build();
+      long timeoutNanos = MILLISECONDS.toNanos(request.getWaitMillis()) + TIMEOUT_NANOS;
+      context
+          .coordinator()
+          .callUntilAnswered(
+              Methods.WATCH,
+              request,
+              timeoutNanos,
+              this::isCurrent,
+              response ->
+                  context
+                      .identity()
+                      .storeVersion(
+                          response.getMetadataVersion(), () -> applyWatchResponse(response)));
+    }
+
+    private void applyWatchResponse(WatchResponse response) {
+      if (!isCurrent()) {
+        return;
+      }
+      if (response.getReferenceClockMillis() != 0) {
+        context.engine().setReferenceClock(response.getReferenceClockMillis());
+      }
+      mapReceiver.addCoordinatorPage(response.getMap());
+      if (response.getLogClosed()) {
+        handleLogClosed();
+        return;
+      }
+      if (response.getMap().getComplete()) {
+        RangeHost current = host;
+        if (current == null) {
+          LOG.info("Serving as server {} with log {}", serverId, logId);
+          current = new RangeHost(context, serverId, logId, this::handleLogClosed);
+          host = current;
+        }
+        if (response.hasAssignments()) {
+          assignmentTag = response.getAssignments().getTag();
+          current.applyAssignments(response.getAssignments());
+        }
+      }
+      if (response.getMapSource().isEmpty()) {
+        watchCoordinator();
+      } else {
+        mapReceiver.fetchFromPeer(Address.parse(response.getMapSource()), this::watchCoordinator);
+      }
+    }
+
+    private void handleLogClosed() {
+      if (!isCurrent()) {
+        return;
+      }
+      LOG.warn("Log {} is closed; dropping every range and registering again", logId);
+      context.metrics().closedLogs.increment();
+      registration = null;
+      RangeHost closedHost = host;
+      host = null;
+      if (closedHost != null) {
+        closedHost.close();
+      }
+      register();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.rowshard.server.range;
+
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.runtime.PeerIdentity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which tables a certificate may read and write. Admins and nodes may use every table. */
+public final class Grants {
+  private Grants() {}
+
+  /** Returns why {@code caller} may not read {@code table}, or null if it may. */
+  public static @Nullable String findReadDenial(PeerIdentity caller, TableInfo table) {
+    return findDenial(caller, table, table.getOptions().getReadersList(), "read");
+  }
+
+  /** Returns why {@code caller} may not write {@code table}, or null if it may. */
+  public static @Nullable String findWriteDenial(PeerIdentity caller, TableInfo table) {
+    return findDenial(caller, table, table.getOptions().getWritersList(), "write");
+  }
+
+  /** Returns whether {@code caller} may see the table's routes, whose start keys are row keys. */
+  public static boolean canLocate(PeerIdentity caller, TableInfo table) {
+    return isGranted(caller, table.getOptions().getReadersList())
+        || isGranted(caller, table.getOptions().getWritersList());
+  }
+
+  /** Returns {@code table} without the grants that {@code caller} may not see: those of others. */
+  public static TableInfo redactGrants(PeerIdentity caller, TableInfo table) {
+    if (caller.role().includes(PeerIdentity.Role.ADMIN)) {
+      return table;
+    }
+    TableOptions options = table.getOptions();
+    return table.toBuilder()
+        .setOptions(
+            options.toBuilder()
+                .clearReaders()
+                .addAllReaders(
+                    options.getReadersList().stream().filter(caller.name()::equals).toList())
+                .clearWriters()
+                .addAllWriters(
+                    options.getWritersList().stream().filter(caller.name()::equals).toList()))
+        .build();
+  }
+
+  private static boolean isGranted(PeerIdentity caller, List<String> grantees) {
+    return caller.role().includes(PeerIdentity.Role.ADMIN) || grantees.contains(caller.name());
+  }
+
+  private static @Nullable String findDenial(
+      PeerIdentity caller, TableInfo table, List<String> grantees, String access) {
+    if (isGranted(caller, grantees)) {
+      return null;
+    }
+    return "certificate '%s' has no %s grant on table '%s'"
+        .formatted(caller.name(), access, table.getName());
+  }
+}

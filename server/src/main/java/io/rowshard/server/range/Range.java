@@ -1,0 +1,177 @@
+package io.rowshard.server.range;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.Keys;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.storage.RangeStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One range in one epoch on this server: its state, its rows and sessions, and its log position.
+ */
+public final class Range {
+  /** The states, in the only order in which they occur. Any but the last may be skipped. */
+  public enum State {
+    /** Earlier data is being collected into runs. */
+    RECOVERING,
+    /** The open is being committed. */
+    OPENING,
+    OPEN,
+    /** Reads are served, while the last writes are flushed. */
+    CLOSING,
+    /** The release is being committed. */
+    RELEASING,
+    DROPPED
+  }
+
+  private final RangeRecord record;
+  private final ByteBuf startKey;
+  private final ByteBuf endKey;
+  private final ClusterMap map;
+  private final RangeLogPosition logPosition = new RangeLogPosition();
+  private final RangeLoadTracker load = new RangeLoadTracker();
+  private State state = State.RECOVERING;
+  private @Nullable RangeStore store;
+  private boolean storeOpen;
+  private boolean hasUnreportedFailure;
+  private @Nullable RangeSessions sessions;
+  private String unavailableReason = "is opening";
+  private ByteString splitKey = ByteString.EMPTY;
+
+  public Range(RangeRecord record, ClusterMap map) {
+    this.record = record;
+    this.map = map;
+    startKey = Unpooled.wrappedBuffer(record.getStartKey().toByteArray());
+    endKey = Unpooled.wrappedBuffer(record.getEndKey().toByteArray());
+  }
+
+  /** Returns the record as it was at the assignment. */
+  public RangeRecord getRecord() {
+    return record;
+  }
+
+  public long getId() {
+    return record.getRangeId();
+  }
+
+  public int getEpoch() {
+    return record.getEpoch();
+  }
+
+  public TableInfo getTable() {
+    return requireNonNull(map.getTable(record.getTableId()));
+  }
+
+  public boolean containsKey(ByteBuf buffer, int offset, int length) {
+    return Keys.compare(buffer, offset, length, startKey, 0, startKey.capacity()) >= 0
+        && (endKey.capacity() == 0
+            || Keys.compare(buffer, offset, length, endKey, 0, endKey.capacity()) < 0);
+  }
+
+  public boolean containsKey(byte[] key) {
+    return containsKey(Unpooled.wrappedBuffer(key), 0, key.length);
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public boolean isRecovering() {
+    return state == State.RECOVERING;
+  }
+
+  public boolean isReadable() {
+    return state == State.OPEN || state == State.CLOSING;
+  }
+
+  /** Takes the store that a recovery attempt has opened. */
+  public void setStore(RangeStore store) {
+    this.store = store;
+    storeOpen = true;
+  }
+
+  public void closeStore() {
+    if (storeOpen) {
+      storeOpen = false;
+      getStore().close();
+    }
+  }
+
+  /** Takes the recovered sessions. They and all earlier rows are in the store's runs. */
+  public void finishRecovery(RangeSessions sessions) {
+    this.sessions = sessions;
+    unavailableReason = "is opening";
+    enterState(State.OPENING);
+  }
+
+  /** Advances the state, and closes the store when it is no longer used. */
+  public void enterState(State next) {
+    checkState(next.compareTo(state) > 0, "%s cannot go from %s to %s", this, state, next);
+    if (next.compareTo(State.CLOSING) >= 0) {
+      unavailableReason = "is moving or splitting";
+    }
+    state = next;
+    if (next.compareTo(State.RELEASING) >= 0) {
+      closeStore();
+    }
+  }
+
+  public boolean isRecovered() {
+    return sessions != null;
+  }
+
+  public RangeStore getStore() {
+    return requireNonNull(store);
+  }
+
+  public RangeSessions getSessions() {
+    return requireNonNull(sessions);
+  }
+
+  public RangeLogPosition getLogPosition() {
+    return logPosition;
+  }
+
+  public RangeLoadTracker getLoad() {
+    return load;
+  }
+
+  /** Returns the key at which the release splits this range, or an empty one for a move. */
+  public ByteString getSplitKey() {
+    return splitKey;
+  }
+
+  public void setSplitKey(ByteString splitKey) {
+    this.splitKey = splitKey;
+  }
+
+  /** Records why an attempt to open the range failed. */
+  public void setUnavailableReason(String reason) {
+    unavailableReason = reason;
+    hasUnreportedFailure = true;
+  }
+
+  /** Returns whether an attempt to open the range has failed since the previous call. */
+  public boolean takeOpenFailure() {
+    boolean hasFailed = hasUnreportedFailure;
+    hasUnreportedFailure = false;
+    return hasFailed && isRecovering();
+  }
+
+  public String describeUnavailability() {
+    return this + " " + unavailableReason;
+  }
+
+  @Override
+  public String toString() {
+    return "range " + getId() + " (epoch " + getEpoch() + ")";
+  }
+}

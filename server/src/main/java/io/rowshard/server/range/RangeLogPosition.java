@@ -1,0 +1,102 @@
+package io.rowshard.server.range;
+
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/**
+ * Which of one range's log records are in its memtable, in its runs, and in committed manifests.
+ */
+public final class RangeLogPosition {
+  /** The first LSN of each memtable, oldest first, that no committed manifest covers. */
+  private final LongArrayFIFOQueue uncoveredLsns = new LongArrayFIFOQueue(3);
+
+  /** The size of the largest row of each frozen one of those memtables, and their sum. */
+  private final IntArrayFIFOQueue maxRowBytes = new IntArrayFIFOQueue(3);
+
+  private long frozenRowBytes;
+  private long lastLsn;
+
+  /** One bit for the hash of each row written in the group {@link #lastLsn}. */
+  private long lastGroupRowMask;
+
+  private long memtableLogBytes;
+  private long memtableLogOffset;
+  private long flushedLsn;
+
+  /** Returns a mask with one bit set, for {@link #isWrittenIn}. */
+  public static long getRowMask(ByteBuf buffer, int keyOffset, int keyLength) {
+    int hash = 0;
+    for (int i = Math.max(0, keyLength - 16); i < keyLength; i++) {
+      hash = 31 * hash + buffer.getByte(keyOffset + i);
+    }
+    return 1L << hash;
+  }
+
+  /** Notes a record of {@code length} bytes, {@code logOffset} bytes from the start of the log. */
+  public void addRecord(long lsn, long logOffset, int length, long rowMask) {
+    if (memtableLogBytes == 0) {
+      uncoveredLsns.enqueue(lsn);
+      memtableLogOffset = logOffset;
+    }
+    memtableLogBytes += length;
+    lastGroupRowMask = lsn == lastLsn ? lastGroupRowMask | rowMask : rowMask;
+    lastLsn = lsn;
+  }
+
+  /** Returns false only if the open group {@code lsn} has no record of a row in {@code rowMask}. */
+  public boolean isWrittenIn(long lsn, long rowMask) {
+    return lastLsn == lsn && (lastGroupRowMask & rowMask) != 0;
+  }
+
+  public long getLastLsn() {
+    return lastLsn;
+  }
+
+  /** Returns the size of the records in the memtable that takes writes. */
+  public long getMemtableLogBytes() {
+    return memtableLogBytes;
+  }
+
+  /** Returns the log offset of the first record in that memtable, which must not be empty. */
+  public long getMemtableLogOffset() {
+    return memtableLogOffset;
+  }
+
+  /** Returns the LSN of the first record in that memtable, which must not be empty. */
+  public long getMemtableFirstLsn() {
+    return uncoveredLsns.lastLong();
+  }
+
+  public void onFreeze(int memtableMaxRowBytes) {
+    memtableLogBytes = 0;
+    maxRowBytes.enqueue(memtableMaxRowBytes);
+    frozenRowBytes += memtableMaxRowBytes;
+  }
+
+  /** Returns an upper bound on what a recovery would replay of one row from frozen memtables. */
+  public long getFrozenRowBytes() {
+    return frozenRowBytes;
+  }
+
+  /** Returns the LSN up to which the store's runs hold every record. */
+  public long getFlushedLsn() {
+    return flushedLsn;
+  }
+
+  public void onFlush(long lsn) {
+    flushedLsn = lsn;
+  }
+
+  public void onManifestCommit(long manifestFlushedLsn) {
+    while (!uncoveredLsns.isEmpty() && uncoveredLsns.firstLong() <= manifestFlushedLsn) {
+      uncoveredLsns.dequeueLong();
+      frozenRowBytes -= maxRowBytes.dequeueInt();
+    }
+  }
+
+  /** Returns the lowest LSN that a recovery of this range would need. */
+  public long getFirstNeededLsn() {
+    return uncoveredLsns.isEmpty() ? Long.MAX_VALUE : uncoveredLsns.firstLong();
+  }
+}

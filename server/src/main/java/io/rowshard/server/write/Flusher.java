@@ -1,0 +1,215 @@
+package io.rowshard.server.write;
+
+import io.rowshard.protocol.Limits;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeLogPosition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each range is flushed, which bounds memtable memory and the log that a recovery
+ * replays.
+ *
+ * <p>Ranges are flushed in the order of their oldest record, one for each equal share of {@code
+ * maxLogBytes} that the log grows. Flushes are thus spread evenly in time, and memtables are on
+ * average half full.
+ */
+public final class Flusher {
+  private static final int MAX_CONCURRENT_FLUSHES = 8;
+
+  /**
+   * Flushing or reading a row takes several times its size in heap. A memtable is therefore flushed
+   * when one row reaches this size, and a recovery never replays much more than twice this of one
+   * row.
+   */
+  private static final int ROW_FLUSH_BYTES = Limits.MAX_MUTATION_BYTES;
+
+  private final ServerContext context;
+  private final GroupCommitter groups;
+  private final ReplicatedLog log;
+
+  /** The ranges with records in their active memtable, in the order of their first such record. */
+  private final Set<Range> dirtyRanges = new LinkedHashSet<>();
+
+  /** The ranges to flush out of turn, with the callers that wait for that flush. */
+  private final Map<Range, List<Runnable>> requests = new LinkedHashMap<>();
+
+  private final Map<Range, List<Runnable>> runningFlushes = new LinkedHashMap<>();
+
+  /** The log offset up to which growth is covered by flushes. */
+  private long pacedLogOffset;
+
+  /** The number of overdue ranges at the last {@link #poll}. */
+  private int overdueCount;
+
+  private boolean polling;
+
+  public Flusher(ServerContext context, GroupCommitter groups, ReplicatedLog log) {
+    this.context = context;
+    this.groups = groups;
+    this.log = log;
+  }
+
+  /** Notes a record that has just been added to the open group. */
+  void addRecord(Range range, int length, long rowMask) {
+    RangeLogPosition position = range.getLogPosition();
+    if (position.getMemtableLogBytes() == 0) {
+      dirtyRanges.add(range);
+    }
+    position.addRecord(groups.getOpenLsn(), groups.getLogBytes(), length, rowMask);
+    if (getActiveBytes(range) >= context.config().getRangeFlushBytes()
+        || range.getStore().getActiveMaxRowBytes() >= ROW_FLUSH_BYTES) {
+      requests.putIfAbsent(range, new ArrayList<>());
+    }
+  }
+
+  /**
+   * Runs {@code onFlushed} once the range's runs hold all its records so far, unless it is dropped.
+   */
+  public void flush(Range range, Runnable onFlushed) {
+    if (dirtyRanges.contains(range)) {
+      requests.computeIfAbsent(range, unused -> new ArrayList<>()).add(onFlushed);
+      poll();
+    } else if (runningFlushes.containsKey(range)) {
+      runningFlushes.get(range).add(onFlushed);
+    } else {
+      onFlushed.run();
+    }
+  }
+
+  /** Returns whether writes to {@code range} must wait for its own flushes. */
+  public boolean isRangeBehind(Range range) {
+    return getActiveBytes(range) >= 2 * context.config().getRangeFlushBytes()
+        || range.getStore().getActiveMaxRowBytes() + range.getLogPosition().getFrozenRowBytes()
+            >= 2 * ROW_FLUSH_BYTES;
+  }
+
+  /** Returns whether writes to every range must wait for flushes. */
+  public boolean isServerBehind() {
+    ServerConfig config = context.config();
+    return context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
+        || getUnflushedLogBytes()
+            >= computeLogLimitBytes(config.maxLogBytes(), overdueCount, dirtyRanges.size());
+  }
+
+  /**
+   * Returns the unflushed log size at which writes wait. It rises to twice {@code maxLogBytes} as
+   * overdue ranges are flushed, so each flush admits some writes. A fixed limit would refuse all
+   * writes until the last of many equally old ranges is flushed.
+   */
+  static long computeLogLimitBytes(long maxLogBytes, int overdueCount, int dirtyCount) {
+    long hardLimitBytes = 2 * maxLogBytes;
+    long marginBytes = hardLimitBytes - computeOverdueBytes(maxLogBytes);
+    return hardLimitBytes
+        - marginBytes * overdueCount / Math.max(1, Math.max(overdueCount, dirtyCount));
+  }
+
+  private static long computeOverdueBytes(long maxLogBytes) {
+    return maxLogBytes * 5 / 4;
+  }
+
+  private boolean isOverdue(Range range) {
+    return groups.getLogBytes() - range.getLogPosition().getMemtableLogOffset()
+        >= computeOverdueBytes(context.config().maxLogBytes());
+  }
+
+  /** Returns how far the log has grown since the oldest record in an active memtable. */
+  public long getUnflushedLogBytes() {
+    return dirtyRanges.isEmpty()
+        ? 0
+        : groups.getLogBytes()
+            - dirtyRanges.iterator().next().getLogPosition().getMemtableLogOffset();
+  }
+
+  /** Removes a dropped range, whose flush never completes. */
+  public void remove(Range range) {
+    dirtyRanges.remove(range);
+    requests.remove(range);
+    runningFlushes.remove(range);
+  }
+
+  /** Starts the flushes that are due. */
+  public void poll() {
+    if (polling) {
+      return; // Starting a flush may append a group, which polls again.
+    }
+    polling = true;
+    for (Range range = selectRange(); range != null; range = selectRange()) {
+      startFlush(range);
+    }
+    overdueCount = (int) dirtyRanges.stream().takeWhile(this::isOverdue).count();
+    polling = false;
+  }
+
+  private @Nullable Range selectRange() {
+    // A closing range takes no writes until its flush ends, so it does not queue behind the others.
+    boolean saturated = runningFlushes.size() >= MAX_CONCURRENT_FLUSHES;
+    for (Range range : requests.keySet()) {
+      if (!runningFlushes.containsKey(range)
+          && (!saturated || range.getState() == Range.State.CLOSING)) {
+        return range;
+      }
+    }
+    if (saturated) {
+      return null;
+    }
+    for (Range range : dirtyRanges) {
+      if (!runningFlushes.containsKey(range)) {
+        return isDue(range) ? range : null;
+      }
+    }
+    return null;
+  }
+
+  private boolean isDue(Range oldest) {
+    ServerConfig config = context.config();
+    RangeLogPosition position = oldest.getLogPosition();
+    long logBytes = groups.getLogBytes();
+    long shareBytes = Math.max(1, config.maxLogBytes() / dirtyRanges.size());
+    if (logBytes - pacedLogOffset >= shareBytes) {
+      pacedLogOffset =
+          Math.max(pacedLogOffset + shareBytes, logBytes - MAX_CONCURRENT_FLUSHES * shareBytes);
+      return true;
+    }
+    return isOverdue(oldest)
+        || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes() * 3 / 4
+        || position.getMemtableFirstLsn() <= log.getRequiredFlushLsn();
+  }
+
+  private void startFlush(Range range) {
+    RangeLogPosition position = range.getLogPosition();
+    if (position.getLastLsn() == groups.getOpenLsn()) {
+      groups.appendGroup(); // A manifest can only say that it holds whole groups.
+    }
+    long flushedLsn = position.getLastLsn();
+    List<Runnable> waiters = Objects.requireNonNullElseGet(requests.remove(range), ArrayList::new);
+    dirtyRanges.remove(range);
+    runningFlushes.put(range, waiters);
+    position.onFreeze(range.getStore().getActiveMaxRowBytes());
+    context
+        .loop()
+        .observe(
+            range.getStore().flush(range.getSessions().createCheckpoint()),
+            flushed -> {
+              context.metrics().flushes.increment();
+              position.onFlush(flushedLsn);
+              runningFlushes.remove(range);
+              waiters.forEach(Runnable::run);
+              poll();
+            });
+  }
+
+  private static long getActiveBytes(Range range) {
+    return Math.max(
+        range.getLogPosition().getMemtableLogBytes(), range.getStore().getActiveMemtableBytes());
+  }
+}

@@ -1,0 +1,186 @@
+package io.rowshard.server.write;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.ReplicatedLog;
+import io.rowshard.server.ServerContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the records of all clients and ranges into log groups, and holds each reply until the
+ * state that it reveals is committed.
+ *
+ * <p>A group costs nearly the same CPU whatever its size, so it stays open until the earliest time
+ * that one of its requests is due. It is then appended after the I/O that is ready or, if the
+ * pipeline is full, after the next commit.
+ */
+public final class GroupCommitter {
+  private static final int MAX_GROUP_BYTES = 1 << 20;
+  private static final int MAX_PARTIAL_GROUPS_IN_FLIGHT = 2;
+  private static final long DUE = 0;
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
+  /** A reply that is held. Exactly one of its methods is called. */
+  public interface Waiter {
+    /** The state is committed, and this server owned its ranges after the reply was computed. */
+    void onCommit();
+
+    /** The log was closed, and the state may or may not be committed. */
+    void onAbort();
+  }
+
+  private final ServerContext context;
+  private final ReplicatedLog log;
+  private final Runnable afterAppend;
+  private @Nullable ByteBuf group;
+  private List<Waiter> groupWaiters = new ArrayList<>();
+
+  /** The waiters of each group and barrier that the log has not completed, oldest first. */
+  private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
+
+  private long dueNanos = NOT_DUE;
+  private EventLoop.@Nullable Timer dueTimer;
+  private int lastGroupBytes;
+  private long appendedLsn;
+  private long committedLsn;
+  private long appendedBytes;
+  private long committedBytes;
+
+  /** Calls {@code afterAppend} at each group boundary. */
+  public GroupCommitter(ServerContext context, ReplicatedLog log, Runnable afterAppend) {
+    this.context = context;
+    this.log = log;
+    this.afterAppend = afterAppend;
+  }
+
+  /** Returns the open group. After adding a whole record to it, call {@link #finishRecord}. */
+  ByteBuf getGroup() {
+    if (group == null) {
+      group =
+          context.allocator().ioBuffer(4096 + Math.min(lastGroupBytes, MAX_GROUP_BYTES) * 5 / 4);
+    }
+    return group;
+  }
+
+  void finishRecord() {
+    if (getOpenBytes() >= MAX_GROUP_BYTES) {
+      appendGroup();
+    }
+  }
+
+  /**
+   * Holds a reply that may reveal any record so far, including those of the open group, which is
+   * appended by {@code replyDueNanos}.
+   */
+  public void holdForAllRecords(Waiter waiter, long replyDueNanos) {
+    if (getOpenBytes() == 0) {
+      holdForAppendedGroups(waiter);
+      return;
+    }
+    groupWaiters.add(waiter);
+    if (replyDueNanos < dueNanos) {
+      cancelDueTimer();
+      dueNanos = replyDueNanos;
+      long delayNanos = dueNanos - context.loop().getMonotonicNanos();
+      if (delayNanos > 0) {
+        dueTimer = context.loop().schedule(delayNanos, this::markDue);
+      } else {
+        dueNanos = DUE;
+        context.loop().execute(this::appendIfDue);
+      }
+    }
+  }
+
+  private void markDue() {
+    dueNanos = DUE;
+    appendIfDue();
+  }
+
+  /** Holds a reply that reveals nothing of the open group. This costs a barrier, but no sync. */
+  public void holdForAppendedGroups(Waiter waiter) {
+    heldWaiters.add(List.of(waiter));
+    log.confirmOwnership(this::releaseOldestWaiters);
+  }
+
+  /** Appends the open group now, unless it is empty. */
+  void appendGroup() {
+    ByteBuf records = group;
+    if (records == null || !records.isReadable()) {
+      return;
+    }
+    int length = records.readableBytes();
+    group = null;
+    dueNanos = NOT_DUE;
+    cancelDueTimer();
+    heldWaiters.add(groupWaiters);
+    groupWaiters = new ArrayList<>(groupWaiters.size());
+    lastGroupBytes = length;
+    appendedBytes += length;
+    context.metrics().logGroups.increment();
+    context.metrics().logBytes.increment(length);
+    appendedLsn = log.append(records, () -> finishCommit(length));
+    afterAppend.run();
+  }
+
+  private void appendIfDue() {
+    if (dueNanos == DUE && appendedLsn - committedLsn < MAX_PARTIAL_GROUPS_IN_FLIGHT) {
+      appendGroup();
+    }
+  }
+
+  private void finishCommit(int length) {
+    committedLsn++;
+    committedBytes += length;
+    appendIfDue();
+    releaseOldestWaiters();
+  }
+
+  private void releaseOldestWaiters() {
+    heldWaiters.remove().forEach(Waiter::onCommit);
+  }
+
+  private void cancelDueTimer() {
+    if (dueTimer != null) {
+      dueTimer.cancel();
+      dueTimer = null;
+    }
+  }
+
+  private int getOpenBytes() {
+    return group == null ? 0 : group.readableBytes();
+  }
+
+  /** Returns the LSN that the open group will have. */
+  public long getOpenLsn() {
+    return appendedLsn + 1;
+  }
+
+  public long getCommittedLsn() {
+    return committedLsn;
+  }
+
+  /** Returns the size of all records since the log began, including the open group. */
+  long getLogBytes() {
+    return appendedBytes + getOpenBytes();
+  }
+
+  public long getUncommittedBytes() {
+    return getLogBytes() - committedBytes;
+  }
+
+  /** Aborts every held reply. The log has been closed first. */
+  public void close() {
+    cancelDueTimer();
+    if (group != null) {
+      group.release();
+      group = null;
+    }
+    heldWaiters.add(groupWaiters);
+    heldWaiters.forEach(waiters -> waiters.forEach(Waiter::onAbort));
+    heldWaiters.clear();
+  }
+}

@@ -1,0 +1,79 @@
+package io.rowshard.server.write;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.segment.LogRecords;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a log record: one mutation's effect on its session and on its row.
+ *
+ * <pre>
+ * sessionId:u128 sequence:u64 deadlineMillis:u64 acknowledgedBelow:u64
+ * redoLength:u32 redo [{@link RetainedOutcome}]
+ * </pre>
+ *
+ * The redo belongs to the storage engine, and is empty if the row did not change. The log segment's
+ * format version covers this encoding.
+ */
+public final class MutationRecord {
+  private static final int REDO_LENGTH_OFFSET = LogRecords.HEADER_BYTES + 40;
+
+  private MutationRecord() {}
+
+  /** Appends everything before the redo, and returns the record's offset. */
+  static int begin(
+      ByteBuf group,
+      Range range,
+      SessionId sessionId,
+      MutationView mutation,
+      long acknowledgedBelow) {
+    int offset = LogRecords.begin(group, range.getId(), range.getEpoch());
+    sessionId.write(group);
+    group.writeLong(mutation.getSequence()).writeLong(mutation.getDeadlineMillis());
+    group.writeLong(acknowledgedBelow).writeInt(0);
+    return offset;
+  }
+
+  /** Completes the record at {@code offset}, after its redo has been appended. */
+  static void end(ByteBuf group, int offset, @Nullable RetainedOutcome outcome) {
+    int lengthOffset = offset + REDO_LENGTH_OFFSET;
+    group.setInt(lengthOffset, group.writerIndex() - lengthOffset - Integer.BYTES);
+    if (outcome != null) {
+      outcome.write(group);
+    }
+    LogRecords.end(group, offset);
+  }
+
+  /** Applies whole log records to {@code sessions}, and returns their non-empty redos. */
+  public static List<ByteBuf> replay(
+      List<ByteBuf> recordBuffers, RangeSessions sessions, RangeSessions.Now now) {
+    List<ByteBuf> redos = new ArrayList<>();
+    for (ByteBuf buffer : recordBuffers) {
+      ByteBuf records = buffer.duplicate();
+      while (records.isReadable()) {
+        int endOffset =
+            records.readerIndex() + LogRecords.getLength(records, records.readerIndex());
+        records.skipBytes(LogRecords.HEADER_BYTES);
+        SessionId session = SessionId.read(records);
+        sessions.advanceSession(session, records.readLong(), records.readLong(), now);
+        sessions.acknowledgeOutcomes(session, records.readLong(), LongArrays.EMPTY_ARRAY);
+        ByteBuf redo = records.readSlice(records.readInt());
+        if (redo.isReadable()) {
+          redos.add(redo);
+        }
+        if (records.readerIndex() < endOffset) {
+          sessions.retainOutcome(session, RetainedOutcome.read(records));
+        }
+      }
+    }
+    return redos;
+  }
+}

@@ -1,0 +1,55 @@
+package io.rowshard.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HexFormat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+final class IdentityFileTest {
+  @Property(tries = 200, seed = "1")
+  void powerLossNeverLosesVersionThatWasActedOn(@ForAll long seed) throws IOException {
+    Simulation simulation = new Simulation(seed);
+    SimulatedMachine machine = simulation.addMachine("server");
+    long[] actedVersion = {0};
+    long nextVersion = 1;
+    for (int restart = 0; restart < 4; restart++) {
+      SimulatedProcess process = machine.startProcess();
+      IdentityFile identity = new IdentityFile(process, process.getDisk());
+      assertThat(identity.getMetadataVersion()).isGreaterThanOrEqualTo(actedVersion[0]);
+      if (actedVersion[0] > 0) {
+        assertThat(identity.getClusterId()).isEqualTo("cluster");
+      }
+      identity.setClusterId("cluster");
+      for (int i = 0; i < 10; i++) {
+        long version = nextVersion++;
+        identity.storeVersion(version, () -> actedVersion[0] = version);
+        simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(2_000_000)));
+      }
+      machine.cutPower();
+    }
+    assertThat(actedVersion[0]).isPositive();
+  }
+
+  @Test
+  void opensStoredBlockOfFormatVersion1() throws IOException {
+    SimulatedProcess process = new Simulation(1).addMachine("server").startProcess();
+    ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_BYTES);
+    block.put(
+        HexFormat.of().parseHex("e46d53e0" + "00000001" + "000000000000002a" + "0002" + "6964"));
+    try (Disk.File file = process.getDisk().create("identity", Disk.Mode.BUFFERED)) {
+      file.write(0, block.clear());
+    }
+    IdentityFile identity = new IdentityFile(process, process.getDisk());
+    assertThat(identity.getClusterId()).isEqualTo("id");
+    assertThat(identity.getMetadataVersion()).isEqualTo(42);
+  }
+}

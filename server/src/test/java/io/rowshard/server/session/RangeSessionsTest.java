@@ -1,0 +1,172 @@
+package io.rowshard.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Longs;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.server.write.MutationRecord;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+final class RangeSessionsTest {
+  private static final SessionId CLIENT = new SessionId(1, 2);
+  private static final long DEADLINE = 1_030_000;
+  private static final RangeSessions.Now START = new RangeSessions.Now(1_000_000, 0);
+
+  private static RangeSessions.Now after(long wallMillis, long monotonicMillis) {
+    return new RangeSessions.Now(START.wallMillis() + wallMillis, monotonicMillis);
+  }
+
+  private static RangeSessions createSessions(long... outcomeSequences) throws IOException {
+    RangeSessions sessions = new RangeSessions(new byte[0], START);
+    sessions.advanceSession(CLIENT, 1, DEADLINE, START);
+    for (long sequence : outcomeSequences) {
+      sessions.advanceSession(CLIENT, sequence, DEADLINE, START);
+      sessions.retainOutcome(
+          CLIENT, new RetainedOutcome(sequence, DEADLINE, false, Longs.toByteArray(10 * sequence)));
+    }
+    return sessions;
+  }
+
+  @Test
+  void dropsSessionOnlyWhenBothClocksPassItsDeadline() throws IOException {
+    RangeSessions sessions = createSessions();
+    assertThat(sessions.expireSessions(after(3_600_000, 1_000))).isZero();
+    assertThat(sessions.expireSessions(after(1_000, 3_600_000))).isZero();
+    assertThat(sessions.isExpired(DEADLINE)).isFalse();
+
+    assertThat(sessions.expireSessions(after(30_001, 30_001))).isOne();
+    assertThat(sessions.isExpired(DEADLINE)).isTrue();
+    assertThat(sessions.isExpired(DEADLINE + 1)).isFalse();
+    assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
+  }
+
+  @Test
+  void acknowledgementKeepsUnknownAndLaterOutcomes() throws IOException {
+    RangeSessions sessions = createSessions(2, 3, 4, 5);
+    sessions.acknowledgeOutcomes(CLIENT, 5, new long[] {3});
+    assertThat(
+            LongStream.rangeClosed(1, 6)
+                .filter(sequence -> sessions.findOutcome(CLIENT, sequence) != null))
+        .containsExactly(3L, 5L);
+    assertThat(sessions.hasAllOutcomes(DEADLINE)).isTrue();
+  }
+
+  @Test
+  void unacknowledgedOutcomeLastsTenMinutesAndThenRaisesFloor() throws IOException {
+    RangeSessions sessions = createSessions(2);
+    sessions.expireSessions(after(630_000, 630_000));
+    assertThat(sessions.findOutcome(CLIENT, 2)).isNotNull();
+
+    sessions.expireSessions(after(630_001, 630_001));
+    RangeSessions restored = new RangeSessions(sessions.createCheckpoint(), START);
+    assertThat(restored.getHighestSequence(CLIENT)).isZero();
+    assertThat(restored.hasAllOutcomes(DEADLINE)).isFalse();
+    assertThat(restored.isExpired(DEADLINE)).isTrue();
+  }
+
+  @Test
+  void hundredThousandShortLivedClientsLeaveNoState() throws IOException {
+    RangeSessions sessions = new RangeSessions(new byte[0], START);
+    for (int i = 0; i < 100_000; i++) {
+      sessions.advanceSession(new SessionId(i, i), 1, DEADLINE, START);
+      sessions.retainOutcome(
+          new SessionId(i, i), new RetainedOutcome(1, DEADLINE, false, new byte[8]));
+    }
+    assertThat(sessions.getMemoryBytes()).isLessThan(24L << 20);
+    assertThat(sessions.expireSessions(after(700_000, 700_000))).isEqualTo(100_000);
+    assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
+    assertThat(sessions.createCheckpoint()).hasSize(17);
+  }
+
+  @Property(tries = 100, seed = "1")
+  void expiryKeepsExactlyTheLiveSessions(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    RangeSessions sessions = new RangeSessions(new byte[0], START);
+    Map<SessionId, Long> expectedDeadlines = new HashMap<>();
+    for (long elapsedMillis = 0; elapsedMillis < 200_000; elapsedMillis += 5_000) {
+      RangeSessions.Now now = after(elapsedMillis, elapsedMillis);
+      for (int i = random.nextInt(200); i > 0; i--) {
+        SessionId id = new SessionId(random.nextInt(30), random.nextInt(30));
+        long deadlineMillis =
+            expectedDeadlines.merge(
+                id, now.wallMillis() + 5_000 + random.nextInt(20_000), Math::max);
+        sessions.advanceSession(id, deadlineMillis, deadlineMillis, now);
+      }
+      sessions.expireSessions(now);
+      expectedDeadlines.forEach(
+          (id, deadlineMillis) ->
+              assertThat(sessions.getHighestSequence(id))
+                  .isEqualTo(deadlineMillis < now.wallMillis() ? 0 : deadlineMillis));
+    }
+  }
+
+  @Test
+  void opensStoredCheckpointOfFormatVersion1() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "01"
+                    + "0000000000000000"
+                    + "0000000000000000"
+                    + "00000000000000010000000000000002"
+                    + "0000000000000002"
+                    + "00000000000fb770"
+                    + "00000001"
+                    + "0000000000000002"
+                    + "00000000000fb770"
+                    + "00"
+                    + "00000008"
+                    + "0000000000000014");
+    RangeSessions sessions = new RangeSessions(stored, START);
+    assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(2);
+    assertThat(sessions.findOutcome(CLIENT, 2).payload()).isEqualTo(Longs.toByteArray(20));
+    assertThat(createSessions(2).createCheckpoint()).isEqualTo(stored);
+
+    stored[0] = 2;
+    assertThatThrownBy(() -> new RangeSessions(stored, START))
+        .hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void replaysStoredLogRecordOfFormatVersion1() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "00000054"
+                    + "0000000000000007"
+                    + "00000001"
+                    + "00000000000000010000000000000002"
+                    + "0000000000000009"
+                    + "00000000000fb770"
+                    + "0000000000000003"
+                    + "00000002"
+                    + "abcd"
+                    + "0000000000000009"
+                    + "00000000000fb770"
+                    + "01"
+                    + "00000001"
+                    + "78");
+    RangeSessions sessions = createSessions(2, 3);
+    List<ByteBuf> redos =
+        MutationRecord.replay(List.of(Unpooled.wrappedBuffer(stored)), sessions, START);
+
+    assertThat(redos).map(ByteBufUtil::hexDump).containsExactly("abcd");
+    assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(9);
+    assertThat(sessions.findOutcome(CLIENT, 2)).isNull();
+    assertThat(sessions.findOutcome(CLIENT, 3)).isNotNull();
+    assertThat(sessions.findOutcome(CLIENT, 9).getOutcome()).isEqualTo(WriteOutcome.REJECTED);
+  }
+}
