@@ -26,6 +26,7 @@
     <module>storage</module>
     <module>server</module>
     <module>coordinator</module>
+    <module>node</module>
     <module>benchmark</module>
     <module>cli</module>
     <module>testing</module>
@@ -111,6 +112,11 @@
       <dependency>
         <groupId>io.rowshard</groupId>
         <artifactId>rowshard-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rowshard</groupId>
+        <artifactId>rowshard-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,11 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.rowshard</groupId>
-      <artifactId>rowshard-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.rowshard</groupId>
-      <artifactId>rowshard-coordinator</artifactId>
+      <artifactId>rowshard-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rowshard</groupId>
@@ -41,10 +37,6 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

@@ -3,7 +3,7 @@ package io.rowshard.cli;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.rowshard.cli.node.ConfigException;
+import io.rowshard.node.config.ConfigException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

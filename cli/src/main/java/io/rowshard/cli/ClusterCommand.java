@@ -2,8 +2,8 @@ package io.rowshard.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.cli.node.NodeRole;
-import io.rowshard.cli.node.Version;
+import io.rowshard.node.config.NodeRole;
+import io.rowshard.protocol.Release;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ final class ClusterCommand {
     PrintWriter output = getOutput();
     output.printf(
         "Rowshard %s is ready: %d servers, %d coordinators%n",
-        Version.getNumber(), cluster.getServers().size(), cluster.getCoordinators().size());
+        Release.VERSION, cluster.getServers().size(), cluster.getCoordinators().size());
     output.println("bootstrap servers: " + cluster.getBootstrapServers());
     output.println("data and logs:     " + cluster.getDirectory());
     output.println(

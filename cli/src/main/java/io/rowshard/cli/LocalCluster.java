@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
 import io.rowshard.cli.certs.CertificateAuthority;
-import io.rowshard.cli.node.ConfigException;
-import io.rowshard.cli.node.ConfigFile;
-import io.rowshard.cli.node.NodeConfig;
-import io.rowshard.cli.node.NodeRole;
-import io.rowshard.cli.node.Ports;
+import io.rowshard.node.config.ConfigException;
+import io.rowshard.node.config.ConfigFile;
+import io.rowshard.node.config.NodeConfig;
+import io.rowshard.node.config.NodeRole;
+import io.rowshard.node.config.Ports;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.PeerIdentity;

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
-import io.rowshard.cli.node.NodeConfig;
-import io.rowshard.cli.node.NodeRole;
-import io.rowshard.cli.node.NodeState;
+import io.rowshard.node.NodeState;
+import io.rowshard.node.config.NodeConfig;
+import io.rowshard.node.config.NodeRole;
 import io.rowshard.runtime.Address;
 import java.io.File;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.rowshard.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.cli.node.DurationConverter;
-import io.rowshard.cli.node.NodeState;
+import io.rowshard.node.NodeState;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.rowshard.client;
 
+import io.rowshard.protocol.Keys;
 import java.util.Arrays;
-import java.util.HexFormat;
 
 /** Operations on row keys and column names, which compare as unsigned bytes. */
 public final class RowKeys {
@@ -32,17 +32,11 @@ public final class RowKeys {
 
   /** Formats {@code key} for a message: printable ASCII as is, other bytes as {@code \xNN}. */
   public static String abbreviate(byte[] key) {
-    StringBuilder text = new StringBuilder();
-    for (int i = 0; i < Math.min(key.length, MAX_ABBREVIATED_LENGTH); i++) {
-      if (key[i] >= ' ' && key[i] <= '~' && key[i] != '\\') {
-        text.append((char) key[i]);
-      } else {
-        text.append("\\x").append(HexFormat.of().toHexDigits(key[i]));
-      }
-    }
-    if (key.length > MAX_ABBREVIATED_LENGTH) {
-      text.append("...(").append(key.length).append(" bytes)");
-    }
-    return text.toString();
+    return key.length <= MAX_ABBREVIATED_LENGTH
+        ? Keys.escapeBytes(key)
+        : Keys.escapeBytes(Arrays.copyOf(key, MAX_ABBREVIATED_LENGTH))
+            + "...("
+            + key.length
+            + " bytes)";
   }
 }

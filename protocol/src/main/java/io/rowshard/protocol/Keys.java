@@ -1,9 +1,13 @@
 package io.rowshard.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.HexFormat;
 
-/** Unsigned lexicographic order, which row keys and column names have. */
+/** Row keys and column names: their unsigned lexicographic order, and their display. */
 public final class Keys {
   private Keys() {}
 
@@ -37,5 +41,26 @@ public final class Keys {
   public static boolean isInRange(byte[] key, byte[] startKey, byte[] endKey) {
     return Arrays.compareUnsigned(key, startKey) >= 0
         && (endKey.length == 0 || Arrays.compareUnsigned(key, endKey) < 0);
+  }
+
+  /** Formats {@code key} on one line that is safe for a terminal: as UTF-8 text, or escaped. */
+  public static String formatForDisplay(byte[] key) {
+    String text = new String(key, UTF_8);
+    return Utf8.isWellFormed(key) && text.chars().noneMatch(Character::isISOControl)
+        ? text
+        : escapeBytes(key);
+  }
+
+  /** Returns printable ASCII as is, and other bytes as {@code \xNN}. */
+  public static String escapeBytes(byte[] key) {
+    StringBuilder escaped = new StringBuilder();
+    for (byte value : key) {
+      if (value >= ' ' && value <= '~' && value != '\\') {
+        escaped.append((char) value);
+      } else {
+        escaped.append("\\x").append(HexFormat.of().toHexDigits(value));
+      }
+    }
+    return escaped.toString();
   }
 }

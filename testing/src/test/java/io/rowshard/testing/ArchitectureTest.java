@@ -35,8 +35,8 @@ final class ArchitectureTest {
           .putAll("server", "server", "storage", "segment", "protocol", "runtime")
           .putAll("coordinator", "coordinator", "protocol", "runtime")
           .putAll("benchmark", "benchmark", "client", "protocol")
-          .putAll(
-              "cli", "cli", "benchmark", "coordinator", "server", "client", "protocol", "runtime")
+          .putAll("node", "node", "coordinator", "server", "protocol", "runtime")
+          .putAll("cli", "cli", "benchmark", "node", "client", "protocol", "runtime")
           .build();
 
   private static final String[] STATE_MACHINE_PACKAGES = {

@@ -1,8 +1,8 @@
 package io.rowshard.cli.admin;
 
 import io.rowshard.cli.data.Output;
-import io.rowshard.cli.status.StatusReport;
 import io.rowshard.client.Admin;
+import io.rowshard.node.http.StatusReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

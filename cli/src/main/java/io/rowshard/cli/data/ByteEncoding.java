@@ -2,9 +2,11 @@ package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import io.rowshard.client.RowKeys;
+import io.rowshard.protocol.Keys;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -56,19 +58,7 @@ public enum ByteEncoding {
 
   /** Formats {@code bytes} on one line that is safe for a terminal, escaping as {@code \xNN}. */
   public String formatForDisplay(byte[] bytes) {
-    String text = format(bytes);
-    if (text != null && text.chars().noneMatch(Character::isISOControl)) {
-      return text;
-    }
-    StringBuilder escaped = new StringBuilder();
-    for (byte value : bytes) {
-      if (value >= ' ' && value <= '~' && value != '\\') {
-        escaped.append((char) value);
-      } else {
-        escaped.append("\\x").append(HexFormat.of().toHexDigits(value));
-      }
-    }
-    return escaped.toString();
+    return this == TEXT ? Keys.formatForDisplay(bytes) : requireNonNull(format(bytes));
   }
 
   /** Returns a JSON string, or {@code {"base64": ...}} for bytes that are not text. */

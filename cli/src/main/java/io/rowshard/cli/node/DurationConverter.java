@@ -1,6 +1,7 @@
 package io.rowshard.cli.node;
 
 import com.google.common.collect.ImmutableMap;
+import io.rowshard.node.config.ValueType;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

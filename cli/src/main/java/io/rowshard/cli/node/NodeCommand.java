@@ -2,27 +2,19 @@ package io.rowshard.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.rowshard.cli.status.StatusPage;
-import io.rowshard.runtime.Disk;
-import io.rowshard.runtime.FileDisk;
-import io.rowshard.runtime.NettyRuntime;
-import io.rowshard.runtime.PeerIdentity.Role;
-import io.rowshard.runtime.TlsCredentials;
+import io.rowshard.node.NodeLauncher;
+import io.rowshard.node.config.ConfigFile;
+import io.rowshard.node.config.NodeConfig;
+import io.rowshard.node.config.NodeRole;
+import io.rowshard.node.config.Setting;
+import io.rowshard.node.config.Settings;
+import io.rowshard.node.config.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IModelTransformer;
@@ -37,8 +29,6 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     modelTransformer = NodeCommand.SettingFlags.class)
 abstract class NodeCommand implements Callable<Integer> {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
-  static final long PID = ProcessHandle.current().pid();
 
   private final NodeRole role;
 
@@ -59,15 +49,6 @@ abstract class NodeCommand implements Callable<Integer> {
     this.role = role;
   }
 
-  /** Opens the node's ports, and returns the source of its state. */
-  abstract Supplier<NodeState> startNode(
-      NodeConfig config,
-      Disk disk,
-      NettyRuntime runtime,
-      @Nullable TlsCredentials credentials,
-      MeterRegistry registry)
-      throws IOException;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = resolveConfig();
@@ -75,43 +56,8 @@ abstract class NodeCommand implements Callable<Integer> {
       config.getJavaOptions().forEach(requireNonNull(spec).commandLine().getOut()::println);
       return ExitCode.OK;
     }
-    TlsCredentials credentials = loadVerifiedCredentials(config);
-    // Also for a coordinator, the open disk locks the directory against a second process.
-    try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
-      config.checkPortsFree();
-      startServices(config, disk, credentials);
-      new CountDownLatch(1).await();
-    }
+    NodeLauncher.runNode(role, config);
     return ExitCode.OK;
-  }
-
-  private void startServices(NodeConfig config, Disk disk, @Nullable TlsCredentials credentials)
-      throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> NettyRuntime.halt(failure));
-    NettyRuntime runtime = NettyRuntime.create(role.toString(), NettyRuntime::halt);
-    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    Supplier<NodeState> state = startNode(config, disk, runtime, credentials, registry);
-    new ProcessMetrics(registry).registerMeters(config, credentials, state);
-    new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
-        .listen(
-            config.getHttpAddress(),
-            credentials,
-            new StatusPage(
-                runtime.getEventLoop(),
-                runtime.createNetwork(credentials),
-                config.getCoordinators()));
-    LOG.info(
-        "Rowshard {} {} started: address={} listen_host={} ports={} data_dir={} pid={}",
-        Version.getNumber(),
-        role,
-        config.getAddress(),
-        config.getListenHost(),
-        config.getPorts(),
-        config.getDataDirectory(),
-        PID);
-    if (credentials == null) {
-      LOG.warn("TLS is off: anyone who reaches these ports can read and change all data");
-    }
   }
 
   private NodeConfig resolveConfig() throws IOException {
@@ -125,21 +71,6 @@ abstract class NodeCommand implements Callable<Integer> {
     }
     Map<String, String> entries = configFile == null ? Map.of() : ConfigFile.read(configFile);
     return NodeConfig.resolve(role, entries, String.valueOf(configFile), flags);
-  }
-
-  private static @Nullable TlsCredentials loadVerifiedCredentials(NodeConfig config)
-      throws IOException {
-    TlsCredentials credentials = config.loadCredentials();
-    if (credentials != null) {
-      try {
-        credentials.verify(Role.NODE);
-      } catch (CertificateException e) {
-        throw new ConfigException(
-            "other nodes would refuse the certificate in tls-dir: "
-                + Throwables.getRootCause(e).getMessage());
-      }
-    }
-    return credentials;
   }
 
   /** Adds a flag for each setting of the command's role. */

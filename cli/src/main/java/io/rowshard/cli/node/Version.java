@@ -1,17 +1,13 @@
 package io.rowshard.cli.node;
 
-import java.util.Objects;
+import io.rowshard.protocol.Release;
 import picocli.CommandLine.IVersionProvider;
 
-/** The version in the jar's manifest. */
+/** The output of {@code --version}. */
 public final class Version implements IVersionProvider {
-  public static String getNumber() {
-    return Objects.requireNonNullElse(
-        Version.class.getPackage().getImplementationVersion(), "unpackaged");
-  }
 
   @Override
   public String[] getVersion() {
-    return new String[] {"rowshard " + getNumber()};
+    return new String[] {"rowshard " + Release.VERSION};
   }
 }

@@ -1,4 +1,4 @@
-/** Runs one server or coordinator: its settings, JVM options and monitoring endpoint. */
+/** The commands that run a node. */
 @NullMarked
 package io.rowshard.cli.node;
 

@@ -1,0 +1,126 @@
+package io.rowshard.node;
+
+import com.google.common.base.Throwables;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.rowshard.coordinator.zookeeper.CoordinatorProcess;
+import io.rowshard.node.config.ConfigException;
+import io.rowshard.node.config.NodeConfig;
+import io.rowshard.node.config.NodeRole;
+import io.rowshard.node.http.MonitoringEndpoint;
+import io.rowshard.node.http.StatusPage;
+import io.rowshard.protocol.Release;
+import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.FileDisk;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.runtime.TlsCredentials;
+import io.rowshard.server.StorageServer;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this process a server or a coordinator. There is no shutdown: stopping equals a crash. */
+public final class NodeLauncher {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeLauncher.class);
+  private static final long PID = ProcessHandle.current().pid();
+
+  private final NodeRole role;
+  private final NodeConfig config;
+  private final @Nullable TlsCredentials credentials;
+  private final NettyRuntime runtime;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  private NodeLauncher(NodeRole role, NodeConfig config, @Nullable TlsCredentials credentials) {
+    this.role = role;
+    this.config = config;
+    this.credentials = credentials;
+    runtime = NettyRuntime.create(role.toString(), NettyRuntime::halt);
+  }
+
+  /** Runs the node until the process ends. */
+  public static void runNode(NodeRole role, NodeConfig config)
+      throws IOException, InterruptedException {
+    TlsCredentials credentials = loadVerifiedCredentials(config);
+    // Also for a coordinator, the open disk locks the directory against a second process.
+    try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
+      config.checkPortsFree();
+      Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> NettyRuntime.halt(failure));
+      new NodeLauncher(role, config, credentials).startServices(disk);
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private void startServices(Disk disk) throws IOException {
+    Supplier<NodeState> state =
+        switch (role) {
+          case SERVER -> startServer(disk);
+          case COORDINATOR -> startCoordinator();
+        };
+    new ProcessMetrics(registry).registerMeters(config, credentials, state);
+    new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
+        .listen(
+            config.getHttpAddress(),
+            credentials,
+            new StatusPage(
+                runtime.getEventLoop(),
+                runtime.createNetwork(credentials),
+                config.getCoordinators()));
+    LOG.info(
+        "Rowshard {} {} started: address={} listen_host={} ports={} data_dir={} pid={}",
+        Release.VERSION,
+        role,
+        config.getAddress(),
+        config.getListenHost(),
+        config.getPorts(),
+        config.getDataDirectory(),
+        PID);
+    if (credentials == null) {
+      LOG.warn("TLS is off: anyone who reaches these ports can read and change all data");
+    }
+  }
+
+  private Supplier<NodeState> startServer(Disk disk) throws IOException {
+    StorageServer server =
+        runtime.call(
+            () ->
+                StorageServer.start(
+                    config.createServerConfig(),
+                    runtime.getEventLoop(),
+                    runtime.createNetwork(credentials),
+                    disk,
+                    registry));
+    return () -> new NodeState(PID, server.isReady(), false);
+  }
+
+  private Supplier<NodeState> startCoordinator() throws IOException {
+    CoordinatorProcess coordinator =
+        CoordinatorProcess.start(
+            config.createCoordinatorConfig(),
+            config.getDataDirectory(),
+            credentials,
+            runtime,
+            registry);
+    return () -> new NodeState(PID, coordinator.isReady(), coordinator.isActive());
+  }
+
+  private static @Nullable TlsCredentials loadVerifiedCredentials(NodeConfig config)
+      throws IOException {
+    TlsCredentials credentials = config.loadCredentials();
+    if (credentials != null) {
+      try {
+        credentials.verify(Role.NODE);
+      } catch (CertificateException e) {
+        throw new ConfigException(
+            "other nodes would refuse the certificate in tls-dir: "
+                + Throwables.getRootCause(e).getMessage());
+      }
+    }
+    return credentials;
+  }
+}

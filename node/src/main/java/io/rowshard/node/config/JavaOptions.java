@@ -1,0 +1,85 @@
+package io.rowshard.node.config;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives the options of a node's JVM from its settings. */
+final class JavaOptions {
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  private JavaOptions() {}
+
+  static List<String> derive(NodeRole role, SettingValues values) {
+    long memoryMebibytes = values.get(Settings.MEMORY) >> 20;
+    List<String> extraOptions = values.find(Settings.JAVA_OPTIONS).orElse(List.of());
+    List<String> options = new ArrayList<>();
+    if (role == NodeRole.SERVER) {
+      addServerMemoryOptions(options, memoryMebibytes);
+      addServerCompilerOptions(options);
+    } else {
+      // In a small cluster the optimizing compiler costs more CPU than it saves. Above about 500
+      // servers, set -XX:TieredStopAtLevel=4. See journal/coordinator-scale.md.
+      options.add("-XX:TieredStopAtLevel=1");
+      options.add("-Xms64m");
+      options.add("-Xmx" + memoryMebibytes * 3 / 4 + "m");
+    }
+    // The JVM refuses two collectors. It would also size its thread pools by the whole machine.
+    if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:+UseG1GC");
+      options.add("-XX:MaxGCPauseMillis=20");
+      options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
+    }
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    options.add("-XX:+PerfDisableSharedMem"); // A busy disk would stall safepoints on that file.
+    options.add("--enable-native-access=ALL-UNNAMED");
+    options.add("-Dsun.misc.unsafe.memory.access=allow");
+    options.add("-Djdk.nio.maxCachedBufferSize=1048576");
+    options.add("-Dio.netty.leakDetection.level=disabled");
+    options.add("-Dorg.slf4j.simpleLogger.log.io.rowshard=" + values.get(Settings.LOG_LEVEL));
+    options.addAll(extraOptions);
+    return options;
+  }
+
+  private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {
+    // The heap holds the block cache and the sessions. Memtables and network buffers are direct
+    // and bound themselves, so the limit on direct memory only catches a leak.
+    long heapMebibytes = Math.max(128, memoryMebibytes * 4 / 10);
+    options.add("-Xms" + heapMebibytes + "m");
+    options.add("-Xmx" + heapMebibytes + "m");
+    options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
+    // A recovery doubles the heap in use, and its page faults would otherwise fall in GC pauses.
+    options.add("-XX:+AlwaysPreTouch");
+    if (IS_LINUX) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    if (Runtime.version().feature() < 22) {
+      // LZ4's native calls block collections. By default, an allocation that is blocked three
+      // times throws OutOfMemoryError, even if the heap is mostly garbage. Later JDKs pin arrays.
+      options.add("-XX:+UnlockDiagnosticVMOptions");
+      options.add("-XX:GCLockerRetryAllocationCount=100");
+    }
+  }
+
+  /**
+   * Keeps a failover, which runs code that has never run, from delaying other requests. See
+   * journal/failover-latency.md.
+   */
+  private static void addServerCompilerOptions(List<String> options) {
+    // Compiled code keeps its untaken branches, so the first refusal does not discard it.
+    options.add("-XX:PerMethodTrapLimit=0");
+    options.add("-XX:PerBytecodeTrapLimit=0");
+    // Smaller compilations are cheaper, and the code is no slower.
+    options.add("-XX:InlineSmallCode=1000");
+    options.add("-XX:MaxInlineLevel=9");
+    options.add("-XX:FreqInlineSize=150");
+    options.add("-XX:CICompilerCount=2");
+    if (IS_LINUX) {
+      // Compilers, flushes and compactions run at nice 10. The JVM would warn that the policy needs
+      // privileges, which is true only of raising a priority.
+      options.add("-XX:ThreadPriorityPolicy=1");
+      options.add("-XX:CompilerThreadPriority=10");
+      options.add("-XX:JavaPriority1_To_OSPriority=10");
+      options.add("-XX:-PrintWarnings");
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.rowshard.node.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.rowshard.protocol.Keys;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The cluster's status as {@code rowshard status} and the status page show it.
+ *
+ * @param problems what an operator should look at; empty if the cluster is healthy
+ */
+public record StatusReport(
+    String clusterId,
+    List<String> problems,
+    List<String> coordinators,
+    String activeCoordinator,
+    List<String> tables,
+    int rangeCount,
+    int unavailableRangeCount,
+    int movingRangeCount,
+    long rowsPerSecond,
+    List<Server> servers,
+    List<Range> busiestRanges) {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** The server states that need attention. */
+  private static final List<String> PROBLEM_STATES = List.of("down", "slow", "disk full");
+
+  /** One server; its load is that of its last heartbeat. */
+  public record Server(
+      String address,
+      String rack,
+      String state,
+      int rangeCount,
+      int openingRangeCount,
+      long rowsPerSecond,
+      int maxWriteLatencyMillis,
+      long diskTotalBytes,
+      long diskFreeBytes,
+      int repairBacklogRunCount,
+      long compactionBacklogBytes) {}
+
+  /** One range; bytes of its start key that are not text appear as {@code \xNN}. */
+  public record Range(
+      String table, String startKey, String server, long rowsPerSecond, long storedBytes) {}
+
+  public static StatusReport create(ClusterStatus status) {
+    Map<Integer, String> tableNames = new HashMap<>();
+    status.getTablesList().stream()
+        .filter(table -> !table.getDropped())
+        .forEach(table -> tableNames.put(table.getTableId(), table.getName()));
+    Map<Integer, String> addresses = new HashMap<>();
+    status
+        .getServersList()
+        .forEach(
+            server ->
+                addresses.put(
+                    server.getServer().getServerId(), server.getServer().getClientAddress()));
+    List<Server> servers =
+        status.getServersList().stream()
+            .map(StatusReport::convertServer)
+            .sorted(Comparator.comparing(Server::address))
+            .toList();
+    return new StatusReport(
+        status.getClusterId(),
+        findProblems(status),
+        status.getCoordinatorAddressesList(),
+        status.getActiveCoordinatorAddress(),
+        tableNames.values().stream().sorted().toList(),
+        status.getRangeCount(),
+        status.getUnavailableRangeCount(),
+        status.getMovingRangeCount(),
+        servers.stream().mapToLong(Server::rowsPerSecond).sum(),
+        servers,
+        status.getBusiestRangesList().stream()
+            .filter(range -> Math.round(range.getRowsPerSecond()) > 0)
+            .map(
+                range ->
+                    new Range(
+                        tableNames.getOrDefault(range.getRoute().getTableId(), "(dropped)"),
+                        Keys.formatForDisplay(range.getRoute().getStartKey().toByteArray()),
+                        addresses.getOrDefault(range.getRoute().getServerId(), "(unassigned)"),
+                        Math.round(range.getRowsPerSecond()),
+                        range.getStoredBytes()))
+            .toList());
+  }
+
+  public JsonNode toJson() {
+    return MAPPER.valueToTree(this);
+  }
+
+  private static Server convertServer(ServerStatus status) {
+    ServerInfo server = status.getServer();
+    return new Server(
+        server.getClientAddress(),
+        server.getRack(),
+        describeState(status),
+        status.getRangeCount(),
+        status.getOpeningRangeCount(),
+        Math.round(status.getRowsPerSecond()),
+        status.getMaxWriteLatencyMillis(),
+        status.getDiskTotalBytes(),
+        status.getDiskFreeBytes(),
+        status.getRepairBacklogRunCount(),
+        status.getCompactionBacklogBytes());
+  }
+
+  private static boolean isDown(ServerStatus status) {
+    return !status.getServer().getLive() || status.getUnreachable();
+  }
+
+  private static String describeState(ServerStatus status) {
+    ServerInfo server = status.getServer();
+    if (server.getState() != ServerInfo.State.DECOMMISSIONED) {
+      if (isDown(status)) {
+        return "down";
+      } else if (server.getDiskFull()) {
+        return "disk full";
+      } else if (status.getSlow()) {
+        return "slow";
+      }
+    }
+    return server.getState().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static List<String> findProblems(ClusterStatus status) {
+    List<ServerStatus> servers =
+        status.getServersList().stream()
+            .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONED)
+            .toList();
+    List<String> problems = new ArrayList<>();
+    long machineCount =
+        servers.stream()
+            .filter(server -> !isDown(server))
+            .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONING)
+            .map(server -> server.getServer().getMachine())
+            .distinct()
+            .count();
+    if (machineCount < Limits.REPLICA_COUNT) {
+      problems.add(
+          "writes need " + Limits.REPLICA_COUNT + " machines, but " + machineCount + " are up");
+    }
+    if (status.getUnavailableRangeCount() > 0) {
+      problems.add(
+          status.getUnavailableRangeCount()
+              + " of "
+              + status.getRangeCount()
+              + " ranges unavailable");
+    }
+    for (String state : PROBLEM_STATES) {
+      long count = servers.stream().filter(server -> describeState(server).equals(state)).count();
+      if (count > 0) {
+        problems.add(count + " of " + servers.size() + " servers " + state);
+      }
+    }
+    status
+        .getMissingCoordinatorAddressesList()
+        .forEach(address -> problems.add("coordinator " + address + " down"));
+    return problems;
+  }
+}

@@ -1,0 +1,45 @@
+package io.rowshard.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class StatusReportTest {
+  @Test
+  void threeMachinesAreHealthy() {
+    assertThat(findProblems(createServer("a"), createServer("b"), createServer("c"))).isEmpty();
+  }
+
+  @Test
+  void serversOnTwoMachinesCannotSaveWrites() {
+    assertThat(findProblems(createServer("a"), createServer("b"), createServer("b")))
+        .containsExactly("writes need 3 machines, but 2 are up");
+  }
+
+  @Test
+  void decommissionedServerIsNotCounted() {
+    assertThat(
+            findProblems(
+                createServer("a"),
+                createServer("b"),
+                createServer("c").setLive(false),
+                createServer("d").setState(ServerInfo.State.DECOMMISSIONED)))
+        .containsExactly("writes need 3 machines, but 2 are up", "1 of 3 servers down");
+  }
+
+  private static ServerInfo.Builder createServer(String machine) {
+    return ServerInfo.newBuilder().setMachine(machine).setLive(true);
+  }
+
+  private static List<String> findProblems(ServerInfo.Builder... servers) {
+    ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    for (ServerInfo.Builder server : servers) {
+      status.addServers(ServerStatus.newBuilder().setServer(server));
+    }
+    return StatusReport.create(status.build()).problems();
+  }
+}

@@ -1,0 +1,13 @@
+package io.rowshard.protocol;
+
+import java.util.Objects;
+
+/** Identifies the running release of Rowshard. */
+public final class Release {
+  /** The version in the jar's manifest. */
+  public static final String VERSION =
+      Objects.requireNonNullElse(
+          Release.class.getPackage().getImplementationVersion(), "unpackaged");
+
+  private Release() {}
+}
