@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.rpc.RpcException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +58,14 @@ public final class MutationView {
     int length = endOffset - offset < HEADER_BYTES ? -1 : buffer.getInt(offset);
     if (length < HEADER_BYTES
         || length > endOffset - offset
-        || MutationType.fromId(buffer.getByte(offset + 4)) == null
         || length - HEADER_BYTES
             < buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET)
                 + buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2)) {
       throw new IOException("mutation at offset " + offset + " has an invalid header");
+    }
+    int typeId = buffer.getByte(offset + 4);
+    if (MutationType.fromId(typeId) == null) {
+      throw RpcException.createUnsupported("mutation type " + typeId);
     }
     return length;
   }

@@ -14,6 +14,10 @@ import java.io.IOException;
  */
 final class Frames {
   static final int OK = 0;
+
+  /** The tag of a handshake, in both directions. Its frame keeps this layout in every release. */
+  static final int HANDSHAKE = 255;
+
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = Connection.LENGTH_BYTES + 6;
 
@@ -33,6 +37,17 @@ final class Frames {
         ? 0
         : rule.getMaxDelayNanos(
             frame.getUnsignedByte(frame.readerIndex() + 1), frame.getUnsignedShort(bodyOffset));
+  }
+
+  /** Moves to the body and returns true if {@code frame} is a handshake. */
+  static boolean trySkipHandshakeHeader(ByteBuf frame) {
+    int headerBytes = HEADER_BYTES - Connection.LENGTH_BYTES;
+    if (frame.readableBytes() < headerBytes
+        || frame.getUnsignedByte(frame.readerIndex() + 1) != HANDSHAKE) {
+      return false;
+    }
+    frame.skipBytes(headerBytes);
+    return true;
   }
 
   /** Checks the version and returns the tag. The call ID is next. */

@@ -113,7 +113,9 @@ public final class RpcChannel {
 
   private void disconnect(IOException cause) {
     Code code;
-    if (open) {
+    if (cause instanceof HandshakeException) {
+      code = Code.REFUSED;
+    } else if (open) {
       code = Code.DISCONNECTED;
     } else if (cause instanceof SSLException) {
       code = Code.PERMISSION_DENIED;

@@ -1,5 +1,6 @@
 package io.rowshard.protocol.rpc;
 
+import io.rowshard.protocol.Release;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public final class RpcException extends IOException {
     DISCONNECTED(2),
     /** The connection never opened, so the request was not sent. */
     UNREACHABLE(3),
-    /** As {@link #UNREACHABLE}, and the host said that no process listens on the port. */
+    /** No process of this cluster and protocol listens on the port, so the request did not run. */
     REFUSED(4),
     /** The request can never succeed. */
     INVALID_ARGUMENT(5),
@@ -38,7 +39,9 @@ public final class RpcException extends IOException {
     /** The row at the request's key does not fit in one response, and must be read in parts. */
     ROW_TOO_LARGE(16),
     /** The server has too many reads. See {@link RpcException#getRetryAfterMillis}. */
-    OVERLOADED(17);
+    OVERLOADED(17),
+    /** The peer's release lacks the method or an option, so no part of the request ran. */
+    UNSUPPORTED(30);
 
     final int id;
 
@@ -46,13 +49,16 @@ public final class RpcException extends IOException {
       this.id = id;
     }
 
-    static Code fromId(int id) throws IOException {
+    /**
+     * A code of a later release becomes {@link #IO_ERROR}, which implies nothing about the call.
+     */
+    static Code fromId(int id) {
       for (Code code : values()) {
         if (code.id == id) {
           return code;
         }
       }
-      throw new IOException("unknown error code " + id);
+      return IO_ERROR;
     }
   }
 
@@ -71,6 +77,14 @@ public final class RpcException extends IOException {
     super(message, cause);
     this.code = code;
     this.retryAfterMillis = retryAfterMillis;
+  }
+
+  /** Creates the reply to a request that uses {@code feature} of a later release. */
+  public static RpcException createUnsupported(String feature) {
+    return new RpcException(
+        Code.UNSUPPORTED,
+        "this node runs Rowshard %s with protocol version %d, which does not know %s"
+            .formatted(Release.VERSION, ClusterNetwork.PROTOCOL_VERSION, feature));
   }
 
   /** Returns the code of {@code failure}, which is {@link Code#IO_ERROR} for other exceptions. */

@@ -2,6 +2,7 @@ package io.rowshard.protocol.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
@@ -94,7 +95,8 @@ public final class RpcServer {
       }
       Binding<?, ?> binding = bindings[methodId];
       if (binding == null) {
-        closeWithWarning("unknown method id " + methodId);
+        new Responder<>(this, Codec.RAW, callId)
+            .fail(RpcException.createUnsupported("method " + methodId + " on this port"));
       } else {
         dispatchRequest(binding, callId, frame);
       }
@@ -121,6 +123,12 @@ public final class RpcServer {
       Q request;
       try {
         request = method.requestCodec().decode(body);
+        if (request instanceof Message message) {
+          UnknownOptions.checkMessage(message);
+        }
+      } catch (RpcException e) {
+        responder.fail(e);
+        return;
       } catch (IOException | IndexOutOfBoundsException e) {
         closeWithWarning("malformed " + method.name() + " request: " + e.getMessage());
         return;

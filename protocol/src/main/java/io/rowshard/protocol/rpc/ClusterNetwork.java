@@ -1,0 +1,109 @@
+package io.rowshard.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.proto.Handshake;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * A network that reaches only the processes of one cluster that have a compatible protocol version.
+ * Table, range, log and file IDs are unique only within a cluster, so a frame from any other could
+ * name the wrong data. To a caller, such a peer is a port that refuses connections.
+ */
+public final class ClusterNetwork implements Network {
+  public static final int PROTOCOL_VERSION = 2;
+  private static final int MIN_PROTOCOL_VERSION = 2;
+
+  private final Network network;
+  private final boolean joinsFirstPeer;
+  private final Set<VerifiedConnection> connections = new LinkedHashSet<>();
+  private Handshake handshake;
+
+  private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer) {
+    this.network = network;
+    this.joinsFirstPeer = joinsFirstPeer;
+    handshake =
+        Handshake.newBuilder()
+            .setClusterId(clusterId)
+            .setProtocolVersion(PROTOCOL_VERSION)
+            .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
+            .build();
+  }
+
+  /** Creates a node's network. An empty {@code clusterId} admits any until {@link #joinCluster}. */
+  public static ClusterNetwork createForNode(Network network, String clusterId) {
+    return new ClusterNetwork(network, clusterId, false);
+  }
+
+  /** Creates a client's network, which belongs for good to the cluster that answers it first. */
+  public static ClusterNetwork createForClient(Network network) {
+    return new ClusterNetwork(network, "", true);
+  }
+
+  /** Restricts all connections, open ones included, to {@code clusterId} from their next frame. */
+  public void joinCluster(String clusterId) {
+    if (!clusterId.equals(handshake.getClusterId())) {
+      handshake = handshake.toBuilder().setClusterId(clusterId).build();
+      connections.forEach(VerifiedConnection::sendHandshake);
+    }
+  }
+
+  @Override
+  public Connection connect(Address address, Connection.Handler handler) {
+    return VerifiedConnection.connect(this, network, address, handler);
+  }
+
+  @Override
+  public Listener listen(
+      Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    return network.listen(
+        address,
+        maxFrameBytes,
+        connection -> VerifiedConnection.accept(this, connection, acceptor));
+  }
+
+  @Override
+  public Listener listenForClients(
+      Address address,
+      int maxFrameBytes,
+      ToLongFunction<ByteBuf> maxDelayNanos,
+      Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    return network.listenForClients(
+        address,
+        maxFrameBytes,
+        maxDelayNanos,
+        connection -> VerifiedConnection.accept(this, connection, acceptor));
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return network.getAllocator();
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  void recordPeer(Handshake peer) {
+    if (joinsFirstPeer && handshake.getClusterId().isEmpty()) {
+      joinCluster(peer.getClusterId());
+    }
+  }
+
+  void addConnection(VerifiedConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(VerifiedConnection connection) {
+    connections.remove(connection);
+  }
+}

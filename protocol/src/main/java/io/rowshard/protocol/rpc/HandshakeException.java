@@ -1,0 +1,12 @@
+package io.rowshard.protocol.rpc;
+
+import java.io.IOException;
+
+/** The peer has another cluster or an incompatible protocol version, and discards all requests. */
+final class HandshakeException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  HandshakeException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,157 @@
+package io.rowshard.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.Handshake;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection of a {@link ClusterNetwork}. Each end sends its handshake first, and again when it
+ * learns its cluster, and delivers a frame only while the two handshakes match.
+ *
+ * <p>Requests follow the handshake without waiting for the peer's, so it costs no round trip. That
+ * is safe because frames arrive in order: the receiver has judged the sender's latest handshake
+ * before it sees the next request.
+ */
+final class VerifiedConnection implements Connection, Connection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(VerifiedConnection.class);
+  private static final Codec<Handshake> CODEC = Codec.of(Handshake.parser());
+
+  private final ClusterNetwork network;
+  private final boolean outbound;
+  private final Connection transport;
+  private final Handler handler;
+  private @Nullable Handshake peer;
+  private boolean verified;
+
+  private VerifiedConnection(
+      ClusterNetwork network,
+      boolean outbound,
+      Function<Handler, Connection> transportFactory,
+      Function<Connection, Handler> handlerFactory) {
+    this.network = network;
+    this.outbound = outbound;
+    transport = transportFactory.apply(this);
+    network.addConnection(this);
+    sendHandshake();
+    handler = handlerFactory.apply(this);
+  }
+
+  static Connection connect(
+      ClusterNetwork network, Network transport, Address address, Handler handler) {
+    return new VerifiedConnection(
+        network, true, self -> transport.connect(address, self), self -> handler);
+  }
+
+  static Handler accept(
+      ClusterNetwork network, Connection transport, Function<Connection, Handler> acceptor) {
+    return new VerifiedConnection(network, false, self -> transport, acceptor);
+  }
+
+  void sendHandshake() {
+    verified = peer != null && findMismatch(peer) == null;
+    transport.send(
+        Frames.encode(network.getAllocator(), Frames.HANDSHAKE, 0, CODEC, network.getHandshake()));
+  }
+
+  @Override
+  public void onOpen() {
+    handler.onOpen();
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    if (Frames.trySkipHandshakeHeader(frame)) {
+      try {
+        handleHandshake(CODEC.decode(frame));
+      } catch (IOException e) {
+        closeWithFailure(e);
+      }
+    } else if (verified || Connection.isKeepAlive(frame)) {
+      handler.onFrame(frame);
+    } else if (peer == null) {
+      String reason = "the peer sent no handshake, so it is an older release or another program";
+      LOG.warn("Closing a connection of '{}': {}", getPeerIdentity().name(), reason);
+      closeWithFailure(new IOException(reason));
+    }
+  }
+
+  private void handleHandshake(Handshake handshake) throws HandshakeException {
+    String mismatch = findMismatch(handshake);
+    peer = handshake;
+    verified = mismatch == null;
+    if (mismatch == null) {
+      network.recordPeer(handshake);
+    } else if (outbound) {
+      throw new HandshakeException(mismatch);
+    } else {
+      // Closing here would reset a connection with unread requests, and the caller could miss the
+      // cause. It finds the same mismatch in this frame, and closes the connection itself.
+      sendHandshake();
+    }
+  }
+
+  private @Nullable String findMismatch(Handshake remote) {
+    Handshake local = network.getHandshake();
+    if (remote.getProtocolVersion() < local.getMinProtocolVersion()
+        || local.getProtocolVersion() < remote.getMinProtocolVersion()) {
+      return "the peer supports protocol versions %d to %d, but this process %d to %d"
+          .formatted(
+              remote.getMinProtocolVersion(),
+              remote.getProtocolVersion(),
+              local.getMinProtocolVersion(),
+              local.getProtocolVersion());
+    }
+    if (!remote.getClusterId().isEmpty()
+        && !local.getClusterId().isEmpty()
+        && !remote.getClusterId().equals(local.getClusterId())) {
+      return "the peer belongs to another cluster: it has cluster_id=%s, but this process has cluster_id=%s"
+          .formatted(remote.getClusterId(), local.getClusterId());
+    }
+    return null;
+  }
+
+  private void closeWithFailure(IOException cause) {
+    transport.close();
+    onClose(cause);
+  }
+
+  @Override
+  public void onClose(IOException cause) {
+    network.removeConnection(this);
+    handler.onClose(cause);
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    transport.send(frame);
+  }
+
+  @Override
+  public void sendKeepAlive() {
+    transport.sendKeepAlive();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return transport.getPendingBytes();
+  }
+
+  @Override
+  public PeerIdentity getPeerIdentity() {
+    return transport.getPeerIdentity();
+  }
+
+  @Override
+  public void close() {
+    network.removeConnection(this);
+    transport.close();
+  }
+}

@@ -1,0 +1,179 @@
+package io.rowshard.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnknownFieldSet;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.Handshake;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class ClusterNetworkTest {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final Codec<Handshake> CODEC = Codec.of(Handshake.parser());
+
+  /** Lets a plain {@link RpcServer} answer handshakes as another release would. */
+  private static final Method<Handshake, Handshake> HANDSHAKE =
+      new Method<>(Frames.HANDSHAKE, "Handshake", Role.CLIENT, CODEC, CODEC);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess caller = simulation.addMachine("caller").startProcess();
+  private final SimulatedProcess host = simulation.addMachine("host").startProcess();
+  private final ClusterNetwork client = ClusterNetwork.createForClient(caller.getNetwork());
+  private int lastPort;
+  private int servedCount;
+
+  @Test
+  void clientStaysWithTheClusterThatAnsweredFirst() throws IOException {
+    RpcChannel first = openChannel(client, createNode("a"));
+    RpcChannel second = openChannel(client, createNode("b"));
+    simulation.await(callAdmin(first));
+
+    RpcException failure = awaitFailure(callAdmin(second));
+    assertThat(failure.getCode()).isEqualTo(Code.REFUSED);
+    assertThat(failure).hasMessageContainingAll("another cluster", "cluster_id=a", "cluster_id=b");
+    assertThat(servedCount).isEqualTo(1);
+  }
+
+  @Test
+  void connectionOpenedBeforeTheCallerJoinedCarriesNoLaterRequest() throws IOException {
+    RpcChannel channel = openChannel(client, createNode("b"));
+    CompletableFuture<?> earlier = callAdmin(channel);
+    client.joinCluster("a");
+
+    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.REFUSED);
+    assertThat(earlier).isCompletedExceptionally();
+    assertThat(servedCount).as("only the request from before the join").isEqualTo(1);
+  }
+
+  @Test
+  void serverThatJoinsAnotherClusterStopsServingAnOpenConnection() throws IOException {
+    ClusterNetwork server = createNode("");
+    client.joinCluster("a");
+    RpcChannel channel = openChannel(client, server);
+    simulation.await(callAdmin(channel));
+
+    server.joinCluster("b");
+    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.REFUSED);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(servedCount).isEqualTo(1);
+  }
+
+  @Test
+  void callerWithoutHandshakeIsNotServed() throws IOException {
+    RpcChannel channel = openChannel(caller.getNetwork(), createNode("a"));
+    assertThat(awaitFailure(callAdmin(channel))).isNotNull();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(servedCount).isZero();
+  }
+
+  @Test
+  void laterReleaseIsReachedOnlyWhileItSupportsThisVersion() throws IOException {
+    int version = ClusterNetwork.PROTOCOL_VERSION;
+    assertThat(simulation.await(callAdmin(openLaterRelease(version)))).isNotNull();
+
+    RpcException failure = awaitFailure(callAdmin(openLaterRelease(version + 1)));
+    assertThat(failure.getCode()).isEqualTo(Code.REFUSED);
+    assertThat(failure).hasMessageContaining("protocol versions " + (version + 1));
+  }
+
+  @Test
+  void unknownMethodOptionAndMutationTypeAreAnsweredOnAnOpenConnection() throws IOException {
+    RpcChannel channel = openChannel(client, createNode("a"));
+    assertUnsupported(
+        channel.call(Methods.PING, Empty.getDefaultInstance(), TIMEOUT_NANOS),
+        "method " + Methods.PING.id());
+    assertUnsupported(callWithNestedField(channel, 999), "field 999 of Empty");
+
+    ByteBuf write = Unpooled.buffer();
+    WriteRequest.writeHeader(write, 0, 1, 1);
+    WriteRequest.writeBatchHeader(write, 1, 1, 0, 1);
+    int typeOffset = write.writerIndex() + Integer.BYTES;
+    MutationView.writePrefix(write, MutationType.DELETE, 1, 1, new byte[1], new byte[0], 0);
+    assertUnsupported(
+        channel.call(Methods.WRITE, write.setByte(typeOffset, 99), TIMEOUT_NANOS),
+        "mutation type 99");
+
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(servedCount).isZero();
+  }
+
+  @Test
+  void unknownHintIsIgnored() throws IOException {
+    simulation.await(callWithNestedField(openChannel(client, createNode("a")), 1000));
+    assertThat(servedCount).isEqualTo(1);
+  }
+
+  private ClusterNetwork createNode(String clusterId) {
+    return ClusterNetwork.createForNode(host.getNetwork(), clusterId);
+  }
+
+  private RpcChannel openLaterRelease(int minProtocolVersion) throws IOException {
+    RpcServer server = new RpcServer(host.getNetwork(), 1 << 20);
+    server.register(
+        HANDSHAKE,
+        (request, responder) ->
+            responder.respond(
+                Handshake.newBuilder()
+                    .setProtocolVersion(minProtocolVersion + 1)
+                    .setMinProtocolVersion(minProtocolVersion)
+                    .build()));
+    return openChannel(client, server);
+  }
+
+  private RpcChannel openChannel(Network source, Network target) throws IOException {
+    return openChannel(source, new RpcServer(target, 1 << 20));
+  }
+
+  private RpcChannel openChannel(Network source, RpcServer server) throws IOException {
+    server.register(
+        Methods.ADMIN,
+        (request, responder) -> {
+          servedCount++;
+          responder.respond(AdminResponse.getDefaultInstance());
+        });
+    server.register(Methods.WRITE, (request, responder) -> servedCount++);
+    Address address = host.getMachine().getAddress(++lastPort);
+    server.listen(address, 1024);
+    return new RpcChannel(caller, source, address);
+  }
+
+  private static CompletableFuture<?> callAdmin(RpcChannel channel) {
+    return channel.call(Methods.ADMIN, AdminRequest.getDefaultInstance(), TIMEOUT_NANOS);
+  }
+
+  private static CompletableFuture<?> callWithNestedField(RpcChannel channel, int fieldNumber) {
+    UnknownFieldSet fields = UnknownFieldSet.newBuilder().mergeVarintField(fieldNumber, 1).build();
+    AdminRequest request =
+        AdminRequest.newBuilder().setGetStatus(Empty.newBuilder().setUnknownFields(fields)).build();
+    return channel.call(Methods.ADMIN, request, TIMEOUT_NANOS);
+  }
+
+  private void assertUnsupported(CompletableFuture<?> call, String feature) {
+    RpcException failure = awaitFailure(call);
+    assertThat(failure.getCode()).isEqualTo(Code.UNSUPPORTED);
+    assertThat(failure).hasMessageContaining(feature);
+  }
+
+  private RpcException awaitFailure(CompletableFuture<?> call) {
+    return simulation.await(call.handle((response, failure) -> (RpcException) failure));
+  }
+}
