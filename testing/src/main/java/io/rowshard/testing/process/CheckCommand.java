@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import io.rowshard.testing.stress.StressCommand;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RowshardException;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Option;
     description = "Checks Rowshard's promises on real processes.",
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {FaultsCommand.class, HistoryCommand.class})
+    subcommands = {FaultsCommand.class, HistoryCommand.class, StressCommand.class})
 public final class CheckCommand {
   @Option(
       names = {"-h", "--help"},

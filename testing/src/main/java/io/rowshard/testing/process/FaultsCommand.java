@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import picocli.CommandLine.Mixin;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.rowshard.testing.history.CheckReport;
@@ -37,23 +38,7 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Requests per second.")
   private int requestsPerSecond = 3_000;
 
-  @Option(names = "--base-port", description = "The first of 2,000 loopback ports.")
-  private int basePort = 24_000;
-
-  @Option(
-      names = "--dir",
-      description = "The parent of the clusters' directories. Those of failed scenarios are kept.")
-  private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "A setting of all nodes, such as memory=1GiB.",
-      showDefaultValue = Visibility.NEVER)
-  private Map<String, String> settings = new HashMap<>();
-
-  @Option(names = "--keep", description = "Keeps the directories of passed scenarios too.")
-  private boolean keepsDirectories;
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -70,25 +55,10 @@ final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean runScenario(FaultScenario scenario) throws IOException {
-    Path clusterDirectory =
-        Files.createTempDirectory(Files.createDirectories(directory), scenario + "-" + seed + "-");
-    long startNanos = System.nanoTime();
-    try {
-      CheckReport report =
-          FaultRun.runScenario(
-              scenario,
-              clusterDirectory,
-              new FaultRun.Options(basePort, seed, requestsPerSecond, settings));
-      long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
-      System.out.printf("PASS %s in %d s: %s%n", scenario, seconds, report.statistics());
-    } catch (AssertionError | RuntimeException failure) {
-      System.out.printf("FAIL %s: logs and disks are in %s%n", scenario, clusterDirectory);
-      failure.printStackTrace(System.out);
-      return false;
-    }
-    if (!keepsDirectories) {
-      MoreFiles.deleteRecursively(clusterDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    return true;
+    FaultRun.Options options =
+        new FaultRun.Options(
+            clusterOptions.getBasePort(), seed, requestsPerSecond, clusterOptions.getSettings());
+    return clusterOptions.runScenario(
+        scenario.name(), directory -> FaultRun.runScenario(scenario, directory, options).statistics());
   }
 }

@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * A {@link LocalCluster} with the controls for injecting faults. It tracks which nodes should be
  * running, so that a node that exits by itself fails the test.
  */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   /** The name of this process in a {@link FaultProxy.LinkFilter}; nodes have their own names. */
-  static final String CLIENT = "client";
+  public static final String CLIENT = "client";
 
-  enum Routing {
+  public enum Routing {
     /** A dead node refuses connections, as in production. */
     DIRECT,
     /** Traffic to and from servers passes through the {@link FaultProxy}. */
@@ -49,7 +49,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts a new cluster whose nodes have the given {@code settings} of the configuration file. */
-  static TestCluster start(
+  public static TestCluster start(
       Path directory,
       int basePort,
       int serverCount,
@@ -75,27 +75,27 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  String getBootstrapServers() {
+  public String getBootstrapServers() {
     return cluster.getBootstrapServers();
   }
 
-  List<LocalNode> getServers() {
+  public List<LocalNode> getServers() {
     return cluster.getServers();
   }
 
-  List<LocalNode> getCoordinators() {
+  public List<LocalNode> getCoordinators() {
     return cluster.getCoordinators();
   }
 
-  List<LocalNode> getNodes() {
+  public List<LocalNode> getNodes() {
     return cluster.getNodes();
   }
 
-  List<String> getServerAddresses() {
+  public List<String> getServerAddresses() {
     return getServers().stream().map(this::getAddress).toList();
   }
 
-  String getAddress(LocalNode node) {
+  public String getAddress(LocalNode node) {
     return node.getAddress().toString();
   }
 
@@ -104,44 +104,44 @@ final class TestCluster implements AutoCloseable {
     return proxy;
   }
 
-  boolean isRunning(LocalNode node) {
+  public boolean isRunning(LocalNode node) {
     return processes.containsKey(node);
   }
 
-  Optional<LocalNode> findActiveCoordinator() {
+  public Optional<LocalNode> findActiveCoordinator() {
     return cluster.findActiveCoordinator();
   }
 
-  LocalNode waitForActiveCoordinator() {
+  public LocalNode waitForActiveCoordinator() {
     return Waits.waitForValue("a coordinator is active", this::findActiveCoordinator);
   }
 
-  LocalNode addServer() {
+  public LocalNode addServer() {
     LocalNode server = callUnchecked(cluster::addServer);
     forwardPorts(server);
     start(server);
     return server;
   }
 
-  void start(LocalNode node) {
+  public void start(LocalNode node) {
     start(List.of(node));
   }
 
   /** Starts {@code nodes} and waits until they are ready, which takes an active coordinator. */
-  void start(List<LocalNode> nodes) {
+  public void start(List<LocalNode> nodes) {
     launch(nodes);
     waitUntilReady(nodes);
   }
 
   /** Starts {@code nodes} without waiting for them. */
-  void launch(List<LocalNode> nodes) {
+  public void launch(List<LocalNode> nodes) {
     for (LocalNode node : nodes) {
       checkState(callUnchecked(node::start), "%s is already running", node);
       processes.put(node, callUnchecked(node::findProcess).orElseThrow());
     }
   }
 
-  void waitUntilReady(List<LocalNode> nodes) {
+  public void waitUntilReady(List<LocalNode> nodes) {
     for (LocalNode node : nodes) {
       Waits.waitUntil(
           node + " is ready",
@@ -152,12 +152,12 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  void kill(LocalNode node) {
+  public void kill(LocalNode node) {
     kill(List.of(node));
   }
 
   /** Sends SIGKILL to all of {@code nodes} before waiting for any. */
-  void kill(List<LocalNode> nodes) {
+  public void kill(List<LocalNode> nodes) {
     checkNoProcessFailed();
     List<ProcessHandle> killed = nodes.stream().map(this::removeProcess).toList();
     killed.forEach(ProcessHandle::destroyForcibly);
@@ -165,22 +165,22 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Sends SIGTERM, as a service manager does. */
-  void stop(LocalNode node) {
+  public void stop(LocalNode node) {
     checkNoProcessFailed();
     ProcessHandle process = removeProcess(node);
     process.destroy();
     waitForExit(process);
   }
 
-  void pause(LocalNode node) {
+  public void pause(LocalNode node) {
     sendSignal(node, "STOP");
   }
 
-  void resume(LocalNode node) {
+  public void resume(LocalNode node) {
     sendSignal(node, "CONT");
   }
 
-  void eraseDisk(LocalNode node) {
+  public void eraseDisk(LocalNode node) {
     checkState(!isRunning(node), "%s is running", node);
     callUnchecked(
         () -> {
@@ -191,7 +191,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Copies a running node's disk while the node is paused, like a snapshot of its volume. */
-  Path copyDisk(LocalNode node) {
+  public Path copyDisk(LocalNode node) {
     Path copy = cluster.getDirectory().resolve(node + "-copy");
     pause(node);
     callUnchecked(() -> copyDirectory(node.getDataDirectory(), copy));
@@ -199,19 +199,28 @@ final class TestCluster implements AutoCloseable {
     return copy;
   }
 
-  void restoreDisk(LocalNode node, Path copy) {
+  public void restoreDisk(LocalNode node, Path copy) {
     eraseDisk(node);
     callUnchecked(() -> Files.move(copy, node.getDataDirectory()));
   }
 
   /** Throws an {@link AssertionError} if a node has exited by itself. */
-  void checkNoProcessFailed() {
-    processes.forEach(
-        (node, process) -> {
-          if (!process.isAlive() && process.equals(processes.get(node))) {
-            throw new AssertionError(node + " exited by itself; see " + node.getLogFile());
-          }
-        });
+  public void checkNoProcessFailed() {
+    List<LocalNode> crashedNodes = listCrashedNodes();
+    if (!crashedNodes.isEmpty()) {
+      LocalNode node = crashedNodes.get(0);
+      throw new AssertionError(node + " exited by itself; see " + node.getLogFile());
+    }
+  }
+
+  /** Returns the nodes that have exited by themselves. */
+  public List<LocalNode> listCrashedNodes() {
+    return processes.entrySet().stream()
+        .filter(
+            entry ->
+                !entry.getValue().isAlive() && entry.getValue().equals(processes.get(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Override

@@ -8,9 +8,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits for conditions that a correct cluster must reach. */
-final class Waits {
+public final class Waits {
   /** A condition that takes longer is taken to be unreachable, even on an overloaded machine. */
-  static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(3);
+  public static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(3);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -21,13 +21,13 @@ final class Waits {
    *
    * @throws AssertionError after {@link #LIVENESS_TIMEOUT}
    */
-  static void waitUntil(String description, BooleanSupplier condition) {
+  public static void waitUntil(String description, BooleanSupplier condition) {
     waitForValue(
         description, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
   }
 
   /** Like {@link #waitUntil}, and returns the first value that {@code supplier} provides. */
-  static <T> T waitForValue(String description, Supplier<Optional<T>> supplier) {
+  public static <T> T waitForValue(String description, Supplier<Optional<T>> supplier) {
     long deadlineNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
     RowshardException lastFailure = null;
     do {
@@ -46,7 +46,7 @@ final class Waits {
   }
 
   /** Repeats {@code call} until it does not throw {@link RowshardException}. */
-  static void retryUntilSuccess(String description, Runnable call) {
+  public static void retryUntilSuccess(String description, Runnable call) {
     waitUntil(
         description,
         () -> {
@@ -55,7 +55,7 @@ final class Waits {
         });
   }
 
-  static void sleep(Duration duration) {
+  public static void sleep(Duration duration) {
     Uninterruptibles.sleepUninterruptibly(duration);
   }
 }

@@ -1,0 +1,105 @@
+package io.rowshard.testing.stress;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.primitives.Longs;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowScanner;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.testing.process.Waits;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Eight clients each send 150,000 increments with idempotency keys, all at once, to random ones of
+ * 16 million stored counters. Nearly every increment must first read its counter from a run.
+ */
+final class BillingReplay {
+  private static final String TABLE = "billing";
+  private static final String COLUMN = "cents";
+  private static final int COUNTER_COUNT = 16_000_000;
+  private static final int RANGE_COUNT = 32;
+  private static final int CLIENT_COUNT = 8;
+  private static final int COUNTERS_PER_CLIENT = COUNTER_COUNT / CLIENT_COUNT;
+  private static final int EVENTS_PER_CLIENT = 150_000;
+  private static final int PUTS_PER_FLUSH = 20_000;
+
+  private BillingReplay() {}
+
+  static void replayEvents(StressRun run) {
+    List<byte[]> splitKeys =
+        IntStream.range(1, RANGE_COUNT)
+            .mapToObj(index -> getRowKey(index * (COUNTER_COUNT / RANGE_COUNT)))
+            .toList();
+    run.getAdmin().createTable(TABLE, splitKeys);
+    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    StressRun.runInParallel(CLIENT_COUNT, index -> storeCounters(clients.get(index), index));
+    Waits.retryUntilSuccess("the table is flushed", () -> run.getAdmin().flushTable(TABLE));
+
+    CounterLedger ledger = new CounterLedger(run, COUNTER_COUNT);
+    run.measureWithProbe(
+        () -> {
+          StressRun.runInParallel(
+              CLIENT_COUNT, index -> sendEvents(clients.get(index), index, ledger));
+          ledger.addFigures("");
+        });
+
+    StressRun.runInParallel(
+        CLIENT_COUNT, index -> verifyCounters(run, clients.get(index), index, ledger));
+  }
+
+  /** Sets each counter of this client's share to its index. */
+  private static void storeCounters(RowshardClient client, int clientIndex) {
+    for (int offset = 0; offset < COUNTERS_PER_CLIENT; offset += PUTS_PER_FLUSH) {
+      int firstIndex = clientIndex * COUNTERS_PER_CLIENT + offset;
+      Waits.retryUntilSuccess("the counters are stored", () -> putAndFlush(client, firstIndex));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  private static void putAndFlush(RowshardClient client, int firstIndex) {
+    for (int index = firstIndex; index < firstIndex + PUTS_PER_FLUSH; index++) {
+      client.write(new Put(TABLE, getRowKey(index)).add(COLUMN, Longs.toByteArray(index)));
+    }
+    client.flush();
+  }
+
+  private static void sendEvents(RowshardClient client, int clientIndex, CounterLedger ledger) {
+    SplittableRandom random = new SplittableRandom(clientIndex);
+    for (int eventIndex = 0; eventIndex < EVENTS_PER_CLIENT; eventIndex++) {
+      int counterIndex = random.nextInt(COUNTER_COUNT);
+      byte[] eventId = ("event-" + clientIndex + "-" + eventIndex).getBytes(US_ASCII);
+      Increment increment =
+          new Increment(TABLE, getRowKey(counterIndex)).add(COLUMN, 1).idempotencyKey(eventId);
+      ledger.trackIncrement(counterIndex, COLUMN, client.write(increment));
+    }
+  }
+
+  private static void verifyCounters(
+      StressRun run, RowshardClient client, int clientIndex, CounterLedger ledger) {
+    int index = clientIndex * COUNTERS_PER_CLIENT;
+    int endIndex = index + COUNTERS_PER_CLIENT;
+    try (RowScanner rows = client.scan(TABLE, getRowKey(index), getRowKey(endIndex))) {
+      for (Row row : rows) {
+        if (!Arrays.equals(row.getKey(), getRowKey(index))) {
+          break;
+        }
+        ledger.verifyCounter(index, index, row.getLong(COLUMN));
+        index++;
+      }
+    }
+    if (index != endIndex) {
+      run.reportWrongAnswer("the scan does not continue with counter %d", index);
+    }
+  }
+
+  /** Returns keys of one length, which sort by index. */
+  private static byte[] getRowKey(int counterIndex) {
+    return ("account-" + (100_000_000 + counterIndex)).getBytes(US_ASCII);
+  }
+}

@@ -1,0 +1,34 @@
+package io.rowshard.testing.stress;
+
+import static io.rowshard.testing.process.TestCluster.Routing.DIRECT;
+
+import io.rowshard.testing.process.TestCluster;
+import java.util.function.Consumer;
+
+/**
+ * The stress scenarios. Each workload prepares its tables, passes its expensive part to {@link
+ * StressRun#measureWithProbe}, and then verifies what is stored.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The method references have no state.
+enum StressScenario {
+  BILLING_REPLAY(DIRECT, BillingReplay::replayEvents),
+  NEW_COUNTER_COLUMNS(DIRECT, WideCounterRow::incrementNewColumns),
+  WIDE_COUNTER_ROW(DIRECT, WideCounterRow::incrementExistingColumns),
+  ;
+
+  private final TestCluster.Routing routing;
+  private final Consumer<StressRun> workload;
+
+  StressScenario(TestCluster.Routing routing, Consumer<StressRun> workload) {
+    this.routing = routing;
+    this.workload = workload;
+  }
+
+  TestCluster.Routing getRouting() {
+    return routing;
+  }
+
+  Consumer<StressRun> getWorkload() {
+    return workload;
+  }
+}
