@@ -48,7 +48,13 @@ public enum WriteOutcome {
    * A refusal that concerns every range of the server, whose log or flushes are behind. Send the
    * server no write until the response's hint has elapsed. A payload is a UTF-8 reason.
    */
-  OVERLOADED(7);
+  OVERLOADED(7),
+  /**
+   * Saved without effect, because an earlier mutation had the same idempotency key. The payload is
+   * that of the earlier mutation's {@link #SAVED}. A retry of a mutation that did take effect is
+   * never a duplicate. For a resolve: the original was a duplicate.
+   */
+  DUPLICATE(8);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;
@@ -69,7 +75,11 @@ public enum WriteOutcome {
   }
 
   public boolean isRefusal() {
-    return id >= WRONG_OWNER.id;
+    return id >= WRONG_OWNER.id && id <= OVERLOADED.id;
+  }
+
+  public boolean isSaved() {
+    return this == SAVED || this == DUPLICATE;
   }
 
   /** Fills in the header of a response, whose first {@link #RESPONSE_HEADER_BYTES} are reserved. */

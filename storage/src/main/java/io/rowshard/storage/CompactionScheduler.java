@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import com.google.common.primitives.Doubles;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -27,7 +26,9 @@ final class CompactionScheduler {
   private EventLoop.@Nullable Timer timer;
   private int compactionCount;
   private int repairCount;
-  private double pressure;
+
+  /** Whether any range slows its writes. All merges then run unthrottled, to free their threads. */
+  private boolean hasPressure;
 
   CompactionScheduler(StorageConfig config, EventLoop loop) {
     this.config = config;
@@ -87,7 +88,7 @@ final class CompactionScheduler {
     }
     compactionCount++;
     chosen.startCompaction(
-        byteCount -> pressure > 0 ? 0 : compactionBudget.reserve(byteCount),
+        byteCount -> hasPressure ? 0 : compactionBudget.reserve(byteCount),
         () -> {
           compactionCount--;
           loop.execute(this::startDueJobs);
@@ -112,17 +113,7 @@ final class CompactionScheduler {
   }
 
   private void updatePressure() {
-    int mostRuns = 0;
-    for (RangeCompactor range : activeRanges) {
-      mostRuns = Math.max(mostRuns, range.getRunCount());
-    }
-    pressure =
-        Doubles.constrainToRange(
-            (mostRuns - config.maxRunCount()) / (2.0 * config.maxRunCount()), 0, 1);
-  }
-
-  double getPressure() {
-    return pressure;
+    hasPressure = activeRanges.stream().anyMatch(range -> range.getPressure() > 0);
   }
 
   long getBacklogBytes() {

@@ -163,6 +163,11 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
+  public double getCompactionPressure() {
+    return compactor.getPressure();
+  }
+
+  @Override
   public long getActiveMemtableBytes() {
     return state.active.getMemoryBytes();
   }

@@ -87,11 +87,6 @@ final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
-  public double getCompactionPressure() {
-    return scheduler.getPressure();
-  }
-
-  @Override
   public long getCompactionBacklogBytes() {
     return scheduler.getBacklogBytes();
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * serves all ranges of an event loop.
  */
 final class MutationEvaluator {
-  private static final Result APPLIED = new Result.Applied(Bytes.EMPTY);
+  private static final Result APPLIED = new Result.Applied(Bytes.EMPTY, false);
   private static final Result NEEDS_LOAD = new Result.NeedsLoad();
 
   private final Memtable.Workspace workspace;
@@ -83,7 +83,7 @@ final class MutationEvaluator {
         return NEEDS_LOAD;
       }
       if (earlierResult.hasLiveVersion()) {
-        return isIncrement ? repeatIncrementResult() : APPLIED;
+        return isIncrement ? repeatIncrementResult() : new Result.Applied(Bytes.EMPTY, true);
       }
     }
     String violation = isIncrement ? findIncrementViolation() : findAppendViolation();
@@ -153,7 +153,7 @@ final class MutationEvaluator {
       record.beginCell(0, column.name, Long.BYTES).appendLong(value);
       Bytes.setLong(values, index * Long.BYTES, value);
     }
-    return new Result.Applied(values);
+    return new Result.Applied(values, false);
   }
 
   private Result encodeAppend() {
@@ -189,7 +189,7 @@ final class MutationEvaluator {
       long value = column.valueLength == Long.BYTES ? column.counterValue : 0;
       Bytes.setLong(values, index * Long.BYTES, value);
     }
-    return new Result.Applied(values);
+    return new Result.Applied(values, true);
   }
 
   private static long getDelta(Column column) {

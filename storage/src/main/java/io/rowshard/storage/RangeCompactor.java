@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Doubles;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
@@ -217,6 +218,12 @@ final class RangeCompactor {
   /** Returns the number of runs, less those that slowing writes would not help to compact. */
   int getRunCount() {
     return state.getRuns().size() - failures.size();
+  }
+
+  /** Returns 0 up to the maximum run count, rising to 1 at three times as many. */
+  double getPressure() {
+    int maxRunCount = state.engine.config().maxRunCount();
+    return Doubles.constrainToRange((getRunCount() - maxRunCount) / (2.0 * maxRunCount), 0, 1);
   }
 
   int getDamagedRunCount() {

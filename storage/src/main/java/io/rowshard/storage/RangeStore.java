@@ -21,9 +21,11 @@ public interface RangeStore {
      * The mutation was applied, or its idempotency key shows that it was applied before.
      *
      * @param values an increment's new values, 8 bytes for each cell; otherwise empty
+     * @param isDuplicate whether the idempotency key suppressed it; the values are then the first
+     *     mutation's
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Applied(byte[] values) implements Result {}
+    record Applied(byte[] values, boolean isDuplicate) implements Result {}
 
     /** The mutation had no effect, because of the row's current cells. */
     record Rejected(String reason) implements Result {}
@@ -88,6 +90,9 @@ public interface RangeStore {
 
   /** Completes when no compaction is running or due, or the store is closed. */
   CompletableFuture<Void> awaitCompactions();
+
+  /** Returns 0 while compaction keeps up, rising smoothly to 1, at which writes should stop. */
+  double getCompactionPressure();
 
   /** Returns the memory of the memtable that takes writes. */
   long getActiveMemtableBytes();

@@ -30,9 +30,6 @@ public interface StorageEngine {
   /** Returns the memory that gets and scans hold while they wait for runs. */
   long getReadBytes();
 
-  /** Returns 0 while compaction keeps up, rising smoothly to 1, at which writes should stop. */
-  double getCompactionPressure();
-
   long getCompactionBacklogBytes();
 
   int getRepairBacklogRunCount();

@@ -149,16 +149,18 @@ class CompactionTest {
     List<Double> pressures = new ArrayList<>();
     for (int flushCount = 0; flushCount < 90; flushCount++) {
       flushRandomRows();
-      pressures.add(fixture.engine.getCompactionPressure());
+      pressures.add(fixture.store.getCompactionPressure());
     }
     assertThat(pressures).isSorted();
     assertThat(List.of(pressures.get(29), pressures.get(59), pressures.get(89)))
         .containsExactly(0.0, 0.5, 1.0);
     assertThat(fixture.engine.getCompactionBacklogBytes()).isPositive();
+    RangeStore otherRange = fixture.simulation.await(fixture.open(2, "", "", List.of()));
+    assertThat(otherRange.getCompactionPressure()).isZero();
 
     fixture.files.isClusterFull = false;
     fixture.compact();
-    assertThat(fixture.engine.getCompactionPressure()).isZero();
+    assertThat(fixture.store.getCompactionPressure()).isZero();
     assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
   }
 
@@ -175,6 +177,6 @@ class CompactionTest {
     }
     assertThat(fixture.store.getRuns()).contains(damaged.get(0)).doesNotContain(damaged.get(1));
     assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(30);
-    assertThat(fixture.engine.getCompactionPressure()).isZero();
+    assertThat(fixture.store.getCompactionPressure()).isZero();
   }
 }

@@ -39,7 +39,6 @@ public final class WriteAdmission {
 
   // Sampled at each tick.
   private boolean clusterFull;
-  private double compactionPressure;
   private long sessionBytes;
 
   public WriteAdmission(
@@ -57,7 +56,6 @@ public final class WriteAdmission {
   public void updateSamples(boolean clusterFull, long sessionBytes) {
     this.clusterFull = clusterFull;
     this.sessionBytes = sessionBytes;
-    compactionPressure = context.engine().getCompactionPressure();
   }
 
   /** Returns why {@code range} takes no batch from this caller now, or null if it does. */
@@ -79,6 +77,7 @@ public final class WriteAdmission {
       return backlog;
     }
     // Refusing a growing fraction of batches slows ingest smoothly, and never stops it.
+    double compactionPressure = range.getStore().getCompactionPressure();
     if (compactionPressure > 0
         && context.loop().getRandom().nextDouble() < 0.95 * compactionPressure) {
       return COMPACTION_BEHIND;

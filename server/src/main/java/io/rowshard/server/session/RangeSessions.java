@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RangeSessions {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int OUTCOME_MEMORY_BYTES = 96;
 
   /** Keeps a fast wall clock from dropping an entry that was only just written. */
@@ -67,11 +67,11 @@ public final class RangeSessions {
     }
     ByteBuf source = Unpooled.wrappedBuffer(checkpoint);
     int formatVersion = source.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException(
           "session checkpoint has format version "
               + formatVersion
-              + ", expected "
+              + ", expected 1 to "
               + FORMAT_VERSION);
     }
     expiredFloorMillis = source.readLong();

@@ -186,7 +186,7 @@ public final class WriteProcessor {
         return Refusal.failMutation(
             "the outcome of sequence " + sequence + " is no longer retained");
       }
-      call.addOutcome(sequence, retained.getOutcome(), retained.payload());
+      call.addOutcome(sequence, retained.outcome(), retained.payload());
     } else if (mutation.getType() != MutationType.RESOLVE) {
       call.addOutcome(sequence, WriteOutcome.SAVED, WriteCall.NO_PAYLOAD);
     }
@@ -206,16 +206,18 @@ public final class WriteProcessor {
       RangeStore.Result result = range.getStore().apply(mutation, group);
       if (result instanceof RangeStore.Result.Applied applied) {
         context.metrics().writeRows.increment();
-        call.addOutcome(sequence, WriteOutcome.SAVED, applied.values());
+        WriteOutcome outcome = applied.isDuplicate() ? WriteOutcome.DUPLICATE : WriteOutcome.SAVED;
+        call.addOutcome(sequence, outcome, applied.values());
         if (mutation.getType().isReadModifyWrite()) {
-          retained = new RetainedOutcome(sequence, deadlineMillis, false, applied.values());
+          retained = new RetainedOutcome(sequence, deadlineMillis, outcome, applied.values());
         }
       } else if (result instanceof RangeStore.Result.Rejected rejected) {
         checkState(
             mutation.getType().isReadModifyWrite(), "a blind write was rejected: %s", rejected);
         context.metrics().rejectedRows.increment();
         retained =
-            new RetainedOutcome(sequence, deadlineMillis, true, rejected.reason().getBytes(UTF_8));
+            new RetainedOutcome(
+                sequence, deadlineMillis, WriteOutcome.REJECTED, rejected.reason().getBytes(UTF_8));
         call.addOutcome(sequence, WriteOutcome.REJECTED, retained.payload());
       } else {
         group.writerIndex(recordOffset);
@@ -246,7 +248,7 @@ public final class WriteProcessor {
     long targetDeadlineMillis = target.getBuffer().getLong(target.getValueOffset() + Long.BYTES);
     RetainedOutcome retained = sessions.findOutcome(call.getSessionId(), targetSequence);
     if (retained != null) {
-      call.addOutcome(mutation.getSequence(), retained.getOutcome(), retained.payload());
+      call.addOutcome(mutation.getSequence(), retained.outcome(), retained.payload());
       return;
     }
     boolean provenAbsent =

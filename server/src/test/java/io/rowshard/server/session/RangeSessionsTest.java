@@ -35,7 +35,9 @@ final class RangeSessionsTest {
     for (long sequence : outcomeSequences) {
       sessions.advanceSession(CLIENT, sequence, DEADLINE, START);
       sessions.retainOutcome(
-          CLIENT, new RetainedOutcome(sequence, DEADLINE, false, Longs.toByteArray(10 * sequence)));
+          CLIENT,
+          new RetainedOutcome(
+              sequence, DEADLINE, WriteOutcome.SAVED, Longs.toByteArray(10 * sequence)));
     }
     return sessions;
   }
@@ -83,7 +85,7 @@ final class RangeSessionsTest {
     for (int i = 0; i < 100_000; i++) {
       sessions.advanceSession(new SessionId(i, i), 1, DEADLINE, START);
       sessions.retainOutcome(
-          new SessionId(i, i), new RetainedOutcome(1, DEADLINE, false, new byte[8]));
+          new SessionId(i, i), new RetainedOutcome(1, DEADLINE, WriteOutcome.SAVED, new byte[8]));
     }
     assertThat(sessions.getMemoryBytes()).isLessThan(24L << 20);
     assertThat(sessions.expireSessions(after(700_000, 700_000))).isEqualTo(100_000);
@@ -133,11 +135,36 @@ final class RangeSessionsTest {
     RangeSessions sessions = new RangeSessions(stored, START);
     assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(2);
     assertThat(sessions.findOutcome(CLIENT, 2).payload()).isEqualTo(Longs.toByteArray(20));
+    stored[0] = 2; // The current version has the same layout.
     assertThat(createSessions(2).createCheckpoint()).isEqualTo(stored);
 
-    stored[0] = 2;
+    stored[0] = 3;
     assertThatThrownBy(() -> new RangeSessions(stored, START))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
+  }
+
+  @Test
+  void opensStoredCheckpointOfFormatVersion2() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "02"
+                    + "0000000000000000" // expiredFloorMillis
+                    + "0000000000000000" // outcomeFloorMillis
+                    + "00000000000000030000000000000004" // sessionId
+                    + "0000000000000005" // highestSequence
+                    + "0000000000000006" // deadlineMillis
+                    + "00000001" // outcomeCount
+                    + "0000000000000005" // sequence
+                    + "0000000000000006" // deadlineMillis
+                    + "02" // outcome
+                    + "00000000");
+
+    RangeSessions opened = new RangeSessions(stored, START);
+
+    assertThat(opened.findOutcome(new SessionId(3, 4), 5).outcome())
+        .isEqualTo(WriteOutcome.DUPLICATE);
+    assertThat(opened.createCheckpoint()).isEqualTo(stored);
   }
 
   @Test
@@ -167,6 +194,6 @@ final class RangeSessionsTest {
     assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(9);
     assertThat(sessions.findOutcome(CLIENT, 2)).isNull();
     assertThat(sessions.findOutcome(CLIENT, 3)).isNotNull();
-    assertThat(sessions.findOutcome(CLIENT, 9).getOutcome()).isEqualTo(WriteOutcome.REJECTED);
+    assertThat(sessions.findOutcome(CLIENT, 9).outcome()).isEqualTo(WriteOutcome.REJECTED);
   }
 }

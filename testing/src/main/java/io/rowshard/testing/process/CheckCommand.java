@@ -1,9 +1,9 @@
 package io.rowshard.testing.process;
 
-import io.rowshard.testing.stress.StressCommand;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RowshardException;
+import io.rowshard.testing.stress.StressCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,20 +1,12 @@
 package io.rowshard.testing.process;
 
-import picocli.CommandLine.Mixin;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import io.rowshard.testing.history.CheckReport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -59,6 +51,7 @@ final class FaultsCommand implements Callable<Integer> {
         new FaultRun.Options(
             clusterOptions.getBasePort(), seed, requestsPerSecond, clusterOptions.getSettings());
     return clusterOptions.runScenario(
-        scenario.name(), directory -> FaultRun.runScenario(scenario, directory, options).statistics());
+        scenario.name(),
+        directory -> FaultRun.runScenario(scenario, directory, options).statistics());
   }
 }

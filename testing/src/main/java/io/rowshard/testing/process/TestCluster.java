@@ -218,7 +218,8 @@ public final class TestCluster implements AutoCloseable {
     return processes.entrySet().stream()
         .filter(
             entry ->
-                !entry.getValue().isAlive() && entry.getValue().equals(processes.get(entry.getKey())))
+                !entry.getValue().isAlive()
+                    && entry.getValue().equals(processes.get(entry.getKey())))
         .map(Map.Entry::getKey)
         .toList();
   }

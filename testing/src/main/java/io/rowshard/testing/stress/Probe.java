@@ -60,7 +60,8 @@ final class Probe {
   static Probe start(StressRun run) {
     Probe probe = new Probe(run);
     run.getAdmin()
-        .createTable(TABLE, IntStream.range(1, probe.rowCount).mapToObj(Ints::toByteArray).toList());
+        .createTable(
+            TABLE, IntStream.range(1, probe.rowCount).mapToObj(Ints::toByteArray).toList());
     probe.generator = StressRun.startThread(probe::issueRequests);
     Waits.sleep(WARM_UP);
     probe.isMeasuring = true;

@@ -61,7 +61,7 @@ final class OutcomeProcessor {
         continue;
       }
       switch (outcome) {
-        case SAVED -> ledger.completeAsSaved(write, reply.getResult(index));
+        case SAVED, DUPLICATE -> ledger.completeAsSaved(write, reply.getResult(index));
         case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
         case UNKNOWN -> ledger.fail(write, ErrorCode.REFUSED, "the outcome has expired");
         case REFUSED -> {

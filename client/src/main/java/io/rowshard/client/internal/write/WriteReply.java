@@ -155,7 +155,7 @@ final class WriteReply {
     if (outcome == WriteOutcome.UNKNOWN && write.type != MutationType.RESOLVE) {
       return "is UNKNOWN but is not a resolve";
     }
-    if (outcome == WriteOutcome.SAVED
+    if (outcome.isSaved()
         && write.type == MutationType.INCREMENT
         && getPayloadLength(index) != write.columnCount * Long.BYTES) {
       return "has "
