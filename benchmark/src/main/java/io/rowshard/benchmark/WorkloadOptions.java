@@ -10,6 +10,7 @@ import io.rowshard.benchmark.workload.RowContents;
 import io.rowshard.benchmark.workload.Tables;
 import io.rowshard.benchmark.workload.Watch;
 import io.rowshard.benchmark.workload.Workload;
+import io.rowshard.client.OverflowPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -210,7 +211,8 @@ final class WorkloadOptions {
             requireRange(
                 "--linger", requireNonNullElse(lingerMillis, shape.lingerMillis), 0, 60_000),
             requireRange("--delivery-timeout", deliveryTimeoutSeconds, 1, MAX_SECONDS),
-            requireRange("--buffer-bytes", bufferBytes, 1, Integer.MAX_VALUE));
+            requireRange("--buffer-bytes", bufferBytes, 1, Integer.MAX_VALUE),
+            shape == Shape.BULK ? OverflowPolicy.BLOCK : OverflowPolicy.FAIL_STALLED);
     Workload.Rows rows =
         new Workload.Rows(
             requireRange(

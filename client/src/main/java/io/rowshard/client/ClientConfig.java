@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.Address;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a {@link RowshardClient}. */
@@ -18,6 +19,8 @@ public final class ClientConfig {
   private final Duration linger;
   private final Duration deliveryTimeout;
   private final long bufferBytes;
+  private final OverflowPolicy overflowPolicy;
+  private final @Nullable Consumer<WriteException> failureListener;
   private final @Nullable ClientResources resources;
   private final @Nullable TlsSettings tls;
 
@@ -26,6 +29,8 @@ public final class ClientConfig {
     linger = builder.linger;
     deliveryTimeout = builder.deliveryTimeout;
     bufferBytes = builder.bufferBytes;
+    overflowPolicy = builder.overflowPolicy;
+    failureListener = builder.failureListener;
     resources = builder.resources;
     tls = builder.tls;
   }
@@ -50,6 +55,14 @@ public final class ClientConfig {
     return bufferBytes;
   }
 
+  public OverflowPolicy getOverflowPolicy() {
+    return overflowPolicy;
+  }
+
+  public @Nullable Consumer<WriteException> getFailureListener() {
+    return failureListener;
+  }
+
   public @Nullable ClientResources getResources() {
     return resources;
   }
@@ -64,6 +77,8 @@ public final class ClientConfig {
     private Duration linger = Duration.ofMillis(5);
     private Duration deliveryTimeout = Duration.ofSeconds(30);
     private long bufferBytes = 32 << 20;
+    private OverflowPolicy overflowPolicy = OverflowPolicy.FAIL_STALLED;
+    private @Nullable Consumer<WriteException> failureListener;
     private @Nullable ClientResources resources;
     private @Nullable TlsSettings tls;
 
@@ -90,6 +105,22 @@ public final class ClientConfig {
     /** Sets the memory for rows that have no outcome yet. Default: 32 MiB. */
     public Builder bufferBytes(long bufferBytes) {
       this.bufferBytes = bufferBytes;
+      return this;
+    }
+
+    /** Sets what happens when stalled ranges fill the buffer. Default: {@code FAIL_STALLED}. */
+    public Builder overflowPolicy(OverflowPolicy overflowPolicy) {
+      this.overflowPolicy = requireNonNull(overflowPolicy, "overflowPolicy");
+      return this;
+    }
+
+    /**
+     * Sets a listener that gets every failed write, before any flush that covers the write returns.
+     * It must be thread-safe, may block, and never runs on an I/O thread. For a write that fails
+     * before it is buffered, it runs on the writing thread.
+     */
+    public Builder failureListener(Consumer<WriteException> failureListener) {
+      this.failureListener = requireNonNull(failureListener, "failureListener");
       return this;
     }
 

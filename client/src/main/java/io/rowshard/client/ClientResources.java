@@ -79,9 +79,9 @@ public final class ClientResources implements AutoCloseable {
       isClosed = true;
       clients = List.copyOf(openClients);
     }
-    // Each write's own future reports its failure.
+    // The failures remain for each client's own flush or close.
     clients.stream()
-        .map(client -> client.close(Duration.ZERO).exceptionally(failure -> null))
+        .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
         .forEach(CompletableFuture::join);
     ioThreads.forEach(thread -> thread.runtime().close());

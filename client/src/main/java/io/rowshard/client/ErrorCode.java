@@ -4,7 +4,7 @@ package io.rowshard.client;
 public enum ErrorCode {
   /** No outcome arrived within {@code deliveryTimeout} or the timeout given to {@code close}. */
   TIMEOUT,
-  /** The buffer, or an unhealthy server's share of it, was full. */
+  /** The buffer, or the stalled ranges' share of it, was full. */
   BUFFER_FULL,
   /** The client was closed. */
   CLIENT_CLOSED,
@@ -15,7 +15,7 @@ public enum ErrorCode {
   /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
   INVALID_ARGUMENT,
   PERMISSION_DENIED,
-  /** A row does not fit in the client's heap. */
+  /** A row does not fit in the client's heap, or too many callbacks are blocked. */
   RESOURCE_EXHAUSTED,
   /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
   REFUSED,

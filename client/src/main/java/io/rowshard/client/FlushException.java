@@ -2,7 +2,10 @@ package io.rowshard.client;
 
 import java.util.List;
 
-/** Reports the failed writes that no earlier {@code flush} reported. */
+/**
+ * Reports the failed writes that no {@code flush} has thrown, and those of the calling thread that
+ * were not thrown to it.
+ */
 public final class FlushException extends RowshardException {
   private static final long serialVersionUID = 1;
 
@@ -23,7 +26,9 @@ public final class FlushException extends RowshardException {
     return failureCount;
   }
 
-  /** Returns the first failures. The list is bounded; each write's future has its own outcome. */
+  /**
+   * Returns the first failures. The list is bounded; a {@code failureListener} gets every failure.
+   */
   public List<WriteException> getFailures() {
     return failures;
   }

@@ -89,9 +89,9 @@ public final class RowshardClient implements AutoCloseable {
    * Buffers a copy of {@code mutation}. This client's writes to one row are applied in the order of
    * these calls, each at most once.
    *
-   * <p>Blocks only while healthy servers cannot keep up and the buffer is full, and at most for
-   * {@code deliveryTimeout}. An interrupted thread does not block; it behaves as in {@link
-   * #tryWrite}.
+   * <p>Blocks while the buffer is full, at most for {@code deliveryTimeout}. The {@link
+   * OverflowPolicy} determines whether stalled ranges may fill it. An interrupted thread does not
+   * block; it behaves as in {@link #tryWrite}.
    *
    * @return a future that completes when the mutation is synced on three machines and visible to
    *     every later read, or fails with a {@link WriteException} by {@code deliveryTimeout}
@@ -116,14 +116,16 @@ public final class RowshardClient implements AutoCloseable {
   /**
    * Sends all earlier writes at once, and waits until their futures are done.
    *
-   * <p>Each failure is reported once, to the first flush of any thread. A normal return therefore
-   * proves that all earlier writes are saved only if no other flush has thrown. Threads that share
-   * a client and checkpoint independently must check their own futures.
+   * <p>A normal return proves that every write of this thread since its previous flush is saved. An
+   * interrupted flush consumes no failure.
    *
-   * @throws FlushException for the failed writes that no earlier flush reported
+   * @throws FlushException for the failed writes that no flush has thrown, and for those of the
+   *     calling thread that were not thrown to it
    */
   public void flush() {
-    Blocking.await(core.flush());
+    dispatcher.checkCanAwaitCompletion();
+    Blocking.await(core.flushWithoutReport());
+    core.throwFailures();
   }
 
   /** Like {@link #flush}, without waiting. */
@@ -168,6 +170,7 @@ public final class RowshardClient implements AutoCloseable {
    *     delete, an expired outcome, or a range that is still unreachable
    */
   public WriteStatus resolve(WriteException failure) {
+    dispatcher.checkCanAwaitCompletion();
     return Blocking.await(core.resolve(failure));
   }
 
@@ -188,7 +191,7 @@ public final class RowshardClient implements AutoCloseable {
   /**
    * Flushes, then releases the connections and this client's own thread.
    *
-   * @throws FlushException for the failed writes that no flush reported
+   * @throws FlushException like {@link #flush}
    */
   @Override
   public void close() {
@@ -199,9 +202,11 @@ public final class RowshardClient implements AutoCloseable {
    * Like {@link #close()}, but writes still pending after {@code timeout} fail with their status.
    */
   public void close(Duration timeout) {
-    CompletableFuture<Void> closed = core.close(timeout);
+    dispatcher.checkCanAwaitCompletion();
+    CompletableFuture<Void> closed = core.closeWithoutReport(timeout);
     try {
       Blocking.awaitUninterruptibly(closed);
+      core.throwFailures();
     } finally {
       resources.removeClient(core);
       if (config.getResources() == null) {

@@ -9,14 +9,17 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +144,21 @@ class RowshardClientTest {
   }
 
   @Test
+  void moreFlushingCallbacksThanCallbackThreadsDoNotDeadlock() {
+    try (RowshardClient client = RowshardClient.connect(config.linger(ofSeconds(20)).build())) {
+      var callbacks =
+          IntStream.range(0, 300)
+              .mapToObj(i -> client.write(createIncrement("a")).thenRun(client::flush))
+              .toList();
+
+      client.flush();
+
+      assertThat(callbacks.get(0).join()).isNull();
+      assertThatThrownBy(callbacks.get(299)::join).hasMessageContaining("all 256 callback threads");
+    }
+  }
+
+  @Test
   void blockedCallbackStallsNeitherItsClientNorOthersOnItsThread() {
     CountDownLatch release = new CountDownLatch(1);
     try (ClientResources resources = ClientResources.create(1);
@@ -199,7 +218,135 @@ class RowshardClientTest {
 
     assertThat(write).isDone();
     assertThat(client.write(createIncrement("a"))).isCompletedExceptionally();
+    assertThat(catchThrowableOfType(FlushException.class, client::close).getFailureCount())
+        .isEqualTo(write.isCompletedExceptionally() ? 2 : 1);
     client.close();
+  }
+
+  @Test
+  void flushAndCloseThrowOwnFailuresThatAnotherThreadHasTaken() throws Exception {
+    refuseWrites();
+    RowshardClient client = RowshardClient.connect(config.build());
+    for (Runnable barrier : List.<Runnable>of(client::flush, client::close)) {
+      Mutation mutation = createIncrement("a");
+      var unused = client.write(mutation);
+
+      assertThat(threads.submit(() -> listFailedMutations(barrier)).get())
+          .containsExactly(mutation);
+      assertThat(threads.submit(() -> listFailedMutations(barrier)).get()).isEmpty();
+      assertThat(listFailedMutations(barrier)).containsExactly(mutation);
+      assertThat(listFailedMutations(barrier)).isEmpty();
+    }
+  }
+
+  @Test
+  void interruptedOrCancelledFlushConsumesNoFailure() throws IOException {
+    refuseWrites();
+    CountDownLatch release = new CountDownLatch(1);
+    runtime.getEventLoop().execute(() -> Uninterruptibles.awaitUninterruptibly(release));
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      Mutation mutation = createIncrement("a");
+      var unused = client.write(mutation);
+      client.flushAsync().cancel(false);
+      Thread.currentThread().interrupt();
+      RowshardException interruption = catchThrowableOfType(RowshardException.class, client::flush);
+      release.countDown();
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(interruption.getCode()).isEqualTo(ErrorCode.INTERRUPTED);
+      assertThat(listFailedMutations(client::flush)).containsExactly(mutation);
+    }
+  }
+
+  @Test
+  void flushWaitsUntilTheListenerHasReturnedForEveryFailure() throws IOException {
+    refuseWrites();
+    Mutation first = createIncrement("a");
+    CountDownLatch release = new CountDownLatch(1);
+    AtomicLong notifiedCount = new AtomicLong();
+    config.failureListener(
+        failure -> {
+          if (first.equals(failure.getMutation())) {
+            Uninterruptibles.awaitUninterruptibly(release);
+          }
+          notifiedCount.incrementAndGet();
+        });
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      var unused = client.write(first);
+      for (int i = 0; i < 3_000; i++) {
+        unused = client.write(createIncrement(i == 0 ? "" : "a"));
+      }
+      CompletableFuture<Void> flush = client.flushAsync();
+      unused.exceptionally(failure -> null).join();
+      client
+          .getAsync("t", encode("a"))
+          .join(); // Later completions have passed the blocked listener.
+      boolean wasDoneEarly = flush.isDone();
+      release.countDown();
+
+      assertThatThrownBy(flush::join).hasMessageContaining("failure_count=3001");
+      assertThat(notifiedCount).hasValue(3_001);
+      assertThat(wasDoneEarly).isFalse();
+    }
+  }
+
+  @Test
+  void listenerMayFlushAndThrow() throws IOException {
+    refuseWrites();
+    CompletableFuture<RowshardClient> connected = new CompletableFuture<>();
+    config.failureListener(
+        failure -> {
+          connected.join().flush();
+          throw new IllegalStateException("scripted listener failure");
+        });
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      connected.complete(client);
+      Mutation mutation = createIncrement("a");
+      var unused = client.write(mutation);
+
+      assertThat(listFailedMutations(client::flush)).containsExactly(mutation);
+    }
+  }
+
+  @Test
+  void failuresOfATerminatedThreadAreReleased() throws InterruptedException {
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      WeakReference<Mutation> mutation = writeOnNewThread(client, createIncrement(""));
+      assertThat(listFailedMutations(client::flush).size()).isOne();
+
+      for (int i = 0; i < 100 && mutation.get() != null; i++) {
+        System.gc();
+        client.flush();
+      }
+
+      assertThat(mutation.get()).isNull();
+    }
+  }
+
+  private static WeakReference<Mutation> writeOnNewThread(RowshardClient client, Mutation mutation)
+      throws InterruptedException {
+    Thread thread =
+        new Thread(
+            () -> {
+              var unused = client.write(mutation);
+            });
+    thread.start();
+    thread.join();
+    return new WeakReference<>(mutation);
+  }
+
+  private void refuseWrites() throws IOException {
+    runtime.call(() -> cluster.servers.get(0).refusal = WriteOutcome.REFUSED);
+  }
+
+  private static List<Mutation> listFailedMutations(Runnable flush) {
+    try {
+      flush.run();
+      return List.of();
+    } catch (FlushException e) {
+      assertThat(e.getFailureCount()).isEqualTo(e.getFailures().size());
+      return e.getFailures().stream().map(WriteException::getMutation).toList();
+    }
   }
 
   @Test

@@ -119,6 +119,7 @@ public final class RowshardBackend implements Backend {
             .linger(Duration.ofMillis(settings.lingerMillis()))
             .deliveryTimeout(Duration.ofSeconds(settings.deliveryTimeoutSeconds()))
             .bufferBytes(settings.bufferBytes())
+            .overflowPolicy(settings.overflowPolicy())
             .resources(resources)
             .build());
   }

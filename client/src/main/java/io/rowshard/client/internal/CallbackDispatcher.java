@@ -2,6 +2,8 @@ package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.RowshardException;
 import io.rowshard.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.Set;
@@ -88,6 +90,18 @@ public final class CallbackDispatcher {
     }
     synchronized (this) {
       return !workerThreads.contains(Thread.currentThread());
+    }
+  }
+
+  /**
+   * Throws if the calling thread is the last worker, and so would wait for a completion forever.
+   */
+  public synchronized void checkCanAwaitCompletion() {
+    if (workerThreads.size() >= MAX_WORKER_COUNT && Thread.currentThread().equals(owner)) {
+      throw new RowshardException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          "this callback cannot wait for the client, because all %d callback threads would be blocked; use flushAsync, resolveAsync or another executor"
+              .formatted(MAX_WORKER_COUNT));
     }
   }
 

@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.rowshard.client.OverflowPolicy;
 import io.rowshard.protocol.WriteRequest;
 import io.rowshard.runtime.EventLoop;
 
@@ -12,6 +13,7 @@ public record ClientContext(
     long lingerNanos,
     long deliveryTimeoutNanos,
     long bufferBytes,
+    OverflowPolicy overflowPolicy,
     MetricCounters counters) {
 
   public long getNowNanos() {

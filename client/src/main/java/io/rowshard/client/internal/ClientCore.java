@@ -18,7 +18,6 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.client.internal.read.RowReader;
 import io.rowshard.client.internal.routing.Cluster;
-import io.rowshard.client.internal.write.FailureLog;
 import io.rowshard.client.internal.write.MutationEncoder;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.UnknownWrite;
@@ -64,8 +63,9 @@ public final class ClientCore {
             config.getLinger().toNanos(),
             config.getDeliveryTimeout().toNanos(),
             config.getBufferBytes(),
+            config.getOverflowPolicy(),
             new MetricCounters());
-    failureLog = new FailureLog(context.counters());
+    failureLog = new FailureLog(context.counters(), dispatcher, config.getFailureListener());
     cluster =
         Cluster.create(
             context,
@@ -101,13 +101,28 @@ public final class ClientCore {
     context.counters().blockedTimeNanos.addAndGet(blockedNanos);
   }
 
-  /** Completes after the futures of all earlier writes, or fails with {@link FlushException}. */
+  /**
+   * Completes after the futures of all earlier writes, or fails with the {@link FlushException} of
+   * the calling thread.
+   */
   public CompletableFuture<Void> flush() {
+    return addReport(flushWithoutReport());
+  }
+
+  /** Like {@link #flush}, but leaves the failures to {@link #throwFailures}. */
+  public CompletableFuture<Void> flushWithoutReport() {
     synchronized (operations) {
-      // Closing flushes too, and its outcome covers every write that was accepted.
-      return operations.isClosed()
-          ? closed.copy()
-          : operations.submit(this::startFlush, dispatcher);
+      // Closing flushes too, and covers every write that was accepted.
+      return failureLog.whenRecorded(
+          operations.isClosed() ? closed : operations.submit(this::startFlush, dispatcher));
+    }
+  }
+
+  /** Throws the failures that a flush of the calling thread must report, if there are any. */
+  public void throwFailures() {
+    FlushException report = failureLog.takeReport(Thread.currentThread());
+    if (report != null) {
+      throw report;
     }
   }
 
@@ -157,13 +172,18 @@ public final class ClientCore {
 
   /**
    * Refuses new work, waits up to {@code timeout} for pending writes, fails the rest and closes the
-   * connections. Only the first call's future reports failed writes, as a {@link FlushException}.
+   * connections. The future reports failed writes like that of {@link #flush}.
    */
   public CompletableFuture<Void> close(Duration timeout) {
+    return addReport(closeWithoutReport(timeout));
+  }
+
+  /** Like {@link #close}, but leaves the failures to {@link #throwFailures}. */
+  public CompletableFuture<Void> closeWithoutReport(Duration timeout) {
     checkArgument(!timeout.isNegative(), "timeout=%s must not be negative", timeout);
     pipeline.getBuffer().close();
     if (!operations.close()) {
-      return closed.exceptionally(failure -> null);
+      return failureLog.whenRecorded(closed);
     }
     long timeoutNanos = Math.min(NANOSECONDS.convert(timeout), 2 * context.deliveryTimeoutNanos());
     EventLoop loop = context.loop();
@@ -178,7 +198,22 @@ public final class ClientCore {
                 }
               });
         });
-    return closed.copy();
+    return failureLog.whenRecorded(closed);
+  }
+
+  /** A future that its user has cancelled or timed out takes no failure. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
+  private CompletableFuture<Void> addReport(CompletableFuture<Void> flushed) {
+    Thread caller = Thread.currentThread();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    flushed.whenComplete(
+        (unused, failure) -> {
+          if (!result.isDone()) {
+            Completion.complete(
+                result, null, failure == null ? failureLog.takeReport(caller) : failure);
+          }
+        });
+    return result;
   }
 
   private void stop(Duration timeout) {
@@ -187,7 +222,7 @@ public final class ClientCore {
     operations.stop();
     cluster.locator().close();
     cluster.channels().disconnectAll();
-    dispatcher.dispatch(closed, null, failureLog.takeReport());
+    dispatcher.dispatch(closed, null, null);
   }
 
   private CompletableFuture<WriteResult> addWrite(Mutation mutation, boolean mayExceedCapacity) {
@@ -197,6 +232,7 @@ public final class ClientCore {
     } catch (IllegalArgumentException e) {
       return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
+    write.writer = Thread.currentThread();
     return switch (pipeline.getBuffer().add(write, mayExceedCapacity)) {
       case ACCEPTED -> write;
       case FULL ->
@@ -212,21 +248,13 @@ public final class ClientCore {
       Mutation mutation, ErrorCode code, String reason) {
     WriteException failure =
         new WriteException(WriteStatus.NOT_APPLIED, code, mutation, reason, null);
-    failureLog.add(failure);
+    failureLog.addOnCallingThread(failure);
     return CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Void> startFlush() {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
-    pipeline.flush(
-        () -> {
-          FlushException report = failureLog.takeReport();
-          if (report == null) {
-            flushed.complete(null);
-          } else {
-            flushed.completeExceptionally(report);
-          }
-        });
+    pipeline.flush(() -> flushed.complete(null));
     return flushed;
   }
 

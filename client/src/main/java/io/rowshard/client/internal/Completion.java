@@ -18,10 +18,15 @@ public class Completion<T> extends CompletableFuture<T> {
 
   /** Completes the future, and so runs its callbacks on this thread. */
   final void deliverOutcome() {
+    complete(this, value, failure);
+  }
+
+  static <T> void complete(
+      CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
     if (failure == null) {
-      complete(value);
+      future.complete(value);
     } else {
-      completeExceptionally(failure);
+      future.completeExceptionally(failure);
     }
   }
 }

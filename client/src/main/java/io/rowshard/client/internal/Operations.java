@@ -37,7 +37,7 @@ public final class Operations {
    */
   public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    return submit(task, result, (value, failure) -> completeDirectly(result, value, failure));
+    return submit(task, result, (value, failure) -> Completion.complete(result, value, failure));
   }
 
   /** Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop. */
@@ -81,15 +81,6 @@ public final class Operations {
 
   private synchronized void decrementOutstandingCount() {
     outstandingCount--;
-  }
-
-  private static <T> void completeDirectly(
-      CompletableFuture<T> future, T value, @Nullable Throwable failure) {
-    if (failure == null) {
-      future.complete(value);
-    } else {
-      future.completeExceptionally(failure);
-    }
   }
 
   /** Admits no more tasks, and returns false if that was so already. Thread-safe. */

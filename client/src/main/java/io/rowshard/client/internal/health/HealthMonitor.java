@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.routing.Cluster;
@@ -123,6 +124,7 @@ public final class HealthMonitor {
   public void enforceShare(PendingWrite write) {
     RangeQueue queue = write.queue;
     if (queue == null
+        || context.overflowPolicy() == OverflowPolicy.BLOCK
         || !queue.getShare().isUnhealthy()
         || write.unansweredCount > 0
         || write.resolveTarget != null) {

@@ -29,6 +29,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** For a resolve, the write that it asks about. */
   public final @Nullable UnknownWrite resolveTarget;
 
+  /** The thread that made the write. Null for a resolve, and once finished. */
+  public @Nullable Object writer;
+
   long sequence;
   long enqueueNanos;
 
@@ -106,6 +109,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Drops the data, which a user who keeps the future would otherwise retain. */
   void markFinished() {
     mutation = null;
+    writer = null;
     encoding = RELEASED;
   }
 }

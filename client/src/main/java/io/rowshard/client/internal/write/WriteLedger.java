@@ -9,6 +9,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
@@ -149,8 +150,8 @@ public final class WriteLedger {
       String reason,
       @Nullable UnknownWrite unknown) {
     WriteException failure = new WriteException(status, code, write.getMutation(), reason, unknown);
+    failureLog.add(failure, requireNonNull(write.writer));
     remove(write);
-    failureLog.add(failure);
     dispatcher.dispatch(write, null, failure);
   }
 

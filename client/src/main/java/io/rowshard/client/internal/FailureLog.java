@@ -1,0 +1,173 @@
+package io.rowshard.client.internal;
+
+import io.rowshard.client.FlushException;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports failed writes: each to the failure listener, to the first flush of any thread, and to the
+ * first flush of the thread that made the write. Thread-safe.
+ */
+public final class FailureLog {
+  private static final int MAX_LISTED_COUNT = 1_000;
+
+  // A listed failure retains its mutation, so the lists are bounded in bytes too.
+  private static final long MAX_SHARED_LIST_BYTES = 64 << 20;
+  private static final long MAX_WRITER_LIST_BYTES = 1 << 20;
+
+  /** A count of failures, and the first of them. */
+  private static final class Failures {
+    final List<WriteException> listed = new ArrayList<>();
+    long count;
+    long remainingBytes;
+
+    Failures(long maxListedBytes) {
+      remainingBytes = maxListedBytes;
+    }
+
+    void add(WriteException failure) {
+      count++;
+      if (listed.size() < MAX_LISTED_COUNT && remainingBytes > 0) {
+        listed.add(failure);
+        Mutation mutation = failure.getMutation();
+        for (int i = 0; i < mutation.getColumnCount(); i++) {
+          remainingBytes -= mutation.getColumn(i).length + (long) mutation.getValue(i).length;
+        }
+      }
+    }
+
+    void addAll(Failures other) {
+      other.listed.forEach(this::add);
+      count += other.count - other.listed.size();
+    }
+  }
+
+  /** The failures of one thread's writes that were not thrown to that thread. */
+  private static final class WriterFailures {
+    final Failures thrownToOthers = new Failures(MAX_WRITER_LIST_BYTES);
+    Failures unthrown = new Failures(MAX_WRITER_LIST_BYTES);
+    long reportCount;
+
+    /** Applies the reports since the last call, so that a flush need not visit every thread. */
+    void advanceTo(long currentReportCount) {
+      if (reportCount != currentReportCount) {
+        reportCount = currentReportCount;
+        thrownToOthers.addAll(unthrown);
+        unthrown = new Failures(MAX_WRITER_LIST_BYTES);
+      }
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
+
+  private final MetricCounters counters;
+  private final CallbackDispatcher dispatcher;
+  private final @Nullable Consumer<WriteException> listener;
+  private final Set<Thread> listenerThreads = ConcurrentHashMap.newKeySet();
+
+  // Guarded by this. The keys are weak, so a thread's entry ends with the thread.
+  private final Map<Object, WriterFailures> failuresByWriter = new WeakHashMap<>();
+  private Failures unthrown = new Failures(MAX_SHARED_LIST_BYTES);
+  private long reportCount;
+  private CompletableFuture<Void> allRecorded = CompletableFuture.completedFuture(null);
+
+  public FailureLog(
+      MetricCounters counters,
+      CallbackDispatcher dispatcher,
+      @Nullable Consumer<WriteException> listener) {
+    this.counters = counters;
+    this.dispatcher = dispatcher;
+    this.listener = listener;
+  }
+
+  /**
+   * Adds the failure of a write that the thread {@code writer} made. Must be called on the loop.
+   */
+  public void add(WriteException failure, Object writer) {
+    countFailure(failure);
+    if (listener == null) {
+      recordFailure(failure, writer);
+      return;
+    }
+    Completion<Void> notification = new Completion<>();
+    CompletableFuture<Void> recorded = notification.thenRun(() -> notifyAndRecord(failure, writer));
+    synchronized (this) {
+      allRecorded = CompletableFuture.allOf(allRecorded, recorded);
+    }
+    dispatcher.dispatch(notification, null, null);
+  }
+
+  /** Adds the failure of a write that never reached the loop, which may have stopped already. */
+  void addOnCallingThread(WriteException failure) {
+    countFailure(failure);
+    notifyAndRecord(failure, Thread.currentThread());
+  }
+
+  /**
+   * Returns a future that completes after {@code outcomes}, once the listener has returned for the
+   * failures until then. A listener that flushes would wait for itself, so it waits for none.
+   */
+  CompletableFuture<Void> whenRecorded(CompletableFuture<Void> outcomes) {
+    return listenerThreads.contains(Thread.currentThread())
+        ? outcomes
+        : outcomes.thenCompose(unused -> getAllRecorded());
+  }
+
+  /** Removes and returns what a flush of the thread {@code writer} must throw, if anything. */
+  synchronized @Nullable FlushException takeReport(Object writer) {
+    Failures report = new Failures(Long.MAX_VALUE);
+    WriterFailures own = failuresByWriter.remove(writer);
+    if (own != null) {
+      own.advanceTo(reportCount);
+      report.addAll(own.thrownToOthers);
+    }
+    report.addAll(unthrown);
+    unthrown = new Failures(MAX_SHARED_LIST_BYTES);
+    reportCount++;
+    return report.count == 0 ? null : new FlushException(report.count, report.listed);
+  }
+
+  private synchronized CompletableFuture<Void> getAllRecorded() {
+    return allRecorded;
+  }
+
+  private void countFailure(WriteException failure) {
+    boolean isUnknown = failure.getStatus() == WriteStatus.UNKNOWN;
+    (isUnknown ? counters.unknownRowCount : counters.notAppliedRowCount).incrementAndGet();
+  }
+
+  /** The listener runs first, so no flush throws a failure that the listener has not seen. */
+  private void notifyAndRecord(WriteException failure, Object writer) {
+    if (listener != null) {
+      boolean isOutermostCall = listenerThreads.add(Thread.currentThread());
+      try {
+        listener.accept(failure);
+      } catch (RuntimeException | Error e) {
+        LOG.error("The failureListener threw an exception for {}", failure.getMessage(), e);
+      }
+      if (isOutermostCall) {
+        listenerThreads.remove(Thread.currentThread());
+      }
+    }
+    recordFailure(failure, writer);
+  }
+
+  private synchronized void recordFailure(WriteException failure, Object writer) {
+    unthrown.add(failure);
+    WriterFailures own = failuresByWriter.computeIfAbsent(writer, key -> new WriterFailures());
+    own.advanceTo(reportCount);
+    own.unthrown.add(failure);
+  }
+}
