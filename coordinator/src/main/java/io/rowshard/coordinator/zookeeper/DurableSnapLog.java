@@ -2,17 +2,27 @@ package io.rowshard.coordinator.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * ZooKeeper's files, with the syncs that it omits. It does not sync its first snapshot, without
@@ -21,8 +31,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first failure of the log is final. ZooKeeper would repeat a failed sync and acknowledge
  * its transactions, although Linux reports a lost write only once.
+ *
+ * <p>The files always hold one history without a gap. ZooKeeper would keep its old files beside a
+ * snapshot from the leader, and later replay the transactions before and after it as one sequence.
  */
 final class DurableSnapLog extends FileTxnSnapLog {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableSnapLog.class);
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
   /** Snapshots thus add at most a quarter to the bytes that the log writes. */
   private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
 
@@ -50,14 +66,74 @@ final class DurableSnapLog extends FileTxnSnapLog {
     return Math.max(0, super.getTotalLogSize() - LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
   }
 
+  /**
+   * Writes a snapshot. ZooKeeper requests a sync only for a snapshot that it has received from the
+   * leader, which is verified first and then replaces all other files.
+   */
   @Override
-  public File save(
-      DataTree tree, ConcurrentHashMap<Long, Integer> sessionTimeouts, boolean syncRequested)
+  public synchronized File save(
+      DataTree tree, ConcurrentHashMap<Long, Integer> sessionTimeouts, boolean receivedFromLeader)
       throws IOException {
+    if (receivedFromLeader) {
+      verifyReceivedTree(tree);
+      rollLog();
+    }
     File snapshot = super.save(tree, sessionTimeouts, /* syncSnap= */ true);
     syncDirectory(getSnapDir());
     snapshotBytes = snapshot.length();
+    if (receivedFromLeader) {
+      for (File file : listDatabaseFiles()) {
+        if (!file.equals(snapshot)) {
+          Files.delete(file.toPath());
+        }
+      }
+      syncDirectory(getSnapDir());
+    }
     return snapshot;
+  }
+
+  private static void verifyReceivedTree(DataTree tree) {
+    try {
+      MetadataDigest.verifyNodes(new MetadataTree(tree).readNodes());
+    } catch (DamagedMetadataException e) {
+      LOG.error("Refusing the leader's copy of the metadata: {}", e.getMessage());
+      throw e;
+    }
+  }
+
+  /** Lists the logs first and the newest first, so that an interrupted deletion leaves no gap. */
+  private List<File> listDatabaseFiles() {
+    File[] files = getSnapDir().listFiles();
+    return Stream.of(FileTxnLog.LOG_FILE_PREFIX, FileSnap.SNAPSHOT_FILE_PREFIX)
+        .flatMap(
+            prefix ->
+                Util.sortDataDir(files, prefix, /* ascending= */ false).stream()
+                    .filter(file -> file.getName().startsWith(prefix)))
+        .toList();
+  }
+
+  /** ZooKeeper's own purge runs hourly at most, and a large cluster logs gigabytes in an hour. */
+  synchronized void purgeFiles() {
+    File directory = getSnapDir().getParentFile();
+    try {
+      PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete old snapshots in {}", directory, e);
+    }
+  }
+
+  /** ZooKeeper's replay continues with the next log if one is absent or ends early. */
+  @Override
+  public void processTransaction(
+      TxnHeader header, DataTree tree, Map<Long, Integer> sessions, org.apache.jute.Record body)
+      throws KeeperException.NoNodeException {
+    long zxid = header.getZxid();
+    if (zxid > tree.lastProcessedZxid + 1 && ZxidUtils.getCounterFromZxid(zxid) > 1) {
+      throw new DamagedMetadataException(
+          "the log has a gap between zxid=0x%x and zxid=0x%x"
+              .formatted(tree.lastProcessedZxid, zxid));
+    }
+    super.processTransaction(header, tree, sessions, body);
   }
 
   @Override
@@ -86,18 +162,6 @@ final class DurableSnapLog extends FileTxnSnapLog {
   public void rollLog() throws IOException {
     commit();
     super.rollLog();
-  }
-
-  /** A discarded proposal must not come back. */
-  @Override
-  public boolean truncateLog(long zxid) {
-    boolean truncated = super.truncateLog(zxid);
-    try {
-      repairNewestLog();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot sync the truncated log in " + getDataLogDir(), e);
-    }
-    return truncated;
   }
 
   private void checkUsable() throws IOException {

@@ -4,42 +4,33 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.TlsCredentials;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
-import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Configures and runs this process's member of the ZooKeeper ensemble. */
 final class EmbeddedZooKeeper implements AutoCloseable {
   /** The same on every member and client, since this class configures all of them. */
   static final int MAX_REQUEST_BYTES = 8 << 20;
-
-  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
 
   // ZooKeeper's ports follow the coordinator's own.
   private static final int QUORUM_PORT_OFFSET = 1;
@@ -52,13 +43,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   private static final int MAX_CLIENT_COUNT = 8;
   private static final int DEFAULT_BACKLOG = -1;
   private static final int FAST_LEADER_ELECTION = 3;
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
   private static final int PURGE_INTERVAL_SECONDS = 30;
-
-  /**
-   * ZooKeeper's default of 500 would hold gigabytes. A lagging member reads older ones from disk.
-   */
-  private static final int CACHED_TRANSACTION_COUNT = 8;
 
   /** ZooKeeper reads these settings only from system properties. */
   private static final Map<String, String> SYSTEM_PROPERTIES =
@@ -143,54 +129,18 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     return listenAddress.isAnyLocalAddress();
   }
 
-  /** Reads the database in {@code directory}, which is created if it is absent. */
-  void loadDatabase(Path directory, Consumer<IOException> logFailureHandler) throws IOException {
-    peer.setTxnFactory(new DurableSnapLog(directory, logFailureHandler));
-    ZKDatabase database =
-        new ZKDatabase(peer.getTxnFactory()) {
-          /** Starting the peer calls this again, and must not replay the log a second time. */
-          @Override
-          public long loadDataBase() throws IOException {
-            return isInitialized() ? getDataTreeLastProcessedZxid() : super.loadDataBase();
-          }
-        };
-    database.commitLogCount = CACHED_TRANSACTION_COUNT;
-    peer.setZKDatabase(database);
-    peer.initConfigInZKDatabase();
-    try {
-      database.loadDataBase();
-      // The stored epoch is behind the data after an interrupted synchronization, and ZooKeeper
-      // would refuse to start. After a repair of the log it may be ahead, and would win elections.
-      peer.setCurrentEpoch(ZxidUtils.getEpochFromZxid(database.getDataTreeLastProcessedZxid()));
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot read the metadata in %s (%s); if the other coordinators are intact, empty this directory and start again"
-              .formatted(directory, e.getMessage()),
-          e);
-    }
-  }
-
   /** Opens the ports and starts to look for a leader. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
-  void start(Path directory) throws IOException {
+  void start() throws IOException {
     ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
     clientPort.configure(clientAddress, MAX_CLIENT_COUNT, DEFAULT_BACKLOG, peer.isSslQuorum());
     peer.setCnxnFactory(clientPort);
     peer.start();
     purgeExecutor.scheduleWithFixedDelay(
-        () -> purgeFiles(directory.toFile()),
+        peer.getDatabase().getFiles()::purgeFiles,
         PURGE_INTERVAL_SECONDS,
         PURGE_INTERVAL_SECONDS,
         SECONDS);
-  }
-
-  /** ZooKeeper's own purge runs hourly at most, and a large cluster logs gigabytes in an hour. */
-  static void purgeFiles(File directory) {
-    try {
-      PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
-    } catch (IOException e) {
-      LOG.warn("Cannot delete old snapshots in {}", directory, e);
-    }
   }
 
   GuardedQuorumPeer getPeer() {
@@ -219,5 +169,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   public void close() {
     purgeExecutor.shutdownNow();
     peer.shutdown();
+    // The thread may be writing a snapshot, and the directory must be free for another member.
+    Uninterruptibles.joinUninterruptibly(peer, CLOSE_TIMEOUT_SECONDS, SECONDS);
   }
 }

@@ -1,50 +1,86 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.Maps;
+import io.rowshard.protocol.proto.MemberSummary;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ExitCode;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
-import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
 import org.apache.zookeeper.server.quorum.Vote;
-import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
-import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper member that does not trust its disk, which may be empty or an old copy.
- *
- * <p>Until it has synchronized with a leader, it accepts an election's result only if the other
- * members form a quorum without it, or if the servers' {@link VersionEvidence} shows that the
- * candidate lacks nothing. A candidate cannot lead without followers that accepted the result.
+ * A ZooKeeper member that does not trust its disk, which may be empty, old, damaged or another
+ * cluster's. It applies {@link ElectionRules} to ZooKeeper's election.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
-  private static final int HANDSHAKE_THREAD_COUNT = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  private final Supplier<VersionEvidence> evidenceSupplier;
+  private final VerifiedDatabase database;
+  private final EventLoop loop;
+  private final Network network;
   private final Runnable stateListener;
-  private volatile boolean verified;
+  private final Consumer<IOException> failureHandler;
+  private final Map<Long, MemberSummary> peerSummaries = new ConcurrentHashMap<>();
+  private volatile MemberSummary summary = MemberSummary.getDefaultInstance();
 
-  /** {@code stateListener} runs on ZooKeeper's thread after each change of the protocol phase. */
-  GuardedQuorumPeer(Supplier<VersionEvidence> evidenceSupplier, Runnable stateListener)
+  // These describe the attempt to follow the last election's winner, on this member's thread.
+  private boolean requestsSnapshot;
+  private long maxReportedEpoch = Long.MAX_VALUE;
+
+  /**
+   * {@code stateListener} runs on ZooKeeper's thread after each change of the protocol phase.
+   * {@code failureHandler} learns that this member cannot join without an operator.
+   */
+  GuardedQuorumPeer(
+      VerifiedDatabase database,
+      EventLoop loop,
+      Network network,
+      Runnable stateListener,
+      Consumer<IOException> failureHandler)
       throws SaslException {
-    this.evidenceSupplier = evidenceSupplier;
+    this.database = database;
+    this.loop = loop;
+    this.network = network;
     this.stateListener = stateListener;
+    this.failureHandler = failureHandler;
   }
 
-  /** Returns whether this member has synchronized with a leader since it started. */
-  boolean isVerified() {
-    return verified;
+  /** Reads the database and repairs the epoch files. Precedes {@link #start}. */
+  void loadDatabase() throws IOException {
+    setTxnFactory(database.getFiles());
+    setZKDatabase(database);
+    initConfigInZKDatabase();
+    // The stored epoch is behind the data after an interrupted synchronization, and ZooKeeper
+    // would refuse to start. After a repair of the log it may be ahead, and would win elections.
+    long epoch = ZxidUtils.getEpochFromZxid(database.loadDataBase());
+    setCurrentEpoch(epoch);
+    setAcceptedEpoch(epoch);
+    summary = database.readSummary();
   }
 
   /** Returns whether this member belongs to a quorum that has a leader. */
@@ -69,8 +105,57 @@ final class GuardedQuorumPeer extends QuorumPeer {
     return List.copyOf(memberIds);
   }
 
-  ZKDatabase getDatabase() {
-    return getZkDb();
+  VerifiedDatabase getDatabase() {
+    return database;
+  }
+
+  /** Describes this member. Outside a quorum the database may hold a part of a snapshot. */
+  MemberSummary getSummary() {
+    if (!isInQuorum()) {
+      return summary;
+    }
+    Leader currentLeader = leader;
+    return database.readSummary().toBuilder()
+        .setLeadingEpoch(currentLeader == null ? 0 : currentLeader.getEpoch())
+        .build();
+  }
+
+  private Map<Long, MemberSummary> collectSummaries() {
+    Map<Long, MemberSummary> summaries = new HashMap<>(peerSummaries);
+    summaries.put(getMyId(), summary);
+    return summaries;
+  }
+
+  /** Causes an election, which starts with a verification of the database. */
+  void resignLeadership() {
+    ZooKeeperServer server = getActiveServer();
+    if (server != null) {
+      // The leader notices the error state within half a tick, and shuts down on its own thread.
+      server
+          .getZooKeeperServerListener()
+          .notifyStopping(getName(), ExitCode.UNEXPECTED_ERROR.getValue());
+    }
+  }
+
+  // A follower receives a snapshot if it reports the zxid and the epoch of an empty database.
+
+  @Override
+  public long getLastLoggedZxid() {
+    return requestsSnapshot ? 0 : super.getLastLoggedZxid();
+  }
+
+  @Override
+  public long getCurrentEpoch() throws IOException {
+    return requestsSnapshot ? 0 : super.getCurrentEpoch();
+  }
+
+  /**
+   * ZooKeeper never follows a leader below the accepted epoch. But if the others have established
+   * such a leader, the higher epoch was abandoned, and refusing would exclude this member for good.
+   */
+  @Override
+  public long getAcceptedEpoch() throws IOException {
+    return Math.min(super.getAcceptedEpoch(), maxReportedEpoch);
   }
 
   // ZooKeeper renames the epoch files into place, and does not sync the rename.
@@ -83,62 +168,127 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(epoch);
+    super.setAcceptedEpoch(Math.max(epoch, readAcceptedEpoch()));
     DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
+  }
+
+  private long readAcceptedEpoch() {
+    try {
+      return super.getAcceptedEpoch();
+    } catch (IOException e) {
+      return 0; // An absent or damaged file is equivalent to an old one.
+    }
   }
 
   @Override
   public void setZabState(ZabState state) {
-    super.setZabState(state);
     if (state == ZabState.BROADCAST) {
-      verified = true;
+      database.markSynchronized();
     }
+    super.setZabState(state);
     stateListener.run();
   }
 
   @Override
+  protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+    return new UniqueEpochLeader(this, new LeaderZooKeeperServer(files, this, database));
+  }
+
+  @Override
   protected Election createElectionAlgorithm(int algorithm) {
-    // The last argument only moves each handshake off the accepting thread, so that one idle
-    // connection cannot delay an election.
-    QuorumCnxManager connections =
-        new QuorumCnxManager(
-            this,
-            getMyId(),
-            getView(),
-            new NullQuorumAuthServer(),
-            new NullQuorumAuthLearner(),
-            getTickTime() * getSyncLimit(),
-            getQuorumListenOnAllIPs(),
-            HANDSHAKE_THREAD_COUNT,
-            true);
-    connections.listener.start();
-    GuardedElection election = new GuardedElection(connections);
+    ElectionTransport transport =
+        new ElectionTransport(this, this::getSummary, peerSummaries, failureHandler);
+    transport.listener.start();
+    GuardedElection election = new GuardedElection(transport);
     election.start();
     return election;
   }
 
+  /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
-    GuardedElection(QuorumCnxManager connections) {
-      super(GuardedQuorumPeer.this, connections);
+    private ServerSurvey survey = createSurvey();
+    private long lastWarningNanos;
+
+    GuardedElection(ElectionTransport transport) {
+      super(GuardedQuorumPeer.this, transport);
     }
 
     @Override
-    protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
-      boolean accepted = verified || isProvenCurrent(votes, candidate);
-      return super.getVoteTracker(accepted ? votes : Map.of(), candidate);
+    public @Nullable Vote lookForLeader() throws InterruptedException {
+      requestsSnapshot = false;
+      maxReportedEpoch = Long.MAX_VALUE;
+      lastWarningNanos = System.nanoTime();
+      try {
+        if (database.reloadUnlessValid()) {
+          setCurrentEpoch(ZxidUtils.getEpochFromZxid(getLastLoggedZxid()));
+        }
+      } catch (IOException e) {
+        failureHandler.accept(e);
+        throw new UncheckedIOException(e);
+      }
+      summary = database.readSummary();
+      survey = createSurvey();
+      try (ServerSurvey current = survey) {
+        if (!database.isSynchronized()) {
+          current.start();
+        }
+        Vote result = super.lookForLeader();
+        if (result != null && result.getId() != getMyId()) {
+          prepareToFollow(result.getId());
+        }
+        return result;
+      }
     }
 
-    private boolean isProvenCurrent(Map<Long, Vote> votes, Vote candidate) {
+    private ServerSurvey createSurvey() {
+      return new ServerSurvey(
+          loop, network, summary.getClusterId(), () -> List.copyOf(collectSummaries().values()));
+    }
+
+    private void prepareToFollow(long leaderId) {
+      requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();
+      MemberSummary winner = peerSummaries.get(leaderId);
+      if (winner != null && winner.getLeadingEpoch() > 0) {
+        maxReportedEpoch = winner.getLeadingEpoch();
+      }
+    }
+
+    private ElectionRules createRules() {
+      try {
+        return new ElectionRules(
+            getMyId(), getCurrentEpoch(), collectSummaries(), survey.getEvidence());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Ranks every eligible candidate above every other one. */
+    @Override
+    protected boolean totalOrderPredicate(
+        long newId, long newZxid, long newEpoch, long oldId, long oldZxid, long oldEpoch) {
+      ElectionRules rules = createRules();
+      return rules.isEligible(newId, newEpoch)
+          && (!rules.isEligible(oldId, oldEpoch)
+              || super.totalOrderPredicate(newId, newZxid, newEpoch, oldId, oldZxid, oldEpoch));
+    }
+
+    /** A candidate cannot lead without followers that accepted the result. */
+    @Override
+    protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
       Map<Long, Vote> otherVotes = Maps.filterKeys(votes, voterId -> voterId != getMyId());
       boolean othersFormQuorum = super.getVoteTracker(otherVotes, candidate).hasAllQuorums();
-      if (othersFormQuorum && candidate.getState() != ServerState.LOOKING) {
-        // The election is over. Its vote holds the zxid of that time, which servers have passed.
-        return true;
+      String objection =
+          database.isSynchronized()
+              ? null
+              : createRules().findObjection(candidate, othersFormQuorum);
+      if (objection != null && System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+        lastWarningNanos = System.nanoTime();
+        LOG.warn(
+            "Waiting for a quorum. Not electing the coordinator with index={}, because {}.",
+            candidate.getId() - 1,
+            objection);
       }
-      // A member that synchronized in an epoch has every transaction of the earlier epochs.
-      long version = Math.max(candidate.getZxid(), ZxidUtils.makeZxid(candidate.getPeerEpoch(), 0));
-      VersionEvidence evidence = evidenceSupplier.get();
-      return version >= evidence.highestVersion() && (othersFormQuorum || evidence.sufficient());
+      return super.getVoteTracker(objection == null ? votes : Map.of(), candidate);
     }
   }
 }

@@ -1,11 +1,21 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static io.rowshard.coordinator.zookeeper.MetadataTree.DIGEST;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.ENTRIES;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.EPOCHS;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.ROOT;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.STAGED;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.STAGED_MARKER;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.TERM;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.VERSION;
+import static java.util.Objects.requireNonNull;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +25,8 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
-import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term's blocking reads and writes. See {@code docs/formats/metadata.md} for the layout.
@@ -27,12 +38,8 @@ import org.apache.zookeeper.server.ZKDatabase;
  * marker node commits it, and the chunks are then applied by this term or by the next.
  */
 final class ZooKeeperSession {
-  private static final String ROOT = "/rowshard";
-  private static final String TERM = ROOT + "/term";
-  private static final String VERSION = ROOT + "/version";
-  private static final String ENTRIES = ROOT + "/entries";
-  private static final String STAGED = ROOT + "/staged";
-  private static final String STAGED_MARKER = ROOT + "/staged-committed";
+  private static final Write VERSION_WRITE =
+      createWrite(VERSION, new byte[] {MetadataDigest.FORMAT_VERSION});
   private static final byte[] NO_DATA = {};
   private static final int ANY_VERSION = -1;
 
@@ -40,126 +47,164 @@ final class ZooKeeperSession {
   private static final int OPERATION_OVERHEAD_BYTES = 128;
 
   private final ZooKeeper client;
-  private final ZKDatabase database;
+  private final MetadataTree tree;
   private final int chunkBytes;
+  private MetadataDigest digest = MetadataDigest.verifyNodes(Map.of());
   private int termNumber;
+  private long startVersion;
+  private boolean failed;
 
   /** A transaction ends with the write that reaches {@code chunkBytes}. */
-  ZooKeeperSession(ZooKeeper client, ZKDatabase database, int chunkBytes) {
+  ZooKeeperSession(ZooKeeper client, MetadataTree tree, int chunkBytes) {
     this.chunkBytes = chunkBytes;
     this.client = client;
-    this.database = database;
+    this.tree = tree;
   }
 
-  /** Returns the entries in {@code database} whose key starts with {@code keyPrefix}. */
-  static Map<String, ByteString> readEntries(ZKDatabase database, String keyPrefix)
-      throws KeeperException {
-    if (database.getNode(ENTRIES) == null) {
-      return Map.of();
-    }
-    List<String> keys = database.getChildren(ENTRIES, null, null);
-    Map<String, ByteString> entries = Maps.newHashMapWithExpectedSize(keys.size());
-    Stat stat = new Stat();
-    for (String key : keys) {
-      if (key.startsWith(keyPrefix)) {
-        // ZooKeeper replaces a node's array, and never modifies it.
-        entries.put(
-            key,
-            UnsafeByteOperations.unsafeWrap(database.getData(ENTRIES + "/" + key, stat, null)));
-      }
-    }
-    return entries;
-  }
-
-  /** Ends every earlier term, and completes or discards the batch that it left staged. */
-  void claimTerm() throws KeeperException, InterruptedException {
+  /**
+   * Ends every earlier term, and completes or discards the batch that it left staged.
+   *
+   * @return every entry
+   * @throws DamagedMetadataException before any change of state, if the digest does not match
+   */
+  Map<String, ByteString> claimTerm() throws KeeperException, InterruptedException {
     if (client.exists(ROOT, false) == null) {
       client.multi(
           List.of(ROOT, TERM, VERSION, ENTRIES, STAGED).stream()
               .map(path -> createNode(path, NO_DATA))
               .toList());
     }
-    termNumber = client.setData(TERM, NO_DATA, ANY_VERSION).getVersion();
-    if (database.getNode(STAGED_MARKER) != null) {
-      applyStagedChunks();
-    } else {
-      for (String chunkName : database.getChildren(STAGED, null, null)) {
-        executeTransaction(List.of(Op.delete(STAGED + "/" + chunkName, ANY_VERSION)));
-      }
+    Stat term = client.setData(TERM, NO_DATA, ANY_VERSION);
+    termNumber = term.getVersion();
+    startVersion = tree.readVersion();
+    Map<String, byte[]> nodes = readNodes();
+    digest = MetadataDigest.verifyNodes(nodes);
+    EpochHistory history =
+        EpochHistory.decode(nodes.get(EPOCHS))
+            .withEpoch(ZxidUtils.getEpochFromZxid(term.getMzxid()));
+    writeNodes(List.of(), createWrite(EPOCHS, history.encode()));
+    finishStagedBatch(nodes);
+
+    Map<String, ByteString> entries = Maps.newHashMapWithExpectedSize(nodes.size());
+    Maps.filterKeys(nodes, MetadataTree::isEntry)
+        .forEach((key, data) -> entries.put(key, UnsafeByteOperations.unsafeWrap(data)));
+    return entries;
+  }
+
+  /** Returns the version of the last batch before this term. */
+  long getStartVersion() {
+    return startVersion;
+  }
+
+  /** Applies a committed batch to the entries in {@code nodes} too. */
+  private void finishStagedBatch(Map<String, byte[]> nodes)
+      throws KeeperException, InterruptedException {
+    boolean committed = nodes.containsKey(STAGED_MARKER);
+    // The keys of a batch are distinct, so the order of its chunks does not matter.
+    for (String name : nodes.keySet().stream().filter(MetadataTree::isChunk).toList()) {
+      List<Write> writes =
+          committed ? StagedChunk.decode(requireNonNull(nodes.get(name))) : List.of();
+      writeNodes(writes, new Write(name, null));
+      writes.forEach(write -> nodes.compute(write.key(), (key, oldData) -> copyValue(write)));
+    }
+    if (committed) {
+      writeNodes(List.of(), new Write(STAGED_MARKER, null));
     }
   }
 
-  /** Returns the version of the last committed batch. */
-  long readVersion() throws KeeperException {
-    Stat stat = new Stat();
-    database.getData(VERSION, stat, null);
-    return stat.getMzxid();
+  /** Throws {@link DamagedMetadataException} if the database no longer matches its digest. */
+  MetadataDigest verifyDatabase() throws KeeperException, InterruptedException {
+    return MetadataDigest.verifyNodes(readNodes());
   }
 
-  /** Returns every entry, after checking that no later term has changed one during the read. */
-  Map<String, ByteString> readAllEntries() throws KeeperException, InterruptedException {
-    Map<String, ByteString> entries = readEntries(database, "");
+  /** Returns every node, after checking that no later term has changed one during the read. */
+  private Map<String, byte[]> readNodes() throws KeeperException, InterruptedException {
+    Map<String, byte[]> nodes = tree.readNodes();
     executeTransaction(List.of());
-    return entries;
+    return nodes;
   }
 
   /** Applies {@code writes} atomically and returns the batch's version. */
   long commit(List<Write> writes) throws KeeperException, InterruptedException {
     List<List<Write>> chunks = partitionWrites(writes);
-    if (chunks.size() == 1) {
-      return executeVersioned(toOperations(writes));
+    if (chunks.size() > 1) {
+      return commitChunks(chunks);
     }
-    for (int index = 0; index < chunks.size(); index++) {
-      executeTransaction(
-          List.of(createNode(STAGED + "/" + index, StagedChunk.encode(chunks.get(index)))));
+    boolean clusterExisted = tree.readNode(MetadataKeys.CLUSTER) != null;
+    long version = writeNodes(writes, VERSION_WRITE);
+    if (!clusterExisted && tree.readNode(MetadataKeys.CLUSTER) != null) {
+      // This transaction shows a quorum that the cluster ID is committed, before anyone uses it.
+      executeTransaction(List.of());
     }
-    long version = executeVersioned(List.of(createNode(STAGED_MARKER, NO_DATA)));
-    applyStagedChunks();
     return version;
   }
 
-  private void applyStagedChunks() throws KeeperException, InterruptedException {
-    // The keys of a batch are distinct, so the order of its chunks does not matter.
-    for (String chunkName : database.getChildren(STAGED, null, null)) {
-      String path = STAGED + "/" + chunkName;
-      List<Op> operations =
-          toOperations(StagedChunk.decode(database.getData(path, new Stat(), null)));
-      operations.add(Op.delete(path, ANY_VERSION));
-      executeTransaction(operations);
+  private long commitChunks(List<List<Write>> chunks) throws KeeperException, InterruptedException {
+    for (int index = 0; index < chunks.size(); index++) {
+      writeNodes(
+          List.of(), createWrite(STAGED + "/" + index, StagedChunk.encode(chunks.get(index))));
     }
-    executeTransaction(List.of(Op.delete(STAGED_MARKER, ANY_VERSION)));
+    long version = writeNodes(List.of(createWrite(STAGED_MARKER, NO_DATA)), VERSION_WRITE);
+    for (int index = 0; index < chunks.size(); index++) {
+      writeNodes(chunks.get(index), new Write(STAGED + "/" + index, null));
+    }
+    writeNodes(List.of(), new Write(STAGED_MARKER, null));
+    return version;
   }
 
-  private long executeVersioned(List<Op> operations) throws KeeperException, InterruptedException {
-    List<Op> versioned = new ArrayList<>(operations);
-    versioned.add(Op.setData(VERSION, NO_DATA, ANY_VERSION));
-    List<OpResult> results = executeTransaction(versioned);
+  /**
+   * Commits the writes, whose keys are node names, with the resulting digest, and returns the
+   * transaction's zxid.
+   */
+  private long writeNodes(List<Write> writes, Write lastWrite)
+      throws KeeperException, InterruptedException {
+    List<Op> operations = new ArrayList<>();
+    writes.forEach(write -> addOperation(operations, write));
+    addOperation(operations, lastWrite);
+    if (tree.readNode(DIGEST) == null) {
+      operations.add(createNode(DIGEST, NO_DATA));
+    }
+    operations.add(Op.setData(DIGEST, digest.encode(), ANY_VERSION));
+    List<OpResult> results = executeTransaction(operations);
     return ((OpResult.SetDataResult) results.get(results.size() - 1)).getStat().getMzxid();
   }
 
-  /** Runs one transaction that fails unless this term is the latest. */
+  private void addOperation(List<Op> operations, Write write) {
+    String path = MetadataTree.toPath(write.key());
+    byte[] data = copyValue(write);
+    boolean exists = digest.updateNode(write.key(), data);
+    if (data != null) {
+      operations.add(exists ? Op.setData(path, data, ANY_VERSION) : createNode(path, data));
+    } else if (exists) {
+      operations.add(Op.delete(path, ANY_VERSION));
+    }
+  }
+
+  /**
+   * Runs one transaction that fails unless this term is the latest. A failure is final, because it
+   * leaves unknown whether {@link #digest} describes the database.
+   */
   private List<OpResult> executeTransaction(List<Op> operations)
       throws KeeperException, InterruptedException {
+    if (failed) {
+      throw new KeeperException.SessionExpiredException();
+    }
     List<Op> guarded = new ArrayList<>(operations.size() + 1);
     guarded.add(Op.check(TERM, termNumber));
     guarded.addAll(operations);
-    return client.multi(guarded);
+    failed = true;
+    List<OpResult> results = client.multi(guarded);
+    failed = false;
+    return results;
   }
 
-  private List<Op> toOperations(List<Write> writes) {
-    List<Op> operations = new ArrayList<>();
-    for (Write write : writes) {
-      String path = ENTRIES + "/" + write.key();
-      boolean exists = database.getNode(path) != null;
-      ByteString value = write.value();
-      if (value != null) {
-        byte[] data = value.toByteArray();
-        operations.add(exists ? Op.setData(path, data, ANY_VERSION) : createNode(path, data));
-      } else if (exists) {
-        operations.add(Op.delete(path, ANY_VERSION));
-      }
-    }
-    return operations;
+  private static byte @Nullable [] copyValue(Write write) {
+    ByteString value = write.value();
+    return value == null ? null : value.toByteArray();
+  }
+
+  private static Write createWrite(String name, byte[] data) {
+    return new Write(name, UnsafeByteOperations.unsafeWrap(data));
   }
 
   private static Op createNode(String path, byte[] data) {

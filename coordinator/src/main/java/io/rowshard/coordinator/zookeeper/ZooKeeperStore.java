@@ -3,20 +3,16 @@ package io.rowshard.coordinator.zookeeper;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.coordinator.CoordinatorConfig;
-import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
-import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private final EventLoop loop;
-  private final VersionSurvey survey;
   private final EmbeddedZooKeeper zooKeeper;
   private final GuardedQuorumPeer peer;
   private final ExecutorService executor =
@@ -44,11 +39,16 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     T call() throws IOException, KeeperException, InterruptedException;
   }
 
-  private ZooKeeperStore(CoordinatorConfig config, boolean secure, EventLoop loop, Network network)
+  private ZooKeeperStore(
+      CoordinatorConfig config, Path directory, boolean secure, EventLoop loop, Network network)
       throws IOException {
     this.loop = loop;
-    this.survey = new VersionSurvey(loop, network);
-    this.peer = new GuardedQuorumPeer(survey::getEvidence, this::onPeerStateChanged);
+    VerifiedDatabase database =
+        new VerifiedDatabase(
+            new DurableSnapLog(directory, this::onFatalFailure), this::onSnapshotSent);
+    this.peer =
+        new GuardedQuorumPeer(
+            database, loop, network, this::onPeerStateChanged, this::onFatalFailure);
     peer.setUncaughtExceptionHandler((thread, failure) -> loop.abort(failure));
     this.zooKeeper = new EmbeddedZooKeeper(peer, config, secure);
   }
@@ -62,29 +62,11 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       Network network)
       throws IOException {
     EmbeddedZooKeeper.configureLibrary(credentials);
-    ZooKeeperStore store = new ZooKeeperStore(config, credentials != null, loop, network);
-    store.zooKeeper.loadDatabase(directory, store::onLogFailure);
-    List<Address> servers = store.listKnownServers();
-    store.zooKeeper.start(directory);
-    loop.execute(() -> store.survey.start(servers, () -> store.closed || store.peer.isVerified()));
+    ZooKeeperStore store =
+        new ZooKeeperStore(config, directory, credentials != null, loop, network);
+    store.peer.loadDatabase();
+    store.zooKeeper.start();
     return store;
-  }
-
-  /** Returns the peer addresses of the servers that this member's disk knows to be in service. */
-  private List<Address> listKnownServers() throws IOException {
-    List<Address> addresses = new ArrayList<>();
-    try {
-      for (ByteString value :
-          ZooKeeperSession.readEntries(peer.getDatabase(), MetadataKeys.SERVER).values()) {
-        ServerInfo server = ServerInfo.parseFrom(value);
-        if (server.getState() != ServerInfo.State.DECOMMISSIONED) {
-          addresses.add(Address.parse(server.getPeerAddress()));
-        }
-      }
-    } catch (KeeperException | InvalidProtocolBufferException e) {
-      throw new IOException("cannot read the server list: " + e.getMessage(), e);
-    }
-    return addresses;
   }
 
   @VisibleForTesting
@@ -97,10 +79,24 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     return peer.isInQuorum();
   }
 
-  private void onLogFailure(IOException failure) {
+  private void onFatalFailure(IOException failure) {
     if (!closed) { // Closing interrupts ZooKeeper's thread, which fails a sync in progress.
       loop.abort(failure);
     }
+  }
+
+  /** A follower refuses a damaged snapshot, and can join only after this member has resigned. */
+  private void onSnapshotSent() {
+    loop.execute(
+        () -> {
+          ZooKeeperTerm term = currentTerm;
+          if (term != null && !term.endFuture.isDone()) {
+            loop.observe(
+                submitCall(term.session::verifyDatabase),
+                unused -> {},
+                failure -> term.endFuture.complete(null));
+          }
+        });
   }
 
   private void onPeerStateChanged() {
@@ -137,9 +133,9 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       if (!peer.isLeading()) {
         throw new IOException("this member no longer leads the ensemble");
       }
-      term.session.claimTerm();
-      return new Activation(term, term.session.readVersion(), term.session.readAllEntries());
-    } catch (IOException | KeeperException | InterruptedException e) {
+      Map<String, ByteString> entries = term.session.claimTerm();
+      return new Activation(term, term.session.getStartVersion(), entries);
+    } catch (IOException | KeeperException | InterruptedException | RuntimeException e) {
       term.client.close();
       throw e;
     }
@@ -157,6 +153,9 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
             T result = call.call();
             loop.execute(() -> future.complete(result));
           } catch (IOException | KeeperException | InterruptedException e) {
+            loop.execute(() -> future.completeExceptionally(new IOException(e.getMessage(), e)));
+          } catch (DamagedMetadataException e) {
+            peer.resignLeadership();
             loop.execute(() -> future.completeExceptionally(new IOException(e.getMessage(), e)));
           } catch (RuntimeException | Error e) {
             loop.execute(() -> future.completeExceptionally(e));
@@ -184,7 +183,10 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     ZooKeeperTerm(ZooKeeper client) {
       this.client = client;
       this.session =
-          new ZooKeeperSession(client, peer.getDatabase(), EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
+          new ZooKeeperSession(
+              client,
+              peer.getDatabase().getMetadataTree(),
+              EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
     }
 
     @Override

@@ -30,21 +30,24 @@ class PowerLossTest {
       ensemble.waitUntilJoined(0, 1, 2);
       MetadataStore.Activation activation = ensemble.acquireTerm();
       ensemble.commit(activation, List.of(new Write("key", SAVED)));
-      ensemble.commit(activation, List.of(new Write("key", TORN)));
+      long version = ensemble.commit(activation, List.of(new Write("key", TORN)));
       for (int index = 0; index < 3; index++) {
-        Path log = getFile(ensemble, index, "log.100000001");
-        Ensemble.waitUntil(() -> findTornValue(log) >= 0);
+        int memberIndex = index;
+        Ensemble.waitUntil(
+            () ->
+                ensemble.listFiles(memberIndex, "log").stream()
+                    .anyMatch(log -> findTornValue(log) >= 0));
       }
       ensemble.stop(0, 1, 2);
 
       for (int index = 0; index < 3; index++) {
-        Path log = getFile(ensemble, index, "log.100000001");
+        Path log = ensemble.listFiles(index, "log").get(0);
         byte[] content = Files.readAllBytes(log);
         int offset = findTornValue(log);
         Arrays.fill(content, offset, offset + 100, (byte) 0);
         Files.write(log, index == 0 ? Arrays.copyOf(content, offset) : content);
       }
-      Files.write(getFile(ensemble, 1, "log.100000099"), new byte[4096]);
+      Files.write(getFile(ensemble, 1, "log.%x".formatted(version + 99)), new byte[4096]);
       Files.writeString(getFile(ensemble, 2, "currentEpoch"), "0");
 
       ensemble.start(0, 1, 2);
@@ -59,7 +62,7 @@ class PowerLossTest {
 
   private static int findTornValue(Path log) {
     try {
-      return Files.exists(log) ? Bytes.indexOf(Files.readAllBytes(log), TORN.toByteArray()) : -1;
+      return Bytes.indexOf(Files.readAllBytes(log), TORN.toByteArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -21,10 +21,11 @@ class StoredDirectoryTest {
 
   /**
    * ZooKeeper 3.9.6 wrote the directory. Its snapshot sets three keys to "old", and its log holds a
-   * committed batch whose two chunks are not applied yet.
+   * committed batch whose two chunks are not applied yet. It has no digest.
    */
   @Test
-  void storedDirectoryOpensAndItsStagedBatchIsApplied(@TempDir Path directory) throws Exception {
+  void storedDirectoryOpensWithItsStagedBatchAndGetsADigest(@TempDir Path directory)
+      throws Exception {
     Path fixture = Path.of(Resources.getResource("zookeeper-directory").toURI());
     try (Ensemble ensemble = new Ensemble(directory)) {
       for (int index = 0; index < 3; index++) {
@@ -42,6 +43,14 @@ class StoredDirectoryTest {
                   "kept", copyFromUtf8("old"),
                   "replaced", copyFromUtf8("new"),
                   "created", copyFromUtf8("new")));
+
+      ensemble.restartOnly(0, 1, 2);
+      Map<String, byte[]> nodes = ensemble.getDatabase(0).getMetadataTree().readNodes();
+      assertThat(MetadataDigest.verifyNodes(nodes).encode())
+          .isEqualTo(nodes.remove(MetadataTree.DIGEST));
+      assertThatThrownBy(() -> MetadataDigest.verifyNodes(nodes))
+          .hasMessageContaining("digest is missing");
+      assertThat(ensemble.acquireTerm().entries()).isEqualTo(activation.entries());
     }
   }
 

@@ -3,17 +3,10 @@ package io.rowshard.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.ModelServer;
-import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
-import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.runtime.Address;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,35 +26,15 @@ class UntrustedDiskTest {
   private static final int LARGE_BYTES = 100_000;
   private static final int LARGE_BATCH_COUNT = 300;
 
-  /** Longer than the wait for unanimous servers and an election together. */
-  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(4);
-
   @TempDir Path directory;
   private Ensemble ensemble;
-  private final List<ModelServer> servers = new ArrayList<>();
 
   @BeforeEach
   void commitWithoutMemberC() throws Exception {
     ensemble = new Ensemble(directory);
-    ensemble.start(A, B, C);
-    ensemble.waitUntilJoined(A, B, C);
-    List<Write> serverRecords = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      Address address = ensemble.getServerAddress(index);
-      servers.add(
-          ensemble.runtime.call(
-              () ->
-                  new ModelServer(
-                      ensemble.runtime.getEventLoop(),
-                      ensemble.runtime.createNetwork(),
-                      address,
-                      List.of())));
-      serverRecords.add(
-          new Write(
-              MetadataKeys.SERVER + index,
-              ServerInfo.newBuilder().setPeerAddress(address.toString()).build().toByteString()));
-    }
-    publishVersion(servers, ensemble.commit(ensemble.acquireTerm(), serverRecords));
+    Activation activation = ensemble.createCluster();
+    // The third server has been evicted.
+    ensemble.commit(activation, List.of(ensemble.createServerRecord(2, false)));
     // Joining a new epoch makes every member store the server list.
     ensemble.stop(A, B, C);
     ensemble.start(A, B, C);
@@ -70,16 +43,9 @@ class UntrustedDiskTest {
     Ensemble.copyDirectory(ensemble.getDirectory(B), directory.resolve("backup"));
     ensemble.start(B);
     ensemble.waitUntilJoined(B, A);
-    publishVersion(
-        servers.subList(0, 1),
-        ensemble.commit(ensemble.acquireTerm(), List.of(new Write("key", VALUE))));
+    ensemble.publishVersion(
+        ensemble.commit(ensemble.acquireTerm(), List.of(new Write("key", VALUE))), 0);
     ensemble.stop(A, B);
-  }
-
-  private void publishVersion(List<ModelServer> recipients, long version) throws IOException {
-    for (ModelServer server : recipients) {
-      ensemble.runtime.call(() -> server.highestVersion = version);
-    }
   }
 
   @AfterEach
@@ -99,16 +65,24 @@ class UntrustedDiskTest {
   }
 
   @Test
+  void oldDiskFormsNoQuorumWhileTheOnlyServerThatActedIsUnreachable() throws Exception {
+    ensemble.stopServer(0);
+    Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(B));
+    assertNoQuorumUntilMemberAReturns();
+  }
+
+  @Test
   void oldDiskCatchesUpAfterTheLogOfTheBatchWasPurged() throws Exception {
     ensemble.start(A, B);
     ensemble.waitUntilJoined(A, B);
     Activation activation = ensemble.acquireTerm();
     List<Write> batch = List.of(new Write("large", ByteString.copyFrom(new byte[LARGE_BYTES])));
     for (int index = 0; index < LARGE_BATCH_COUNT; index++) {
-      publishVersion(servers.subList(0, 1), ensemble.commit(activation, batch));
+      ensemble.publishVersion(ensemble.commit(activation, batch), 0);
     }
+    DurableSnapLog files = ensemble.getDatabase(A).getFiles();
     ensemble.stop(A, B);
-    EmbeddedZooKeeper.purgeFiles(ensemble.getDirectory(A).toFile());
+    files.purgeFiles();
     try (Stream<Path> paths = Files.walk(ensemble.getDirectory(A))) {
       assertThat(paths.mapToLong(path -> path.toFile().length()).sum())
           .isLessThan(LARGE_BATCH_COUNT * LARGE_BYTES / 2);
@@ -120,9 +94,7 @@ class UntrustedDiskTest {
 
   private void assertNoQuorumUntilMemberAReturns() throws Exception {
     ensemble.start(B, C);
-    long endNanos = System.nanoTime() + OBSERVATION_PERIOD.toNanos();
-    Ensemble.waitUntil(() -> ensemble.hasQuorum() || System.nanoTime() > endNanos);
-    assertThat(ensemble.hasQuorum()).isFalse();
+    ensemble.assertNoQuorumForms();
 
     ensemble.start(A);
     ensemble.waitUntilJoined(A, B, C);
@@ -132,14 +104,14 @@ class UntrustedDiskTest {
 
   @Test
   void intactDiskFormsAQuorumWithALaggingMemberAndMostServers() throws Exception {
-    ensemble.runtime.getEventLoop().execute(servers.get(2)::close);
+    ensemble.stopServer(2);
     ensemble.start(B, C);
     assertBatchSurvived();
   }
 
   @Test
   void allMembersFormAQuorumWithoutServersDespiteAnEmptyDisk() throws Exception {
-    servers.forEach(server -> ensemble.runtime.getEventLoop().execute(server::close));
+    List.of(0, 1, 2).forEach(ensemble::stopServer);
     Ensemble.deleteDirectory(ensemble.getDirectory(B));
     ensemble.start(B, C, A);
     assertBatchSurvived();

@@ -117,7 +117,8 @@ class ZooKeeperStoreTest {
       ByteString value = ByteString.copyFromUtf8("value-" + transactionCount).concat(padding);
       try (FailingClient client = new FailingClient(leader)) {
         ZooKeeperSession session =
-            new ZooKeeperSession(client, leader.getPeer().getDatabase(), 5 * padding.size());
+            new ZooKeeperSession(
+                client, leader.getPeer().getDatabase().getMetadataTree(), 5 * padding.size());
         session.claimTerm();
         client.remainingCount = transactionCount;
         assertThatThrownBy(() -> session.commit(createWrites(15, value)))

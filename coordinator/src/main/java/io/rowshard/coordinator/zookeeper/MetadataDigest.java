@@ -1,0 +1,95 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static io.rowshard.coordinator.zookeeper.MetadataTree.DIGEST;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.EPOCHS;
+import static io.rowshard.coordinator.zookeeper.MetadataTree.VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sum of the hashes of the nodes that hold state. Each transaction commits the sum that results
+ * from it.
+ *
+ * <p>An update subtracts the hash that the node had when it was verified or written, and does not
+ * read the node again. Damage to the writer's database thus never enters the committed digest,
+ * where it would invalidate the correct replicas too.
+ *
+ * <pre>
+ * digest:  formatVersion:u8  nodeCount:i32  sum:i64
+ * </pre>
+ */
+final class MetadataDigest {
+  static final byte FORMAT_VERSION = 1;
+  private static final int ENCODED_BYTES = 1 + Integer.BYTES + Long.BYTES;
+
+  private final Object2LongMap<String> hashes;
+  private long sum;
+
+  private MetadataDigest(int expectedNodeCount) {
+    hashes = new Object2LongOpenHashMap<>(expectedNodeCount);
+  }
+
+  /**
+   * Returns the digest of {@code nodes}, the result of {@link MetadataTree#readNodes}.
+   *
+   * @throws DamagedMetadataException unless it equals the stored digest, or none was ever stored
+   * @throws UnsupportedOperationException if a later release stored the digest
+   */
+  static MetadataDigest verifyNodes(Map<String, byte[]> nodes) {
+    MetadataDigest digest = new MetadataDigest(nodes.size());
+    nodes.forEach(digest::updateNode);
+    digest.updateNode(DIGEST, null);
+    byte[] stored = nodes.get(DIGEST);
+    if (stored == null) {
+      // Each later term and batch leaves one of these marks, even if the first digest was missed.
+      byte[] version = nodes.get(VERSION);
+      if (nodes.containsKey(EPOCHS) || (version != null && version.length > 0)) {
+        throw new DamagedMetadataException("the committed digest is missing");
+      }
+    } else if (stored.length > 0 && stored[0] != FORMAT_VERSION) {
+      throw new UnsupportedOperationException(
+          "the metadata digest has format version %d, expected %d"
+              .formatted(stored[0], FORMAT_VERSION));
+    } else if (!Arrays.equals(stored, digest.encode())) {
+      HexFormat hex = HexFormat.of();
+      throw new DamagedMetadataException(
+          "the records have digest=%s, but digest=%s was committed with them"
+              .formatted(hex.formatHex(digest.encode()), hex.formatHex(stored)));
+    }
+    return digest;
+  }
+
+  /** Sets a node, or deletes it if {@code data} is null. Returns whether it existed before. */
+  boolean updateNode(String name, byte @Nullable [] data) {
+    boolean existed = hashes.containsKey(name);
+    if (data == null) {
+      sum -= hashes.removeLong(name);
+    } else {
+      long hash = hashBytes(Bytes.concat(name.getBytes(UTF_8), Longs.toByteArray(hashBytes(data))));
+      sum += hash - hashes.put(name, hash);
+    }
+    return existed;
+  }
+
+  private static long hashBytes(byte[] bytes) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .put(FORMAT_VERSION)
+        .putInt(hashes.size())
+        .putLong(sum)
+        .array();
+  }
+}

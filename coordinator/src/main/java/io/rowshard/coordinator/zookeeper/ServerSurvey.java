@@ -1,0 +1,90 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.MemberSummary;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Asks servers for the highest metadata version they acted on, during one election. One answer from
+ * each is enough: any later commit reaches a quorum without this member. Thread-safe.
+ */
+final class ServerSurvey implements AutoCloseable {
+  private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final String clusterId;
+  private final Supplier<List<MemberSummary>> summariesSupplier;
+  private final Map<String, Long> versions = new ConcurrentHashMap<>();
+  private final Set<String> pendingServers = new HashSet<>(); // Confined to the event loop.
+  private volatile boolean closed;
+
+  /** Queries the servers that are named by the summaries with {@code clusterId}. */
+  ServerSurvey(
+      EventLoop loop,
+      Network network,
+      String clusterId,
+      Supplier<List<MemberSummary>> summariesSupplier) {
+    this.loop = loop;
+    this.network = network;
+    this.clusterId = clusterId;
+    this.summariesSupplier = summariesSupplier;
+  }
+
+  ServerVersions getEvidence() {
+    return new ServerVersions(Map.copyOf(versions));
+  }
+
+  void start() {
+    loop.execute(this::startRound);
+  }
+
+  private void startRound() {
+    if (closed) {
+      return;
+    }
+    ServerVersions evidence = getEvidence();
+    summariesSupplier.get().stream()
+        .filter(summary -> summary.getClusterId().equals(clusterId))
+        .flatMap(ElectionRules::listServers)
+        .filter(server -> !evidence.hasVersion(server))
+        .forEach(this::pingServer);
+    loop.schedule(ROUND_INTERVAL_NANOS, this::startRound);
+  }
+
+  private void pingServer(String server) {
+    if (!pendingServers.add(server)) {
+      return;
+    }
+    RpcChannel channel = new RpcChannel(loop, network, Address.parse(server));
+    loop.observe(
+        channel.call(Methods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS),
+        response -> finishPing(server, channel, response.getHighestMetadataVersion()),
+        failure -> finishPing(server, channel, 0));
+  }
+
+  private void finishPing(String server, RpcChannel channel, long version) {
+    channel.disconnect();
+    pendingServers.remove(server);
+    versions.put(server, version);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

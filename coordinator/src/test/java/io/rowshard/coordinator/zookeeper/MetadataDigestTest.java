@@ -1,0 +1,75 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetadataDigestTest {
+  private static final String DIGEST_HEX = "01" + "00000005" + "f6830701ff4659c0";
+  private static final String EPOCHS_HEX = "0000000000000007" + "0000000000000010";
+
+  /** A stored example, which must stay valid. */
+  private final Map<String, byte[]> nodes =
+      new HashMap<>(
+          Map.of(
+              "a", new byte[] {1},
+              "b", new byte[] {2},
+              "/rowshard/staged/0", new byte[] {3},
+              "/rowshard/version", new byte[] {1},
+              "/rowshard/epochs", HexFormat.of().parseHex(EPOCHS_HEX),
+              "/rowshard/digest", HexFormat.of().parseHex(DIGEST_HEX)));
+
+  @Test
+  void storedExampleIsValid() {
+    assertThat(MetadataDigest.verifyNodes(nodes).encode())
+        .asHexString()
+        .isEqualToIgnoringCase(DIGEST_HEX);
+    assertThat(EpochHistory.decode(nodes.get(MetadataTree.EPOCHS)).epochs())
+        .containsExactly(7L, 16L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "/rowshard/staged/0", "/rowshard/epochs", "/rowshard/digest"})
+  void missingNodeIsDetected(String name) {
+    nodes.remove(name);
+    assertDamaged();
+  }
+
+  @Test
+  void exchangedValuesAreDetected() {
+    nodes.put("a", nodes.put("b", nodes.get("a")));
+    assertDamaged();
+  }
+
+  @Test
+  void additionalEmptyNodeIsDetected() {
+    nodes.put(MetadataTree.STAGED_MARKER, new byte[0]);
+    assertDamaged();
+  }
+
+  @Test
+  void batchAfterAMissedFirstDigestDoesNotLookLikeAnUpgrade() {
+    nodes.remove(MetadataTree.DIGEST);
+    nodes.remove(MetadataTree.EPOCHS);
+    assertDamaged();
+  }
+
+  @Test
+  void digestOfALaterVersionIsRefused() {
+    nodes.get(MetadataTree.DIGEST)[0] = 2;
+    assertThatThrownBy(() -> MetadataDigest.verifyNodes(nodes))
+        .isInstanceOf(UnsupportedOperationException.class)
+        .hasMessageContaining("format version 2");
+  }
+
+  private void assertDamaged() {
+    assertThatThrownBy(() -> MetadataDigest.verifyNodes(nodes))
+        .isInstanceOf(DamagedMetadataException.class);
+  }
+}
