@@ -6,7 +6,11 @@ import java.util.Set;
 
 /**
  * Administers tables, ranges and servers. Thread-safe. Each call retries until {@code
- * deliveryTimeout} and then throws {@link RowshardException}.
+ * deliveryTimeout} and then throws {@link RowshardException}. A call that has timed out may still
+ * take effect.
+ *
+ * <p>A change of a table returns only when it holds for every request that starts afterwards, from
+ * any client.
  */
 public interface Admin {
   /** Creates a table with {@link TableOptions#DEFAULT}. */
@@ -22,6 +26,12 @@ public interface Admin {
 
   /** Replaces a table's options. */
   void alterTable(String table, TableOptions options);
+
+  /**
+   * Replaces a table's options if they are still {@code expectedOptions}. Fails with {@link
+   * ErrorCode#INVALID_ARGUMENT} if they are neither those nor {@code options}.
+   */
+  void alterTable(String table, TableOptions expectedOptions, TableOptions options);
 
   /** Deletes a table and its data. */
   void dropTable(String table);

@@ -24,6 +24,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void alterTable(String table, TableOptions expectedOptions, TableOptions options) {
+    Blocking.await(admin.alterTable(table, expectedOptions, options));
+  }
+
+  @Override
   public void dropTable(String table) {
     Blocking.await(admin.dropTable(table));
   }

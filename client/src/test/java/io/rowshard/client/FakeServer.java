@@ -99,7 +99,7 @@ final class FakeServer {
             if (longPolls.remove(this)) {
               responder.respond(
                   GetMapResponse.newBuilder()
-                      .setWallClockMillis(loop.getWallClockMillis())
+                      .setClusterTimeMillis(loop.getWallClockMillis())
                       .setMap(
                           cluster.map.getUpdate(
                               request.getVersion(),

@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryTest {
   private final ClientSimulation test = new ClientSimulation(3);
@@ -172,21 +171,6 @@ class RetryTest {
     test.await(client.write(createIncrement("a")));
 
     assertThat(test.await(client.resolve(failure))).isEqualTo(WriteStatus.UNKNOWN);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {-365, 365})
-  void oneWrongServerClockAffectsOnlyThatServer(int offsetDays) {
-    test.getProcess(0).getMachine().jumpWallClock(Duration.ofDays(offsetDays));
-    ClientCore fresh = test.connect(test.configure().bootstrapServers("server-0:7400"));
-
-    for (int i = 0; i < 5; i++) {
-      assertThat(test.awaitFailure(fresh.write(createIncrement("a"))).getCode())
-          .isEqualTo(ErrorCode.REFUSED);
-      test.await(fresh.write(createIncrement("b")));
-    }
-    test.getProcess(0).getMachine().jumpWallClock(Duration.ofDays(-offsetDays));
-    assertThat(test.await(fresh.write(createIncrement("a"))).getLong("n")).isEqualTo(1);
   }
 
   @Test

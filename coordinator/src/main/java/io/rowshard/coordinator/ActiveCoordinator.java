@@ -1,5 +1,7 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.coordinator.clock.ClockMonitor;
+import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.EvictionPolicy;
 import io.rowshard.coordinator.health.FailureDetector;
 import io.rowshard.coordinator.health.SlowServerDetector;
@@ -13,7 +15,7 @@ import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
-import io.rowshard.coordinator.service.ReferenceClock;
+import io.rowshard.coordinator.service.TableChangeEnforcer;
 import io.rowshard.coordinator.service.WatchService;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -29,9 +31,11 @@ import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The state and the components of one term. All of it is discarded when the term ends. */
 final class ActiveCoordinator implements GroupCommitter.Listener {
@@ -45,7 +49,9 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final TermLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
-  private final ReferenceClock clock;
+  private final ClockMonitor clocks;
+  private final ExpiryTime expiryTime;
+  private final TableChangeEnforcer tableChanges;
   private final Assigner assigner;
   private final EvictionPolicy evictionPolicy;
   private final FailureDetector failureDetector;
@@ -74,24 +80,24 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
     assigner = new Assigner(loop, config, metadata, metrics);
-    clock = new ReferenceClock(loop, metadata);
+    Function<Address, RpcChannel> channelFactory =
+        address -> new RpcChannel(processLoop, network, address);
+    clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);
+    expiryTime = new ExpiryTime(processLoop, metadata, committer);
+    tableChanges = new TableChangeEnforcer(loop, metadata, committer, channelFactory);
     evictionPolicy = new EvictionPolicy(loop, config, metadata, committer, assigner, metrics);
-    failureDetector =
-        new FailureDetector(
-            loop,
-            config,
-            metadata,
-            evictionPolicy,
-            address -> new RpcChannel(processLoop, network, address));
+    failureDetector = new FailureDetector(loop, config, metadata, evictionPolicy, channelFactory);
     slowServerDetector = new SlowServerDetector(loop, config, metadata, evictionPolicy);
     openFailurePolicy = new OpenFailurePolicy(loop, config, metadata, assigner, metrics);
     drainer = new Drainer(metadata, assigner);
     balancer = new Balancer(loop, config, metadata, assigner);
     membership =
-        new MembershipService(metadata, committer, assigner, failureDetector, openFailurePolicy);
+        new MembershipService(
+            metadata, committer, assigner, failureDetector, openFailurePolicy, clocks, expiryTime);
     commits = new CommitService(metadata, committer, assigner, metrics);
-    watches = new WatchService(loop, clock, config, metadata, committer);
-    admin = new AdminService(loop, clock, config, metadata, committer, assigner, activation.term());
+    watches = new WatchService(loop, config, metadata, committer);
+    admin =
+        new AdminService(loop, clocks, config, metadata, committer, assigner, activation.term());
   }
 
   void start(MetadataStore.Term term) {
@@ -101,16 +107,19 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void runTick() {
     failureDetector.checkSilence();
-    clock.update();
+    clocks.pollClocks();
+    expiryTime.advanceTo(clocks.getTime());
     evictionPolicy.evaluateServers();
     slowServerDetector.sampleLatencies();
     assigner.cancelStaleMoves();
     openFailurePolicy.removeResolvedFailures();
     drainer.drainServers();
     balancer.balanceIfDue();
+    tableChanges.enforceChanges();
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(config, metadata, assigner.getMoveCount());
+    metrics.updateClockGauges(clocks.getStatus());
     committer.scheduleBatch();
     loop.schedule(tickNanos, this::runTick);
   }
@@ -199,6 +208,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     committer.close();
     watches.close();
     admin.close();
+    clocks.close();
     metrics.clearGauges();
   }
 }

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MetricsSnapshot;
 import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -84,6 +85,14 @@ public final class Coordinator {
     registerActiveMethod(Methods.HEARTBEAT, ActiveCoordinator::handleHeartbeat);
     registerActiveMethod(Methods.FIND_GARBAGE, ActiveCoordinator::handleFindGarbage);
     registerActiveMethod(Methods.ADMIN, ActiveCoordinator::handleAdmin);
+    rpcServer.register(
+        Methods.READ_CLOCK,
+        (request, responder) ->
+            responder.respond(
+                ReadClockResponse.newBuilder()
+                    .setMachine(config.machine())
+                    .setWallClockMillis(loop.getWallClockMillis())
+                    .build()));
     long incarnation = loop.getRandom().nextLong();
     rpcServer.register(
         Methods.GET_METRICS,

@@ -14,6 +14,7 @@ import java.util.List;
  * @param index this coordinator's position in {@code coordinators}
  * @param coordinators the addresses that servers call, in the same order on every coordinator
  * @param listenHost the interface to bind
+ * @param machine nodes with the same machine share one vote on the time
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
@@ -34,6 +35,7 @@ public record CoordinatorConfig(
     int index,
     List<Address> coordinators,
     String listenHost,
+    String machine,
     boolean evictionEnabled,
     boolean balancingEnabled,
     long silenceTimeoutNanos,
@@ -60,6 +62,7 @@ public record CoordinatorConfig(
         .index(index)
         .coordinators(coordinators)
         .listenHost(coordinators.get(index).host())
+        .machine(coordinators.get(index).host())
         .evictionEnabled(true)
         .balancingEnabled(true)
         .silenceTimeoutNanos(MILLISECONDS.toNanos(1500))
@@ -85,6 +88,8 @@ public record CoordinatorConfig(
     Builder coordinators(List<Address> value);
 
     Builder listenHost(String value);
+
+    Builder machine(String value);
 
     Builder evictionEnabled(boolean value);
 

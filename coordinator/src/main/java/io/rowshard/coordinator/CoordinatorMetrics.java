@@ -10,6 +10,7 @@ import io.rowshard.coordinator.health.SlowServerDetector;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
+import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.function.ToDoubleFunction;
 
@@ -40,6 +41,7 @@ public final class CoordinatorMetrics {
   }
 
   private volatile Snapshot snapshot = Snapshot.STANDBY;
+  private volatile ClockStatus clocks = ClockStatus.getDefaultInstance();
 
   CoordinatorMetrics(MeterRegistry registry) {
     terms = createCounter(registry, "terms", "Times this coordinator became active");
@@ -74,6 +76,16 @@ public final class CoordinatorMetrics {
         Snapshot::unavailableRangeCount);
     createGauge(registry, "ranges.moving", "Ranges asked to move", Snapshot::moveCount);
     createGauge(registry, "map.version", "The cluster map's version", Snapshot::mapVersion);
+    createGauge(
+        registry,
+        "clocks.skewed",
+        "Nodes whose wall clock differs from the cluster time",
+        unused -> clocks.getSkewsCount());
+    createGauge(
+        registry,
+        "clocks.majority.missing",
+        "1 while no majority of the machines agrees on the time",
+        unused -> clocks.getMajorityMissing() ? 1 : 0);
   }
 
   private static Counter createCounter(MeterRegistry registry, String name, String description) {
@@ -118,7 +130,12 @@ public final class CoordinatorMetrics {
             metadata.getMap().getVersion());
   }
 
+  void updateClockGauges(ClockStatus status) {
+    clocks = status;
+  }
+
   void clearGauges() {
+    clocks = ClockStatus.getDefaultInstance();
     snapshot = Snapshot.STANDBY;
   }
 }

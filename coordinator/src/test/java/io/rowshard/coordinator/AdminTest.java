@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.InMemoryMetadata.Mode;
+import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -17,6 +18,7 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.simulator.SimulatedProcess;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +93,7 @@ class AdminTest {
     otherToken.getCreateTableBuilder().setToken(2);
     AdminRequest.Builder negativeTimeToLive = AdminRequests.createTable("other", 1).toBuilder();
     negativeTimeToLive.getCreateTableBuilder().getOptionsBuilder().setTimeToLiveMillis(-5);
-    Map<String, ByteString> entries = Map.copyOf(cluster.store.entries);
+    Map<String, ByteString> entries = readEntriesWithoutExpiryTime();
 
     assertRefused(otherToken.build(), Code.ALREADY_EXISTS, "'events'");
     assertRefused(negativeTimeToLive.build(), Code.INVALID_ARGUMENT, "time_to_live_millis=-5");
@@ -109,7 +111,15 @@ class AdminTest {
     assertRefused(AdminRequests.splitRange(99, key), Code.NOT_FOUND, "range_id=99");
     assertRefused(AdminRequests.moveRange(1, "absent:1"), Code.NOT_FOUND, "'absent:1'");
     assertRefused(AdminRequest.getDefaultInstance(), Code.INVALID_ARGUMENT, "no known command");
-    assertThat(cluster.store.entries).isEqualTo(entries);
+    assertThat(readEntriesWithoutExpiryTime()).isEqualTo(entries);
+  }
+
+  private Map<String, ByteString> readEntriesWithoutExpiryTime() {
+    Map<String, ByteString> entries = new HashMap<>(cluster.store.entries);
+    entries.put(
+        MetadataKeys.CLUSTER,
+        cluster.readCluster().toBuilder().clearExpiryTimeMillis().build().toByteString());
+    return entries;
   }
 
   @Test
@@ -124,9 +134,11 @@ class AdminTest {
               .build());
     }
     long nowMillis = cluster.getActiveCoordinator().getWallClockMillis();
+    long expiryTimeMillis = cluster.readCluster().getExpiryTimeMillis();
     TableInfo table = cluster.getStatus().getTables(0);
     assertThat(table.getOptions().getTimeToLiveMillis()).isZero();
-    assertThat(nowMillis - table.getExpiredBeforeMillis()).isBetween(60_000L, 60_100L);
+    assertThat(table.getExpiredBeforeMillis()).isEqualTo(expiryTimeMillis - 60_000);
+    assertThat(nowMillis - expiryTimeMillis).isBetween(0L, 600L);
   }
 
   @Test

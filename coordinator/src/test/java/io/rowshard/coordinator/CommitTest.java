@@ -114,14 +114,15 @@ class CommitTest {
 
   @Test
   void routineCommitsShareTransactions() {
-    cluster.runForSeconds(1);
-    long version = cluster.store.version;
+    // Without a table, the expiry time takes no transaction.
+    ControlPlane empty = new ControlPlane(5, 0);
+    long version = empty.store.version;
     for (int index = 0; index < 5; index++) {
-      cluster.servers.get(index).replaceSegment();
-      cluster.runForSeconds(0.003);
+      empty.servers.get(index).replaceSegment();
+      empty.runForSeconds(0.003);
     }
-    cluster.runForSeconds(1);
-    assertThat(cluster.store.version - version).isEqualTo(2);
+    empty.runForSeconds(1);
+    assertThat(empty.store.version - version).isEqualTo(2);
   }
 
   @Test

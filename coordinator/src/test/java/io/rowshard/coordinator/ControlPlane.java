@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -149,6 +150,10 @@ final class ControlPlane {
     return MetadataCodec.selectValues(store.entries, prefix).stream()
         .map(value -> MetadataCodec.decode(parser, value))
         .toList();
+  }
+
+  ClusterRecord readCluster() {
+    return MetadataCodec.decode(ClusterRecord.parser(), store.entries.get(MetadataKeys.CLUSTER));
   }
 
   List<RangeRecord> readRanges() {

@@ -21,6 +21,7 @@ import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.RunInfo;
@@ -110,6 +111,14 @@ public final class ModelServer {
                     .setHighestMetadataVersion(highestVersion)
                     .build()));
     rpcServer.register(Methods.PROBE, this::handleProbe);
+    rpcServer.register(
+        Methods.READ_CLOCK,
+        (request, responder) ->
+            responder.respond(
+                ReadClockResponse.newBuilder()
+                    .setMachine(info.getMachine())
+                    .setWallClockMillis(loop.getWallClockMillis())
+                    .build()));
     try {
       listener = rpcServer.listen(address, 1 << 20);
     } catch (IOException e) {

@@ -6,6 +6,8 @@ import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FenceRequest;
+import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.FileIdList;
@@ -22,6 +24,7 @@ import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -172,6 +175,24 @@ public final class Methods {
           Role.NODE,
           Codec.of(FetchMapRequest.parser()),
           Codec.of(FetchMapResponse.parser()));
+
+  /** Served by the segment store. After any response, the replica acknowledges nothing more. */
+  public static final Method<FenceRequest, FenceResponse> FENCE =
+      new Method<>(
+          67,
+          "Fence",
+          Role.NODE,
+          Codec.of(FenceRequest.parser()),
+          Codec.of(FenceResponse.parser()));
+
+  /** Coordinators answer this too, also as standbys. */
+  public static final Method<Empty, ReadClockResponse> READ_CLOCK =
+      new Method<>(
+          40,
+          "ReadClock",
+          Role.NODE,
+          Codec.of(Empty.parser()),
+          Codec.of(ReadClockResponse.parser()));
 
   private Methods() {}
 }

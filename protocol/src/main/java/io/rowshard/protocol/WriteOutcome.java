@@ -7,7 +7,7 @@ import java.io.IOException;
  * The server's answer to one attempt of one mutation.
  *
  * <pre>
- * response: mapVersion:u64  wallClockMillis:u64  retryAfterMillis:u32  entry*
+ * response: mapVersion:u64  clusterTimeMillis:u64  retryAfterMillis:u32  entry*
  * entry:    sequence:u64  outcome:u8  payloadLength:u32  payload
  * </pre>
  *
@@ -84,10 +84,10 @@ public enum WriteOutcome {
 
   /** Fills in the header of a response, whose first {@link #RESPONSE_HEADER_BYTES} are reserved. */
   public static void setResponseHeader(
-      ByteBuf response, long mapVersion, long wallClockMillis, int retryAfterMillis) {
+      ByteBuf response, long mapVersion, long clusterTimeMillis, int retryAfterMillis) {
     response
         .setLong(0, mapVersion)
-        .setLong(Long.BYTES, wallClockMillis)
+        .setLong(Long.BYTES, clusterTimeMillis)
         .setInt(2 * Long.BYTES, retryAfterMillis);
   }
 

@@ -17,6 +17,7 @@ import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -133,6 +134,15 @@ final class AdminService {
         PingResponse.newBuilder()
             .setIncarnation(incarnation)
             .setHighestMetadataVersion(context.identity().getMetadataVersion())
+            .build());
+  }
+
+  void handleReadClock(Empty unused, Responder<ReadClockResponse> responder) {
+    responder.respond(
+        ReadClockResponse.newBuilder()
+            .setMachine(context.config().machine())
+            .setWallClockMillis(context.loop().getWallClockMillis())
+            .setClusterTimeMillis(context.clock().getTimeMillis())
             .build());
   }
 

@@ -7,12 +7,14 @@ import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.ResponseBacklog;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
+import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.storage.StorageEngine;
 
 /** The parts of a server that live as long as its process. */
 public record ServerContext(
     ServerConfig config,
     EventLoop loop,
+    ServerClock clock,
     ByteBufAllocator allocator,
     ClusterMap map,
     SegmentService segments,

@@ -16,6 +16,7 @@ import io.rowshard.segment.Segments;
 import io.rowshard.server.admission.ResponseBacklog;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
+import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
@@ -48,17 +49,19 @@ public final class StorageServer {
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
     ClusterMap map = new ClusterMap();
+    ServerClock clock = new ServerClock(loop);
     RpcServer clientRpc = new RpcServer(network, MAX_PENDING_CLIENT_BYTES);
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
     ServerContext context =
         new ServerContext(
             config,
             loop,
+            clock,
             network.getAllocator(),
             map,
             Segments.start(
                 config.segment(), loop, network, disk, peerRpc, map, incarnation, registry),
-            StorageEngines.create(config.storage(), loop, network.getAllocator(), registry),
+            StorageEngines.create(config.storage(), loop, clock, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             new IdentityFile(loop, disk),
             new ResponseBacklog(loop, 2 * config.getMaxQueueBytes()),
@@ -90,6 +93,7 @@ public final class StorageServer {
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
+    peerRpc.register(Methods.READ_CLOCK, admin::handleReadClock);
     context
         .metrics()
         .registerGauge(
@@ -115,9 +119,9 @@ public final class StorageServer {
     return server;
   }
 
-  /** Returns whether the server has a log and a map. Thread-safe. */
+  /** Returns whether the server has a log, a map and the cluster time. Thread-safe. */
   public boolean isReady() {
-    return membership.getHost() != null;
+    return membership.getHost() != null && context.clock().isSet();
   }
 
   private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {

@@ -13,7 +13,7 @@ import io.rowshard.storage.memtable.Memtable;
 record EngineContext(
     StorageConfig config,
     EventLoop loop,
-    ExpiryClock expiryClock,
+    StorageClock clock,
     ByteBufAllocator allocator,
     StorageMetrics metrics,
     ChunkPool chunks,

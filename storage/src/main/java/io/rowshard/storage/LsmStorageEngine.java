@@ -29,12 +29,16 @@ final class LsmStorageEngine implements StorageEngine {
   private final CompactionScheduler scheduler;
 
   LsmStorageEngine(
-      StorageConfig config, EventLoop loop, ByteBufAllocator allocator, MeterRegistry registry) {
+      StorageConfig config,
+      EventLoop loop,
+      StorageClock clock,
+      ByteBufAllocator allocator,
+      MeterRegistry registry) {
     context =
         new EngineContext(
             config,
             loop,
-            new ExpiryClock(loop),
+            clock,
             allocator,
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
@@ -69,11 +73,6 @@ final class LsmStorageEngine implements StorageEngine {
           RangeState state = new RangeState(context, runContext, range, table, runs);
           return new LsmRangeStore(state, evaluator, scheduler, bytes, onRunsChanged);
         });
-  }
-
-  @Override
-  public void setReferenceClock(long referenceMillis) {
-    context.expiryClock().setReference(referenceMillis);
   }
 
   @Override

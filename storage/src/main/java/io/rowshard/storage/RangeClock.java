@@ -7,21 +7,20 @@ import io.rowshard.storage.run.RunSummary;
 import java.util.function.Supplier;
 
 /**
- * The time that one range writes and expires cells by. Neither it nor the row cutoff ever goes
- * back, and runs carry both to the next owner. So a newer cell never expires before an older one,
- * and dropping an expired cell or tombstone cannot reveal what it hid.
+ * Applies the {@link StorageClock} and the table's options to one range. Neither its timestamps nor
+ * its row cutoff ever decrease, and runs carry both to the next owner. So a newer cell never
+ * expires before an older one, and dropping an expired cell or tombstone cannot reveal what it hid.
  */
 final class RangeClock {
-  /** For a table whose options name no retention. */
-  private final ExpiryClock expiryClock;
+  private final StorageClock clock;
 
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
 
-  RangeClock(ExpiryClock expiryClock, Supplier<TableInfo> table) {
+  RangeClock(StorageClock clock, Supplier<TableInfo> table) {
 
-    this.expiryClock = expiryClock;
+    this.clock = clock;
     this.table = table;
   }
 
@@ -36,7 +35,8 @@ final class RangeClock {
 
   /** Returns the timestamp for a write, which is never already expired. */
   long readMillis() {
-    advanceTo(Math.max(expiryClock.readWriteMillis(), table.get().getExpiredBeforeMillis()));
+    advanceTo(Math.max(clock.getTimeMillis(), clock.getExpiryTimeMillis()));
+    advanceTo(table.get().getExpiredBeforeMillis());
     return nowMillis;
   }
 
@@ -46,7 +46,7 @@ final class RangeClock {
   }
 
   Cutoffs readCutoffs() {
-    long expiryMillis = Math.min(readMillis(), expiryClock.readMillis());
+    long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();
     long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
     rowCutoffMillis = Math.max(rowCutoffMillis, info.getExpiredBeforeMillis());
@@ -54,10 +54,12 @@ final class RangeClock {
       rowCutoffMillis = Math.max(rowCutoffMillis, expiryMillis - timeToLiveMillis);
     }
     long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
-    return new Cutoffs(
-        nowMillis,
-        rowCutoffMillis,
+    long keyCutoffMillis =
         expiryMillis
-            - (retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS));
+            - (retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS);
+    return new Cutoffs(
+        readMillis(),
+        rowCutoffMillis,
+        Math.max(keyCutoffMillis, info.getKeysExpiredBeforeMillis()));
   }
 }

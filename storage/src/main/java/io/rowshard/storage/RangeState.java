@@ -52,7 +52,7 @@ final class RangeState {
     startKey = range.getStartKey().toByteArray();
     endKey = range.getEndKey().toByteArray();
     active = new Memtable(engine.chunks());
-    clock = new RangeClock(engine.expiryClock(), table);
+    clock = new RangeClock(engine.clock(), table);
     runs.forEach(run -> clock.advanceTo(run.getSummary()));
   }
 

@@ -21,9 +21,6 @@ public interface StorageEngine {
   CompletableFuture<RangeStore> open(
       RangeRecord range, Supplier<TableInfo> table, RunFiles files, Runnable onRunsChanged);
 
-  /** Reports the cluster's time. From now on, expiry never runs ahead of it. */
-  void setReferenceClock(long referenceMillis);
-
   /** Returns the memory of all memtables, including those being flushed. */
   long getMemtableBytes();
 

@@ -10,7 +10,11 @@ public final class StorageEngines {
 
   /** Creates an engine that is confined to {@code loop}. It needs no closing beyond its stores'. */
   public static StorageEngine create(
-      StorageConfig config, EventLoop loop, ByteBufAllocator allocator, MeterRegistry registry) {
-    return new LsmStorageEngine(config, loop, allocator, registry);
+      StorageConfig config,
+      EventLoop loop,
+      StorageClock clock,
+      ByteBufAllocator allocator,
+      MeterRegistry registry) {
+    return new LsmStorageEngine(config, loop, clock, allocator, registry);
   }
 }

@@ -93,22 +93,6 @@ class CompactionTest {
   }
 
   @Test
-  void expiresNothingWhileClockIsBrieflyAhead() {
-    fixture.setExpiry(Duration.ofMinutes(10), ONE_DAY);
-    TestMutation mutation = increment("row", "n", 1).withIdempotencyKey("key");
-    fixture.apply(mutation);
-    fixture.flush();
-    fixture.process.getMachine().jumpWallClock(Duration.ofDays(365));
-    fixture.simulation.runFor(Duration.ofMinutes(4));
-    fixture.apply(mutation);
-    assertThat(fixture.redoRecords).hasSize(1);
-    assertThat(fixture.scanAll()).containsOnlyKeys("row");
-
-    fixture.simulation.runFor(Duration.ofMinutes(2));
-    assertThat(fixture.scanAll()).as("rows once the clock has stayed ahead").isEmpty();
-  }
-
-  @Test
   void doesNotReviveDeletedRowWhenTimeToLiveGrows() {
     fixture.apply(put("row", "c", "old"));
     fixture.flush();

@@ -42,6 +42,7 @@ final class StorageBenchmark {
       StorageEngines.create(
           StorageConfig.builder(150 << 20).compactionBytesPerSecond(1L << 40).build(),
           runtime.getEventLoop(),
+          new WallStorageClock(runtime.getEventLoop()),
           allocator,
           new SimpleMeterRegistry());
   private final Random random = new Random(1);

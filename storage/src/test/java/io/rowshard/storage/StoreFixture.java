@@ -55,7 +55,13 @@ final class StoreFixture {
     simulation = new Simulation(seed);
     process = simulation.addMachine("server").startProcess();
     files = new InMemoryRunFiles(process, process.getNetwork().getAllocator());
-    engine = StorageEngines.create(config, process, process.getNetwork().getAllocator(), registry);
+    engine =
+        StorageEngines.create(
+            config,
+            process,
+            new WallStorageClock(process),
+            process.getNetwork().getAllocator(),
+            registry);
     store = simulation.await(open(1, "", "", List.of()));
   }
 

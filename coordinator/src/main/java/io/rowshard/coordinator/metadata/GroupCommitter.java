@@ -35,7 +35,7 @@ public final class GroupCommitter {
     void onFailure(String reason);
   }
 
-  private record HeldResponse(Responder<?> responder, LongConsumer sender) {}
+  private record HeldResponse(@Nullable Responder<?> responder, LongConsumer sender) {}
 
   private final EventLoop loop;
   private final CoordinatorConfig config;
@@ -80,6 +80,11 @@ public final class GroupCommitter {
   /** Sends a failure once the current state, which it may reveal, has committed. */
   public void failAfterCommit(Responder<?> responder, RpcException failure) {
     holdResponse(new HeldResponse(responder, version -> responder.fail(failure)));
+  }
+
+  /** Runs {@code action} once the current state has committed, or never if the term ends first. */
+  public void runAfterCommit(Runnable action) {
+    holdResponse(new HeldResponse(null, version -> action.run()));
   }
 
   private void holdResponse(HeldResponse response) {
@@ -169,7 +174,9 @@ public final class GroupCommitter {
         Iterables.concat(
             Objects.requireNonNullElse(committingResponses, List.<HeldResponse>of()),
             nextResponses)) {
-      Coordinator.failAsStandby(response.responder());
+      if (response.responder() != null) {
+        Coordinator.failAsStandby(response.responder());
+      }
     }
   }
 }

@@ -21,6 +21,9 @@ public final class Log {
   /** The cluster map version that the server named in its latest watch. */
   public long appliedMapVersion;
 
+  /** Whether this term has fenced the log, so that its server can answer no more requests. */
+  boolean isFenced;
+
   /** Whether other servers may be referred to this one for the map, and how many now are. */
   public boolean isMapSource;
 
@@ -33,6 +36,11 @@ public final class Log {
     this.id = record.getLogId();
     this.server = server;
     this.record = record;
+  }
+
+  /** Returns whether no request that starts now can be answered according to an older map. */
+  public boolean enforcesMapVersion(long mapVersion) {
+    return isFenced || appliedMapVersion >= mapVersion;
   }
 
   public boolean isClosed() {

@@ -208,8 +208,23 @@ public final class Metadata {
     return log;
   }
 
+  /** Returns the open and the closed logs. */
+  public Collection<Log> getLogs() {
+    return logs.values();
+  }
+
+  public void markFenced(Log log) {
+    log.isFenced = true;
+    if (logs.containsKey(log.id)) {
+      deleteIfUnused(log);
+    }
+  }
+
   private void deleteIfUnused(Log log) {
-    if (log.isClosed() && log.ranges.isEmpty() && log.dependentRangeCount == 0) {
+    if (log.isClosed()
+        && log.ranges.isEmpty()
+        && log.dependentRangeCount == 0
+        && enforcesTableChanges(log)) {
       logs.remove(log.id);
       files.replaceFiles(FileReferences.listFiles(log.record.getManifest()), List.of());
       writeEntry(MetadataKeys.LOG + log.id, null);
@@ -242,8 +257,38 @@ public final class Metadata {
             .setTable(info.setMapVersion(allocateMapVersion()))
             .setCreationToken(creationToken)
             .build();
+    if (tables.containsKey(info.getTableId())) {
+      cluster.setTableChangeVersion(info.getMapVersion());
+    }
     writeEntry(MetadataKeys.TABLE + info.getTableId(), record.toByteString());
     return indexTable(record);
+  }
+
+  /** Returns the map version of the latest change of an existing table, including a drop. */
+  public long getTableChangeVersion() {
+    return cluster.getTableChangeVersion();
+  }
+
+  public boolean hasUnenforcedTableChange() {
+    return cluster.getEnforcedTableChangeVersion() < cluster.getTableChangeVersion();
+  }
+
+  public boolean enforcesTableChanges(Log log) {
+    return !hasUnenforcedTableChange() || log.enforcesMapVersion(getTableChangeVersion());
+  }
+
+  public void markTableChangesEnforced() {
+    cluster.setEnforcedTableChangeVersion(getTableChangeVersion());
+    forceWrite();
+  }
+
+  public long getExpiryTimeMillis() {
+    return cluster.getExpiryTimeMillis();
+  }
+
+  public void setExpiryTimeMillis(long expiryTimeMillis) {
+    cluster.setExpiryTimeMillis(expiryTimeMillis);
+    forceWrite();
   }
 
   private Table indexTable(TableRecord record) {

@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
@@ -41,6 +42,7 @@ public final class AdminService {
       Operation operation, Responder<AdminResponse> responder, long deadlineNanos) {}
 
   private final EventLoop loop;
+  private final ClockMonitor clocks;
   private final CoordinatorConfig config;
   private final Metadata metadata;
   private final GroupCommitter committer;
@@ -51,19 +53,20 @@ public final class AdminService {
 
   public AdminService(
       EventLoop loop,
-      ReferenceClock clock,
+      ClockMonitor clocks,
       CoordinatorConfig config,
       Metadata metadata,
       GroupCommitter committer,
       Assigner assigner,
       MetadataStore.Term term) {
     this.loop = loop;
+    this.clocks = clocks;
     this.term = term;
     this.config = config;
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
-    this.tables = new TableCommands(clock, metadata, assigner);
+    this.tables = new TableCommands(metadata, assigner);
   }
 
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
@@ -73,7 +76,9 @@ public final class AdminService {
           AdminResponse.newBuilder()
               .setStatus(
                   ClusterReport.buildStatus(
-                      config, metadata, assigner.getMoveCount(), term.listMissingMembers())));
+                          config, metadata, assigner.getMoveCount(), term.listMissingMembers())
+                      .toBuilder()
+                      .setClocks(clocks.getStatus())));
       return;
     }
     if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
@@ -82,6 +87,12 @@ public final class AdminService {
     }
     // A deposed coordinator must not confirm a command that changes nothing in its stale state.
     metadata.forceWrite();
+    if (request.hasFindTable()) {
+      Table table = metadata.getTable(request.getFindTable().getName());
+      AdminResponse.Builder response = AdminResponse.newBuilder();
+      respond(responder, table == null ? response : response.setTable(table.getInfo()));
+      return;
+    }
     try {
       PendingCommand command =
           new PendingCommand(
@@ -124,9 +135,10 @@ public final class AdminService {
   }
 
   private Operation startOperation(AdminRequest request) throws RpcException {
+    long baseVersion = request.hasBaseMapVersion() ? request.getBaseMapVersion() : Long.MAX_VALUE;
     switch (request.getCommandCase()) {
       case CREATE_TABLE -> {
-        return awaitOpenRanges(tables.createTable(request.getCreateTable()));
+        return awaitOpenRanges(tables.createTable(request.getCreateTable(), baseVersion));
       }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
@@ -137,15 +149,14 @@ public final class AdminService {
       case SET_SERVER_STATE -> {
         return setServerState(request.getSetServerState());
       }
-      case ALTER_TABLE -> tables.alterTable(request.getAlterTable());
-      case SET_GRANT -> {
-        tables.setGrant(request.getSetGrant());
-        return awaitMapPropagation(metadata.getMap().getVersion());
-      }
+      case ALTER_TABLE -> tables.alterTable(request.getAlterTable(), baseVersion);
+      case SET_GRANT -> tables.setGrant(request.getSetGrant(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }
-    return COMPLETE;
+    // A repeated command changes nothing, but must wait for its first attempt like that one did.
+    long changeVersion = metadata.getTableChangeVersion();
+    return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
   }
 
   private static Operation awaitOpenRanges(Table table) {
@@ -154,17 +165,6 @@ public final class AdminService {
             ? null
             : "%d of the %d ranges of table '%s' are not open yet"
                 .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
-  }
-
-  /** Servers check grants against their own map, so a change holds only once they have it. */
-  private Operation awaitMapPropagation(long version) {
-    return () ->
-        metadata.getServers().stream()
-            .filter(Server::isResponsive)
-            .filter(server -> server.log != null && server.log.appliedMapVersion < version)
-            .findFirst()
-            .map(server -> "server " + server + " has not received map version " + version + " yet")
-            .orElse(null);
   }
 
   private Operation startSplit(AdminRequest.SplitRange command) throws RpcException {

@@ -36,7 +36,8 @@ final class AssignmentLists {
   }
 
   static AssignmentList buildList(Metadata metadata, Log log, long tag) {
-    AssignmentList.Builder list = AssignmentList.newBuilder().setTag(tag);
+    AssignmentList.Builder list =
+        AssignmentList.newBuilder().setTag(tag).setExpiryTimeMillis(metadata.getExpiryTimeMillis());
     IntSet listedLogIds = new IntOpenHashSet();
     long recordBytes = 0;
     for (Range range : log.ranges) {

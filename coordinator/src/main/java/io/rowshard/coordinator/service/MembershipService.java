@@ -2,6 +2,8 @@ package io.rowshard.coordinator.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.rowshard.coordinator.clock.ClockMonitor;
+import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
@@ -37,18 +39,24 @@ public final class MembershipService {
   private final Assigner assigner;
   private final FailureDetector detector;
   private final OpenFailurePolicy openFailurePolicy;
+  private final ClockMonitor clocks;
+  private final ExpiryTime expiryTime;
 
   public MembershipService(
       Metadata metadata,
       GroupCommitter committer,
       Assigner assigner,
       FailureDetector detector,
-      OpenFailurePolicy openFailurePolicy) {
+      OpenFailurePolicy openFailurePolicy,
+      ClockMonitor clocks,
+      ExpiryTime expiryTime) {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
     this.detector = detector;
     this.openFailurePolicy = openFailurePolicy;
+    this.clocks = clocks;
+    this.expiryTime = expiryTime;
   }
 
   /** Returns whether the request is valid, and otherwise fails it. */
@@ -111,7 +119,7 @@ public final class MembershipService {
   }
 
   public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
-    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder().setTime(clocks.getTime());
     Log log = metadata.getOpenLog(request.getLogId());
     if (log != null) {
       Server server = log.server;
@@ -124,6 +132,7 @@ public final class MembershipService {
       if (request.getDiskFull() != server.info.getDiskFull()) {
         metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
       }
+      response.setExpiryTimeMillis(expiryTime.getMillisFor(log));
       // Only committed transactions add to this list, so the response need not wait.
       response.addAllGarbageFileIds(server.garbageFileIds);
       server.garbageFileIds.clear();

@@ -17,25 +17,26 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Validates and applies changes to tables. Each may be repeated. */
+/**
+ * Validates and applies changes to tables. Each may be repeated. {@code baseVersion} is the map
+ * version from which the client built a command, which must not override any later change.
+ */
 final class TableCommands {
   private static final Logger LOG = LoggerFactory.getLogger(TableCommands.class);
   private static final Pattern TABLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,255}");
   private static final int MAX_SPLIT_KEY_COUNT = 250_000;
   private static final int MAX_OPTIONS_BYTES = 64 << 10;
 
-  private final ReferenceClock clock;
   private final Metadata metadata;
   private final Assigner assigner;
 
-  TableCommands(ReferenceClock clock, Metadata metadata, Assigner assigner) {
-    this.clock = clock;
+  TableCommands(Metadata metadata, Assigner assigner) {
     this.metadata = metadata;
     this.assigner = assigner;
   }
 
   /** Creates the table and all its ranges in one batch. */
-  public Table createTable(AdminRequest.CreateTable command) throws RpcException {
+  public Table createTable(AdminRequest.CreateTable command, long baseVersion) throws RpcException {
     String name = command.getName();
     Table existing = metadata.getTable(name);
     if (existing != null) {
@@ -52,6 +53,13 @@ final class TableCommands {
     if (assigner.listCandidates().isEmpty()) {
       throw new RpcException(Code.UNAVAILABLE, "no server has registered yet");
     }
+    // Otherwise a former owner could still accept writes for a dropped table of the same name.
+    String waitReason =
+        TableChangeEnforcer.findWaitReason(metadata, metadata.getTableChangeVersion());
+    if (waitReason != null) {
+      throw new RpcException(Code.UNAVAILABLE, waitReason);
+    }
+    requireUnchanged(metadata.getTableChangeVersion(), baseVersion);
     Table table =
         metadata.putTable(
             TableInfo.newBuilder()
@@ -85,31 +93,26 @@ final class TableCommands {
     return List.copyOf(sortedKeys);
   }
 
-  void alterTable(AdminRequest.AlterTable command) throws RpcException {
+  void alterTable(AdminRequest.AlterTable command, long baseVersion) throws RpcException {
     Table table = getLiveTable(command.getTableId());
-    TableInfo.Builder info = table.getInfo().toBuilder();
-    TableOptions.Builder options = info.getOptions().toBuilder();
+    TableOptions.Builder options = table.getInfo().getOptions().toBuilder();
     if (command.hasTimeToLiveMillis()) {
-      if (options.getTimeToLiveMillis() > 0) {
-        long cutoffMillis = clock.readMillis() - options.getTimeToLiveMillis();
-        info.setExpiredBeforeMillis(Math.max(info.getExpiredBeforeMillis(), cutoffMillis));
-      }
       options.setTimeToLiveMillis(command.getTimeToLiveMillis());
     }
     if (command.hasIdempotencyKeyRetentionMillis()) {
       options.setIdempotencyKeyRetentionMillis(command.getIdempotencyKeyRetentionMillis());
     }
-    updateOptions(table, info, options);
+    updateOptions(table, baseVersion, options);
   }
 
-  void setGrant(AdminRequest.SetGrant command) throws RpcException {
+  void setGrant(AdminRequest.SetGrant command, long baseVersion) throws RpcException {
     Table table = getLiveTable(command.getTableId());
     String name = command.getClientName();
     requireValid(!name.isEmpty(), "client_name must not be empty");
     TableOptions options = table.getInfo().getOptions();
     updateOptions(
         table,
-        table.getInfo().toBuilder(),
+        baseVersion,
         options.toBuilder()
             .clearReaders()
             .addAllReaders(setMembership(options.getReadersList(), name, command.getRead()))
@@ -127,11 +130,38 @@ final class TableCommands {
     return result;
   }
 
-  private void updateOptions(Table table, TableInfo.Builder info, TableOptions.Builder builder)
+  private void updateOptions(Table table, long baseVersion, TableOptions.Builder builder)
       throws RpcException {
     TableOptions options = validateOptions(builder);
     if (!options.equals(table.getInfo().getOptions())) {
-      metadata.putTable(info.setOptions(options), table.record.getCreationToken());
+      requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
+      metadata.putTable(
+          recordCutoffs(table.getInfo()).setOptions(options), table.record.getCreationToken());
+    }
+  }
+
+  /** Keeps everything expired that has expired under the options of {@code info}. */
+  private TableInfo.Builder recordCutoffs(TableInfo info) {
+    TableInfo.Builder builder = info.toBuilder();
+    long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
+    if (timeToLiveMillis > 0) {
+      builder.setExpiredBeforeMillis(
+          Math.max(
+              info.getExpiredBeforeMillis(), metadata.getExpiryTimeMillis() - timeToLiveMillis));
+    }
+    long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
+    return builder.setKeysExpiredBeforeMillis(
+        Math.max(
+            info.getKeysExpiredBeforeMillis(), metadata.getExpiryTimeMillis() - retentionMillis));
+  }
+
+  /** A client that still waits builds the command again. A delayed copy ends here. */
+  private static void requireUnchanged(long changeVersion, long baseVersion) throws RpcException {
+    if (changeVersion > baseVersion) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "the command has base_map_version=%d, but a table has changed at map_version=%d"
+              .formatted(baseVersion, changeVersion));
     }
   }
 
@@ -142,10 +172,11 @@ final class TableCommands {
       return;
     }
     table = getLiveTable(tableId);
-    List.copyOf(table.ranges).forEach(assigner::deleteRange);
+    // The change comes first, so that it retains the closed logs that only these ranges need.
     metadata.putTable(
         table.getInfo().toBuilder().clearOptions().setDropped(true),
         table.record.getCreationToken());
+    List.copyOf(table.ranges).forEach(assigner::deleteRange);
     LOG.info("Dropped table '{}'", table.getInfo().getName());
   }
 

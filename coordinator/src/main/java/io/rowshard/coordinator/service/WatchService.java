@@ -27,7 +27,6 @@ public final class WatchService {
       WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
 
   private final EventLoop loop;
-  private final ReferenceClock clock;
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final MapPages pages;
@@ -43,13 +42,9 @@ public final class WatchService {
   private long notifiedMapVersion;
 
   public WatchService(
-      EventLoop loop,
-      ReferenceClock clock,
-      CoordinatorConfig config,
-      Metadata metadata,
-      GroupCommitter committer) {
+      EventLoop loop, CoordinatorConfig config, Metadata metadata, GroupCommitter committer) {
+
     this.loop = loop;
-    this.clock = clock;
     this.metadata = metadata;
     this.committer = committer;
     this.pages = new MapPages(metadata.getMap());
@@ -169,7 +164,6 @@ public final class WatchService {
   }
 
   private void sendResponse(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
-    response.setReferenceClockMillis(clock.readMillis());
     // An unknown field is written verbatim, so the page is copied and not encoded again.
     response.setUnknownFields(
         UnknownFieldSet.newBuilder()

@@ -3,6 +3,7 @@ package io.rowshard.segment.peer;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.CreateSegmentRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FenceRequest;
@@ -31,8 +32,7 @@ public final class SegmentMethods {
   public static final Method<FileRequest, Empty> BARRIER =
       defineMethod(66, "Barrier", FileRequest.parser(), EMPTY);
 
-  public static final Method<FenceRequest, FenceResponse> FENCE =
-      defineMethod(67, "Fence", FenceRequest.parser(), Codec.of(FenceResponse.parser()));
+  public static final Method<FenceRequest, FenceResponse> FENCE = Methods.FENCE;
 
   /** The response is a {@link ReplayPage}. */
   public static final Method<ReadSegmentRequest, ByteBuf> READ_SEGMENT =

@@ -53,7 +53,6 @@ public final class Heartbeater {
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
-            .setWallClockMillis(context.loop().getWallClockMillis())
             .setLogStallMillis(
                 toMillis(Math.max(log.getStallNanos(), context.identity().getStallNanos())))
             .setMaxWriteLatencyMillis(toMillis(context.metrics().takeMaxWriteLatencyNanos()))
@@ -83,6 +82,7 @@ public final class Heartbeater {
             response -> {
               outstanding = false;
               roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
+              context.clock().applyHeartbeat(response, roundTripNanos);
               garbageCollector.deleteFiles(
                   response.getGarbageFileIdsList(), response.getMetadataVersion());
             },

@@ -174,7 +174,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   }
 
   private void expireSessions(List<Range> openRanges, int phase) {
-    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    RangeSessions.Now now = RangeSessions.Now.read(context.clock(), context.loop());
     long totalBytes = 0;
     for (Range range : openRanges) {
       if (range.getId() % WINDOW_TICK_COUNT == phase) {

@@ -184,7 +184,7 @@ final class RangeOpener {
   private CompletableFuture<RangeSessions> replayRecords(
       Range range, RangeStore store, List<ByteBuf> records) {
     byte[] checkpoint = store.takeCheckpoint();
-    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    RangeSessions.Now now = RangeSessions.Now.read(context.clock(), context.loop());
     CompletableFuture<Replay> restored =
         context
             .loop()

@@ -154,7 +154,7 @@ public final class MapService {
             Longs.constrainToRange(request.getVersion(), 0, version),
             version);
     GetMapResponse clock =
-        GetMapResponse.newBuilder().setWallClockMillis(context.loop().getWallClockMillis()).build();
+        GetMapResponse.newBuilder().setClusterTimeMillis(context.clock().getTimeMillis()).build();
     // Concatenated encodings merge.
     ByteBuf body = Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), clock.toByteArray());
     if (!context.responses().trySend(responder, body, body.readableBytes())) {

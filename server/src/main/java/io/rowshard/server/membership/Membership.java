@@ -1,9 +1,11 @@
 package io.rowshard.server.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
@@ -38,12 +40,25 @@ public final class Membership {
   private @Nullable Registration registration;
   private volatile @Nullable RangeHost host;
 
+  /** The current log's latest assignments, while they wait for the cluster time. */
+  private @Nullable AssignmentList pendingAssignments;
+
   public Membership(
       ServerContext context, Network network, long incarnation, Runnable onMapChanged) {
     this.context = context;
     this.network = network;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
+    context.loop().observe(context.clock().awaitTime(), unused -> applyPendingAssignments());
+  }
+
+  private void applyPendingAssignments() {
+    AssignmentList assignments = pendingAssignments;
+    if (assignments != null && context.clock().isSet()) {
+      pendingAssignments = null;
+      context.clock().advanceExpiryTime(assignments.getExpiryTimeMillis());
+      requireNonNull(host).applyAssignments(assignments);
+    }
   }
 
   /** Returns the ranges of the current log, or null between logs. */
@@ -134,24 +149,20 @@ public final class Membership {
       if (!isCurrent()) {
         return;
       }
-      if (response.getReferenceClockMillis() != 0) {
-        context.engine().setReferenceClock(response.getReferenceClockMillis());
-      }
       mapReceiver.addCoordinatorPage(response.getMap());
       if (response.getLogClosed()) {
         handleLogClosed();
         return;
       }
       if (response.getMap().getComplete()) {
-        RangeHost current = host;
-        if (current == null) {
+        if (host == null) {
           LOG.info("Serving as server {} with log {}", serverId, logId);
-          current = new RangeHost(context, serverId, logId, this::handleLogClosed);
-          host = current;
+          host = new RangeHost(context, serverId, logId, this::handleLogClosed);
         }
         if (response.hasAssignments()) {
           assignmentTag = response.getAssignments().getTag();
-          current.applyAssignments(response.getAssignments());
+          pendingAssignments = response.getAssignments();
+          applyPendingAssignments();
         }
       }
       if (response.getMapSource().isEmpty()) {
@@ -168,6 +179,7 @@ public final class Membership {
       LOG.warn("Log {} is closed; dropping every range and registering again", logId);
       context.metrics().closedLogs.increment();
       registration = null;
+      pendingAssignments = null;
       RangeHost closedHost = host;
       host = null;
       if (closedHost != null) {

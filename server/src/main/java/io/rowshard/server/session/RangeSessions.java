@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.session.SessionTable.Field;
+import io.rowshard.storage.StorageClock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,13 +38,13 @@ public final class RangeSessions {
   private static final int FORMAT_VERSION = 2;
   private static final int OUTCOME_MEMORY_BYTES = 96;
 
-  /** Keeps a fast wall clock from dropping an entry that was only just written. */
+  /** Keeps a jump of the cluster time from dropping an entry that was only just written. */
   private static final long MIN_RETENTION_MILLIS = 5_000;
 
-  /** One reading of both clocks. */
-  public record Now(long wallMillis, long monotonicMillis) {
-    public static Now read(EventLoop loop) {
-      return new Now(loop.getWallClockMillis(), NANOSECONDS.toMillis(loop.getMonotonicNanos()));
+  /** One reading of the cluster time and of the monotonic clock. */
+  public record Now(long clusterMillis, long monotonicMillis) {
+    public static Now read(StorageClock clock, EventLoop loop) {
+      return new Now(clock.getTimeMillis(), NANOSECONDS.toMillis(loop.getMonotonicNanos()));
     }
   }
 
@@ -130,7 +131,7 @@ public final class RangeSessions {
   public void advanceSession(SessionId id, long sequence, long deadlineMillis, Now now) {
     int slot = table.add(id, sequence);
     long latestMillis = Math.max(table.get(slot, Field.DEADLINE_MILLIS), deadlineMillis);
-    long remainingMillis = Math.max(latestMillis - now.wallMillis(), MIN_RETENTION_MILLIS);
+    long remainingMillis = Math.max(latestMillis - now.clusterMillis(), MIN_RETENTION_MILLIS);
     table.set(slot, Field.DEADLINE_MILLIS, latestMillis);
     table.set(slot, Field.MONOTONIC_DEADLINE_MILLIS, now.monotonicMillis() + remainingMillis);
   }
@@ -175,7 +176,7 @@ public final class RangeSessions {
     // How long ago the deadline passed, by the slower of the two clocks.
     long ageMillis =
         Math.min(
-            now.wallMillis() - deadlineMillis,
+            now.clusterMillis() - deadlineMillis,
             now.monotonicMillis() - table.get(slot, Field.MONOTONIC_DEADLINE_MILLIS));
     long outcomeCount = table.get(slot, Field.OUTCOME_COUNT);
     // A single outcome may wait for its session's deadline, which saves a lookup in most sweeps.

@@ -124,10 +124,7 @@ final class WriteCall implements GroupCommitter.Waiter {
 
   private void sendResponse() {
     WriteOutcome.setResponseHeader(
-        response,
-        context.map().getVersion(),
-        context.loop().getWallClockMillis(),
-        retryAfterMillis);
+        response, context.map().getVersion(), context.clock().getTimeMillis(), retryAfterMillis);
     responder.respond(response);
   }
 }

@@ -115,7 +115,7 @@ public final class WriteProcessor {
   /** Decides mutations in order. Returns false if the current one first needs a run read. */
   private boolean processBatch(
       WriteCall call, Range range, WriteBatch batch, long acknowledgedBelow) {
-    RangeSessions.Now now = RangeSessions.Now.read(context.loop());
+    RangeSessions.Now now = RangeSessions.Now.read(context.clock(), context.loop());
     RangeSessions sessions = range.getSessions();
     // Sequences ascend within a batch, so its own mutations never become duplicates.
     long highestSequence = sessions.getHighestSequence(call.getSessionId());
@@ -151,13 +151,13 @@ public final class WriteProcessor {
     long deadlineMillis = mutation.getDeadlineMillis();
     if (range.getSessions().isExpired(deadlineMillis)) {
       return Refusal.failMutation(
-          "deadlineMillis %d is too old for duplicate detection in %s at wallClockMillis %d; check the servers' clocks"
-              .formatted(deadlineMillis, range, now.wallMillis()));
+          "deadlineMillis %d is too old for duplicate detection in %s at clusterTimeMillis %d; check the machines' clocks"
+              .formatted(deadlineMillis, range, now.clusterMillis()));
     }
-    if (deadlineMillis - now.wallMillis() > MAX_DEADLINE_LEAD_MILLIS) {
+    if (deadlineMillis - now.clusterMillis() > MAX_DEADLINE_LEAD_MILLIS) {
       return Refusal.failMutation(
-          "deadlineMillis %d is too far ahead of wallClockMillis %d; check the servers' clocks"
-              .formatted(deadlineMillis, now.wallMillis()));
+          "deadlineMillis %d is too far ahead of clusterTimeMillis %d; check the machines' clocks"
+              .formatted(deadlineMillis, now.clusterMillis()));
     }
     if (!range.containsKey(
         mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength())) {

@@ -25,8 +25,8 @@ final class RangeSessionsTest {
   private static final long DEADLINE = 1_030_000;
   private static final RangeSessions.Now START = new RangeSessions.Now(1_000_000, 0);
 
-  private static RangeSessions.Now after(long wallMillis, long monotonicMillis) {
-    return new RangeSessions.Now(START.wallMillis() + wallMillis, monotonicMillis);
+  private static RangeSessions.Now after(long clusterMillis, long monotonicMillis) {
+    return new RangeSessions.Now(START.clusterMillis() + clusterMillis, monotonicMillis);
   }
 
   private static RangeSessions createSessions(long... outcomeSequences) throws IOException {
@@ -104,14 +104,14 @@ final class RangeSessionsTest {
         SessionId id = new SessionId(random.nextInt(30), random.nextInt(30));
         long deadlineMillis =
             expectedDeadlines.merge(
-                id, now.wallMillis() + 5_000 + random.nextInt(20_000), Math::max);
+                id, now.clusterMillis() + 5_000 + random.nextInt(20_000), Math::max);
         sessions.advanceSession(id, deadlineMillis, deadlineMillis, now);
       }
       sessions.expireSessions(now);
       expectedDeadlines.forEach(
           (id, deadlineMillis) ->
               assertThat(sessions.getHighestSequence(id))
-                  .isEqualTo(deadlineMillis < now.wallMillis() ? 0 : deadlineMillis));
+                  .isEqualTo(deadlineMillis < now.clusterMillis() ? 0 : deadlineMillis));
     }
   }
 

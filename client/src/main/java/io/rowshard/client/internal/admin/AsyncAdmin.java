@@ -42,8 +42,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,23 +93,46 @@ public final class AsyncAdmin {
                     command.build().getSerializedSize(),
                     Limits.MAX_MUTATION_BYTES));
           } else {
-            sendCommand(operation, AdminRequest.newBuilder().setCreateTable(command));
+            findTable(
+                operation,
+                table,
+                found ->
+                    sendCommand(
+                        operation,
+                        AdminRequest.newBuilder()
+                            .setCreateTable(command)
+                            .setBaseMapVersion(found.getMapVersion())));
           }
         });
   }
 
   public CompletableFuture<Void> alterTable(String table, TableOptions options) {
+    return alterTable(table, null, options);
+  }
+
+  /** Alters a table only if it has {@code expectedOptions}, unless those are null. */
+  public CompletableFuture<Void> alterTable(
+      String table, @Nullable TableOptions expectedOptions, TableOptions options) {
     return changeTable(
         "alterTable",
         table,
-        info ->
-            AdminRequest.newBuilder()
-                .setAlterTable(
-                    AdminRequest.AlterTable.newBuilder()
-                        .setTableId(info.getTableId())
-                        .setTimeToLiveMillis(options.timeToLive().toMillis())
-                        .setIdempotencyKeyRetentionMillis(
-                            options.idempotencyKeyRetention().toMillis())));
+        info -> {
+          TableOptions current = describeTable(info).options();
+          if (expectedOptions != null
+              && !current.equals(expectedOptions)
+              && !current.equals(options)) {
+            throw new RpcException(
+                Code.INVALID_ARGUMENT,
+                "the table has %s, expected %s".formatted(current, expectedOptions));
+          }
+          return AdminRequest.newBuilder()
+              .setAlterTable(
+                  AdminRequest.AlterTable.newBuilder()
+                      .setTableId(info.getTableId())
+                      .setTimeToLiveMillis(options.timeToLive().toMillis())
+                      .setIdempotencyKeyRetentionMillis(
+                          options.idempotencyKeyRetention().toMillis()));
+        });
   }
 
   public CompletableFuture<Void> dropTable(String table) {
@@ -248,27 +269,53 @@ public final class AsyncAdmin {
         description, operation -> operation.refreshMap(table, () -> attempt.accept(operation)));
   }
 
-  /** Looks the table up once, so that a retry can never affect a later table of the same name. */
-  private CompletableFuture<Void> changeTable(
-      String verb, String table, Function<TableInfo, AdminRequest.Builder> createRequest) {
-    long deadlineNanos = operations.computeDeadlineNanos();
-    Supplier<String> description = () -> verb + " of table=" + table;
-    Consumer<Operation<AdminRequest.Builder>> lookUp =
-        operation ->
-            operation.refreshMap(
-                table,
-                () ->
-                    operation.complete(createRequest.apply(requireNonNull(cache.getTable(table)))));
-    return operations.submit(
-        () ->
-            operations
-                .start(description, deadlineNanos, lookUp)
-                .thenCompose(
-                    request ->
-                        operations.<Void>start(
-                            description,
-                            deadlineNanos,
-                            operation -> sendCommand(operation, request))));
+  /** Asks the coordinator, because a server that is cut off from it has an old map. */
+  private void findTable(
+      Operation<?> operation, String table, Consumer<AdminResponse> continuation) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getFindTableBuilder().setName(table);
+    operation.await(callCoordinator(operation, request), continuation);
+  }
+
+  private CompletableFuture<Void> changeTable(String verb, String table, CommandFactory factory) {
+    TableChange change = new TableChange(factory);
+    return runOperation(
+        verb + " of table=" + table,
+        operation -> findTable(operation, table, found -> change.sendAttempt(operation, found)));
+  }
+
+  /** Builds a command from the current state of its table. */
+  private interface CommandFactory {
+    AdminRequest.Builder createRequest(TableInfo table) throws RpcException;
+  }
+
+  /**
+   * Stays with the table that it found first, so that no retry affects a later one of that name.
+   */
+  private final class TableChange {
+    private final CommandFactory factory;
+    private @Nullable TableInfo table;
+
+    TableChange(CommandFactory factory) {
+      this.factory = factory;
+    }
+
+    void sendAttempt(Operation<Void> operation, AdminResponse found) {
+      if (found.hasTable()
+          && (table == null || table.getTableId() == found.getTable().getTableId())) {
+        table = found.getTable();
+      }
+      if (table == null) {
+        operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
+        return;
+      }
+      try {
+        sendCommand(
+            operation, factory.createRequest(table).setBaseMapVersion(found.getMapVersion()));
+      } catch (RpcException e) {
+        operation.handleFailure(e);
+      }
+    }
   }
 
   private CompletableFuture<Void> changeGrant(

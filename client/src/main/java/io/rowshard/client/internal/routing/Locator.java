@@ -36,9 +36,6 @@ public final class Locator {
   /** Spreads the long polls of clients that notice the same failure. */
   private static final long WATCH_JITTER_NANOS = MILLISECONDS.toNanos(20);
 
-  /** The answers after which the clock estimate is used although no server agrees with it. */
-  private static final int MAX_CLOCK_ANSWERS = 4;
-
   private static final long NO_KEEP_ALIVE = Long.MAX_VALUE;
 
   /**
@@ -92,7 +89,6 @@ public final class Locator {
   private long keepAliveNanos = NO_KEEP_ALIVE;
 
   private long minVersion;
-  private int answerCount;
   private int retryCount;
   private int timeoutCount;
   private int overdueCount;
@@ -115,7 +111,7 @@ public final class Locator {
 
   /** Returns the cached routes of {@code table}, or null if it needs a {@link #refreshMap}. */
   public @Nullable TableRoutes getRoutes(String table) {
-    return isClockKnown() ? cache.getRoutes(table) : null;
+    return clock.isSet() ? cache.getRoutes(table) : null;
   }
 
   /**
@@ -250,10 +246,6 @@ public final class Locator {
     return current.isLongPoll() && context.getNowNanos() - dueNanos > allowanceNanos;
   }
 
-  private boolean isClockKnown() {
-    return clock.isConfirmed() || answerCount >= MAX_CLOCK_ANSWERS;
-  }
-
   private void scheduleFetch(long delayNanos) {
     if (fetch == null && timer == null && !isClosed) {
       timer = context.loop().schedule(delayNanos, this::startFetch);
@@ -354,7 +346,6 @@ public final class Locator {
     fetch = null;
     timeoutCount = 0;
     overdueCount = 0;
-    answerCount++;
     // A server that has just started, or lost the coordinators, may be behind this client.
     boolean isCurrent = page.getVersion() > 0 && page.getVersion() >= cache.getVersion();
     boolean isChanged =
@@ -364,12 +355,19 @@ public final class Locator {
                 current.deniedTables(),
                 current.pages().build());
     wasLastPollEmpty = current.isLongPoll() && !isChanged;
-    sampleClock(current, response.getWallClockMillis());
+    clock.addSample(response.getClusterTimeMillis(), context.getNowNanos() - current.startNanos());
+    // A bootstrap address may be another name of a server, which must not get two sockets.
+    if (!cache.containsServer(current.channel().getAddress())) {
+      current.channel().disconnect();
+    }
     if (isChanged) {
       changeListener.run();
     }
-    boolean isUsable = isCurrent && cache.getVersion() >= minVersion && isClockKnown();
-    lastFailure = "the map of server=" + lastSource + " is at version " + page.getVersion();
+    boolean isUsable = isCurrent && cache.getVersion() >= minVersion;
+    lastFailure =
+        !clock.isSet()
+            ? "server=" + lastSource + " does not know the cluster time yet"
+            : "the map of server=" + lastSource + " is at version " + page.getVersion();
     completeWaiters(waiter -> isUsable && tryCompleteWaiter(waiter, current));
     if (waiters.isEmpty()) {
       retryCount = 0;
@@ -381,18 +379,6 @@ public final class Locator {
     }
   }
 
-  private void sampleClock(Fetch current, long wallClockMillis) {
-    Address source = current.channel().getAddress();
-    // A bootstrap address may be another name of a server, which must not get two votes or sockets.
-    boolean isAlias = !cache.containsServer(source);
-    if (!isAlias || clock.agreesWith(wallClockMillis)) {
-      clock.addSample(source, wallClockMillis, context.getNowNanos() - current.startNanos());
-    }
-    if (isAlias) {
-      current.channel().disconnect();
-    }
-  }
-
   /** Completes the waiter, and returns true, if {@code current} has answered it. */
   private boolean tryCompleteWaiter(Waiter waiter, Fetch current) {
     long freshnessNanos = current.startNanos() - waiter.startNanos();
@@ -401,8 +387,7 @@ public final class Locator {
       return false;
     }
     if (table == null
-        || (cache.getRoutes(table) != null
-            && current.request().getTableNamesList().contains(table))) {
+        || (getRoutes(table) != null && current.request().getTableNamesList().contains(table))) {
       waiter.future().complete(null);
       return true;
     }

@@ -1,11 +1,15 @@
 package io.rowshard.client.internal.write;
 
+import static io.rowshard.client.WriteStatus.SAVED;
+import static io.rowshard.client.WriteStatus.UNKNOWN;
+import static io.rowshard.protocol.WriteOutcome.REFUSED;
+import static io.rowshard.protocol.WriteOutcome.RETRY;
+
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.internal.Backoff;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
-import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.protocol.Redirect;
@@ -21,10 +25,8 @@ final class OutcomeProcessor {
   private final EventLoop loop;
   private final LocationCache cache;
   private final Locator locator;
-  private final ClusterClock clock;
   private final WriteLedger ledger;
   private final HealthMonitor health;
-  private boolean isClockRefreshing;
 
   OutcomeProcessor(
       ClientContext context, Cluster cluster, WriteLedger ledger, HealthMonitor health) {
@@ -34,7 +36,6 @@ final class OutcomeProcessor {
     loop = context.loop();
     cache = cluster.cache();
     locator = cluster.locator();
-    clock = cluster.clock();
   }
 
   /**
@@ -64,10 +65,7 @@ final class OutcomeProcessor {
         case SAVED, DUPLICATE -> ledger.completeAsSaved(write, reply.getResult(index));
         case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
         case UNKNOWN -> ledger.fail(write, ErrorCode.REFUSED, "the outcome has expired");
-        case REFUSED -> {
-          ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
-          refreshClockIfWrong(reply.wallClockMillis);
-        }
+        case REFUSED -> ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
         case WRONG_OWNER, RETRY, OVERLOADED -> retryIndex = retryIndex < 0 ? index : retryIndex;
       }
     }
@@ -92,19 +90,6 @@ final class OutcomeProcessor {
             && reply.mapVersion >= cache.getOldestVersion();
     health.recordRefusal(queue, isMapStale, nowNanos);
     return false;
-  }
-
-  /** Gets a second server's clock, which a client that writes to one server would never see. */
-  private void refreshClockIfWrong(long serverClockMillis) {
-    if (!isClockRefreshing && !clock.agreesWith(serverClockMillis)) {
-      isClockRefreshing = true;
-      Runnable allowNext =
-          () -> loop.schedule(context.tuning().lateNanos(), () -> isClockRefreshing = false);
-      loop.observe(
-          locator.refreshMap(null, context.getNowNanos()),
-          unused -> allowNext.run(),
-          failure -> allowNext.run());
-    }
   }
 
   /** Returns the delay before the next attempt of {@code ranges}, which one reply refused. */

@@ -64,8 +64,7 @@ public final class WriteCall {
         long ageNanos = sendNanos - write.enqueueNanos;
         queueTimeNanos += ageNanos;
         write.deadlineMillis =
-            clock.assignDeadline(
-                sendNanos, context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
+            clock.assignDeadline(context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
       } else {
         retriedCount++;
       }

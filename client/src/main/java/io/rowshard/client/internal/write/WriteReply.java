@@ -25,7 +25,7 @@ final class WriteReply {
   private static final int PAYLOAD_LENGTH_OFFSET = OUTCOME_OFFSET + 1;
 
   final long mapVersion;
-  final long wallClockMillis;
+  final long clusterTimeMillis;
   final long retryAfterNanos;
 
   private final ByteBuf body;
@@ -50,7 +50,7 @@ final class WriteReply {
     outcomes = new WriteOutcome[writes.size()];
     try {
       mapVersion = body.readLong();
-      wallClockMillis = body.readLong();
+      clusterTimeMillis = body.readLong();
       retryAfterNanos = MILLISECONDS.toNanos(body.readUnsignedInt());
       readEntries();
     } catch (IndexOutOfBoundsException e) {

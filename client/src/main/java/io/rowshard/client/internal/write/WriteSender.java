@@ -258,7 +258,7 @@ final class WriteSender {
     server.timeoutCount = 0;
     server.lastLatencyNanos = nowNanos - call.sendNanos;
     channels.recordReply(channel);
-    clock.addSample(channel.getAddress(), reply.wallClockMillis, server.lastLatencyNanos);
+    clock.addSample(reply.clusterTimeMillis, server.lastLatencyNanos);
     String overloadReason = reply.findOverloadReason();
     server.isOverloaded = overloadReason != null;
     List<RangeQueue> refusedRanges = new ArrayList<>(0);

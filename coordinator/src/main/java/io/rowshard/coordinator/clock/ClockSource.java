@@ -1,0 +1,98 @@
+package io.rowshard.coordinator.clock;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.coordinator.clock.ClockVote.Interval;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.ReadClockResponse;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the clocks of one server or coordinator. */
+final class ClockSource {
+  private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** A sample outlives one failed call. */
+  private static final long MAX_SAMPLE_AGE_NANOS = 2 * SAMPLE_INTERVAL_NANOS + TIMEOUT_NANOS;
+
+  /** The node read its clocks between {@code startNanos} and {@code endNanos}. */
+  private record Sample(ReadClockResponse response, long startNanos, long endNanos) {
+    Interval extrapolateReading(long readingMillis, long nowNanos) {
+      return new Interval(
+          readingMillis + NANOSECONDS.toMillis(nowNanos - endNanos),
+          readingMillis + NANOSECONDS.toMillis(nowNanos - startNanos) + 1);
+    }
+  }
+
+  private final EventLoop loop;
+  private final RpcChannel channel;
+  private final String displayAddress;
+  private String machine;
+  private @Nullable Sample sample;
+  private long nextSampleNanos;
+
+  /** {@code machine} stands for the node's machine until the node names it. */
+  ClockSource(EventLoop loop, RpcChannel channel, String displayAddress, String machine) {
+    this.loop = loop;
+    this.channel = channel;
+    this.displayAddress = displayAddress;
+    this.machine = machine;
+    nextSampleNanos = loop.getMonotonicNanos();
+  }
+
+  String getDisplayAddress() {
+    return displayAddress;
+  }
+
+  String getMachine() {
+    return machine;
+  }
+
+  boolean isSampleDue(long nowNanos) {
+    return nowNanos >= nextSampleNanos;
+  }
+
+  void requestSample(Runnable onSample) {
+    long startNanos = loop.getMonotonicNanos();
+    nextSampleNanos = startNanos + SAMPLE_INTERVAL_NANOS;
+    loop.observe(
+        channel.call(Methods.READ_CLOCK, Empty.getDefaultInstance(), TIMEOUT_NANOS),
+        response -> {
+          machine = response.getMachine();
+          sample = new Sample(response, startNanos, loop.getMonotonicNanos());
+          onSample.run();
+        },
+        failure -> {}); // The previous sample expires, and status then counts the machine as
+    // missing.
+  }
+
+  /**
+   * Returns what the node's wall clock shows at {@code nowNanos}, or null without a recent sample.
+   */
+  @Nullable Interval findWallClock(long nowNanos) {
+    Sample recent = findRecentSample(nowNanos);
+    return recent == null
+        ? null
+        : recent.extrapolateReading(recent.response.getWallClockMillis(), nowNanos);
+  }
+
+  /** Returns the cluster time that the node has learned earlier, or null. */
+  @Nullable Interval findClusterTime(long nowNanos) {
+    Sample recent = findRecentSample(nowNanos);
+    return recent == null || recent.response.getClusterTimeMillis() == 0
+        ? null
+        : recent.extrapolateReading(recent.response.getClusterTimeMillis(), nowNanos);
+  }
+
+  private @Nullable Sample findRecentSample(long nowNanos) {
+    return sample != null && nowNanos - sample.startNanos <= MAX_SAMPLE_AGE_NANOS ? sample : null;
+  }
+
+  void close() {
+    channel.disconnect();
+  }
+}
