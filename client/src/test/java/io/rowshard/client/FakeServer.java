@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.client.FakeCluster.Answer;
 import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.ColumnPage;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
@@ -169,8 +170,11 @@ final class FakeServer {
     } else if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
       var rows = cluster.getRows(request.getRangeId());
       responder.respond(
-          encodeCells(
-              rows.getOrDefault(request.getRowKey().toByteArray(), Collections.emptySortedMap())));
+          ColumnPage.writeHeader(Unpooled.buffer(), ColumnPage.NO_READ_ID, 0)
+              .writeBytes(
+                  encodeCells(
+                      rows.getOrDefault(
+                          request.getRowKey().toByteArray(), Collections.emptySortedMap()))));
     }
   }
 

@@ -22,9 +22,6 @@ public final class Limits {
   /** The limit on a client's request. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 
-  /** The largest row in one response. A larger one is read as {@link RowPart}s. */
-  public static final int MAX_ROW_BYTES = 48 << 20;
-
   /** The longest delivery timeout, which bounds how long a server remembers a session. */
   public static final long MAX_DELIVERY_TIMEOUT_MILLIS = 3_600_000;
 

@@ -18,7 +18,6 @@ import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetMetricsRequest;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.GetRequest;
-import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.PingResponse;
@@ -39,9 +38,6 @@ public final class Methods {
   /** The size limit for two row keys. */
   private static final int MAX_READ_REQUEST_BYTES = 4 * Limits.MAX_ROW_KEY_BYTES;
 
-  /** The size limit for a cursor that lists every run of a manifest. */
-  private static final int MAX_ROW_PART_REQUEST_BYTES = 256 << 10;
-
   /** The size limit for the names of thousands of tables. */
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
 
@@ -51,7 +47,7 @@ public final class Methods {
   public static final Method<ByteBuf, ByteBuf> WRITE =
       new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW);
 
-  /** The response is the row's cell block, which is empty if the row does not exist. */
+  /** The response is a {@link ColumnPage}. */
   public static final Method<GetRequest, ByteBuf> GET =
       new Method<>(
           2, "Get", Role.CLIENT, Codec.of(GetRequest.parser()), Codec.RAW, MAX_READ_REQUEST_BYTES);
@@ -65,16 +61,6 @@ public final class Methods {
           Codec.of(ScanRequest.parser()),
           Codec.RAW,
           MAX_READ_REQUEST_BYTES);
-
-  /** The response is a {@link RowPart}. */
-  public static final Method<GetRowPartRequest, ByteBuf> GET_ROW_PART =
-      new Method<>(
-          9,
-          "GetRowPart",
-          Role.CLIENT,
-          Codec.of(GetRowPartRequest.parser()),
-          Codec.RAW,
-          MAX_ROW_PART_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
       new Method<>(

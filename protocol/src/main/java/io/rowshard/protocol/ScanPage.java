@@ -7,16 +7,18 @@ import io.netty.buffer.ByteBuf;
  * The flat encoding of a scan's response.
  *
  * <pre>
- * page: row*  0:u16  resumeKey
+ * page: row*  0:u16  resumeKeyLength:u16  resumeKey  [column page]
  * row:  keyLength:u16  cellsLength:u32  key  cell block
  * </pre>
  *
- * The resume key extends to the end of the page. It is the next request's start key, and is empty
- * if the range has no more rows before the end key. A page may have a resume key and no row.
+ * The resume key is the next request's start key, and is empty if the range has no more rows before
+ * the end key. A page may have a resume key and no row. Only such a page may end with a {@link
+ * ColumnPage}, which starts the row at the resume key: the client finishes that row with gets, and
+ * resumes after it.
  */
 public final class ScanPage {
   /** What the next request depends on. */
-  public record Summary(int rowCount, ByteString resumeKey) {}
+  public record Summary(int rowCount, ByteString resumeKey, boolean endsInsideRow) {}
 
   private ScanPage() {}
 
@@ -27,7 +29,8 @@ public final class ScanPage {
     for (int keyLength; (keyLength = rows.readUnsignedShort()) != 0; rowCount++) {
       rows.skipBytes(keyLength + rows.readInt());
     }
-    return new Summary(rowCount, ByteString.copyFrom(rows.nioBuffer()));
+    ByteBuf resumeKey = rows.readSlice(rows.readUnsignedShort());
+    return new Summary(rowCount, ByteString.copyFrom(resumeKey.nioBuffer()), rows.isReadable());
   }
 
   /** Appends a row's header. The caller appends the key and the cell block. */
@@ -36,6 +39,6 @@ public final class ScanPage {
   }
 
   public static void writeTrailer(ByteBuf target, byte[] resumeKey) {
-    target.writeShort(0).writeBytes(resumeKey);
+    target.writeShort(0).writeShort(resumeKey.length).writeBytes(resumeKey);
   }
 }

@@ -77,10 +77,6 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRead(responder, reads -> reads.handleGet(request, responder)));
     clientRpc.register(
-        Methods.GET_ROW_PART,
-        (request, responder) ->
-            server.dispatchRead(responder, reads -> reads.handleGetRowPart(request, responder)));
-    clientRpc.register(
         Methods.SCAN,
         (request, responder) ->
             server.dispatchRead(responder, reads -> reads.handleScan(request, responder)));

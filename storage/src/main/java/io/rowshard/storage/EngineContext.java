@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.ReadQueue;
 
 /**
  * What all stores of an engine share.
  *
  * @param workspace only for use on the event loop
+ * @param singlePageReads the memory for reads of large rows that fit in one response
+ * @param multiPageReads the memory for reads of larger rows
  */
 record EngineContext(
     StorageConfig config,
@@ -19,4 +22,5 @@ record EngineContext(
     ChunkPool chunks,
     Memtable.Workspace workspace,
     ReadLimiter reads,
-    CursorSigner cursors) {}
+    ReadQueue singlePageReads,
+    ReadQueue multiPageReads) {}

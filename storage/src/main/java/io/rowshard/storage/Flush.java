@@ -89,10 +89,10 @@ final class Flush implements RunWriteJob.Plan {
   public List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs) {
     return List.of(
         new MemtableSource(
-            memtable,
+            memtable.viewFrozen(),
             namespace.getLowerBound(Bytes.EMPTY),
             namespace.getUpperBound(Bytes.EMPTY),
-            new Memtable.Workspace()));
+            Integer.MAX_VALUE));
   }
 
   @Override

@@ -4,9 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.Run;
 import java.io.IOException;
@@ -23,6 +28,8 @@ final class LsmRangeStore implements RangeStore {
   private final Runnable onRunsChanged;
   private final RowReader reader;
   private final RangeCompactor compactor;
+  private final RunPins pins;
+  private final PagedRowReads pagedReads;
 
   private byte[] openingCheckpoint;
   private @Nullable Flush flush;
@@ -41,6 +48,8 @@ final class LsmRangeStore implements RangeStore {
     this.onRunsChanged = onRunsChanged;
     reader = new RowReader(state);
     compactor = new RangeCompactor(state, scheduler, onRunsChanged);
+    pins = new RunPins(state, this::reportReleasedFiles);
+    pagedReads = new PagedRowReads(state, pins);
     scheduler.add(compactor);
     compactor.measureInheritedRuns();
   }
@@ -93,19 +102,23 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> get(byte[] rowKey) {
-    return readIfOpen(() -> reader.get(rowKey));
+  public CompletableFuture<ByteBuf> get(GetRequest request, PeerIdentity caller) {
+    return readIfOpen(() -> readColumnPage(request, caller))
+        .thenApply(page -> page.encode(state.engine.allocator()));
+  }
+
+  private CompletableFuture<PagedRowRead.Page> readColumnPage(
+      GetRequest request, PeerIdentity caller) {
+    EntryKey key = EntryKey.forRow(request.getRowKey().toByteArray());
+    CompletableFuture<PagedRowRead.Page> page =
+        pagedReads.continueRead(caller, key, request.getReadId(), request.getPageIndex());
+    return page != null ? page : new RowGet(state, pagedReads, caller, key).readFirstPage();
   }
 
   @Override
-  public CompletableFuture<ByteBuf> getRowPart(byte[] rowKey, byte[] cursor) {
-    return readIfOpen(() -> RowPartReader.readPart(state, rowKey, cursor));
-  }
-
-  @Override
-  public CompletableFuture<ByteBuf> scan(
-      byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
-    return readIfOpen(() -> PageScan.start(state, startKey, endKey, rowLimit, byteLimit));
+  public CompletableFuture<ByteBuf> scan(ScanRequest request, PeerIdentity caller) {
+    return readIfOpen(
+        () -> new PageScan(state, pagedReads, request, caller).readPage(state.engine.reads()));
   }
 
   @Override
@@ -158,6 +171,17 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
+  public List<FileInfo> getPinnedFiles() {
+    return isClosed ? List.of() : pins.getReplacedFiles();
+  }
+
+  private void reportReleasedFiles() {
+    if (!isClosed) {
+      onRunsChanged.run();
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> awaitCompactions() {
     return compactor.awaitIdle();
   }
@@ -188,6 +212,7 @@ final class LsmRangeStore implements RangeStore {
       return;
     }
     isClosed = true;
+    pagedReads.close();
     state.active.release();
     if (flush != null) {
       flush.cancel();

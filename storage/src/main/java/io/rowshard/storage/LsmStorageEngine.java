@@ -12,6 +12,7 @@ import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunCache;
 import io.rowshard.storage.run.RunContext;
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 final class LsmStorageEngine implements StorageEngine {
   private final EngineContext context;
   private final RunCache cache;
+  private final ReadQueue unindexedReads;
   private final MutationEvaluator evaluator;
   private final CompactionScheduler scheduler;
 
@@ -44,8 +46,10 @@ final class LsmStorageEngine implements StorageEngine {
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
             new Memtable.Workspace(),
             new ReadLimiter(loop),
-            new CursorSigner(loop.getRandom()));
+            new ReadQueue(loop, config.cacheBytes() / 8),
+            new ReadQueue(loop, config.cacheBytes() / 2));
     cache = new RunCache(config.cacheBytes());
+    unindexedReads = new ReadQueue(loop, 0);
     evaluator = new MutationEvaluator(context.workspace());
     scheduler = new CompactionScheduler(config, loop);
   }
@@ -55,7 +59,14 @@ final class LsmStorageEngine implements StorageEngine {
       RangeRecord range, Supplier<TableInfo> table, RunFiles files, Runnable onRunsChanged) {
     StorageMetrics metrics = context.metrics();
     RunContext runContext =
-        new RunContext(context.loop(), files, cache, metrics.reads, metrics.readBytes);
+        new RunContext(
+            context.loop(),
+            files,
+            cache,
+            metrics.reads,
+            metrics.readBytes,
+            context.config().ioBytes() / 2,
+            unindexedReads);
     List<Run> runs = new ArrayList<>();
     try {
       for (RunInfo info : range.getManifest().getRunsList()) {

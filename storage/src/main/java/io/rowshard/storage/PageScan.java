@@ -3,8 +3,9 @@ package io.rowshard.storage;
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ScanPage;
-import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
@@ -13,10 +14,14 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.FragmentSource.Footprint;
 import io.rowshard.storage.entry.MergingCursor;
 import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.memtable.MemtableSnapshot;
 import io.rowshard.storage.memtable.MemtableSource;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
@@ -27,98 +32,93 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Builds one page of a scan. It copies the memtables' share of the page at once, so that later
- * writes cannot affect it, and then alternates between reading runs and merging.
+ * Builds one page of a scan, from a snapshot of the memtables and runs. It alternates between
+ * reading runs and merging. Only the start of a small page is merged on the event loop.
  */
 final class PageScan {
+  /** Why a merge step ended. */
+  private enum Step {
+    NEEDS_FETCH,
+    NEEDS_BACKGROUND_THREAD,
+    AT_LARGE_ROW,
+    FINISHED
+  }
+
   private static final int MAX_PAGE_BYTES = 8 << 20;
 
   /** A smaller page is merged on the event loop, which costs less than a handoff. */
   private static final int MAX_INLINE_PAGE_BYTES = 128 << 10;
 
-  /** A page ends, even with no row, after this many bytes of deleted or overwritten data. */
+  /** A page that meets much deleted or overwritten data leaves the event loop after this input. */
+  private static final int MAX_INLINE_EXAMINED_BYTES = 2 * MAX_INLINE_PAGE_BYTES;
+
+  /** A page ends, even with no row, after this input. */
   private static final int MAX_EXAMINED_BYTES = 4 * MAX_PAGE_BYTES;
 
   private static final int ASSUMED_ROW_BYTES = 1 << 10;
 
   private final EventLoop loop;
-  private final ReadLimiter limiter;
+  private final StorageConfig config;
+  private final PagedRowReads pagedReads;
+  private final PeerIdentity caller;
   private final int rowLimit;
   private final int byteLimit;
   private final long cutoffMillis;
-  private final boolean isInline;
+  private final List<MemtableSnapshot> memtables;
+  private final List<Run> runs;
   private final MergingCursor cursor;
   private final ByteBuf page;
   private final VersionMerger merger = new VersionMerger();
   private final Slice cellsView = new Slice();
   private final Slice rowKeyView = new Slice();
-  private final ByteBuilder lastRowKey = new ByteBuilder();
   private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
 
-  // Entry keys: where the request starts and ends, and where the memtables' copies end.
-  private final byte[] requestStart;
-  private final byte[] requestEnd;
-  private final byte[] snapshotEnd;
+  // Entry keys: where the request ends, and of the last row that was examined.
+  private final byte[] end;
+  private final ByteBuilder lastKey = new ByteBuilder();
 
+  private boolean isInline;
   private int rowCount;
   private long examinedBytes;
-  private long copiedBytes;
-  private boolean isLargeRead;
 
-  static CompletableFuture<ByteBuf> start(
-      RangeState state, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+  PageScan(RangeState state, PagedRowReads pagedReads, ScanRequest request, PeerIdentity caller) {
+    loop = state.engine.loop();
+    this.pagedReads = pagedReads;
+    this.caller = caller;
+    rowLimit = Math.max(1, request.getRowLimit());
+    byteLimit = Ints.constrainToRange(request.getByteLimit(), 1, MAX_PAGE_BYTES);
+    byte[] startKey = request.getStartKey().toByteArray();
     byte[] start =
         Namespace.ROW.getLowerBound(isLess(startKey, state.startKey) ? state.startKey : startKey);
-    byte[] end = Namespace.ROW.getUpperBound(endKey);
+    byte[] requestEnd = Namespace.ROW.getUpperBound(request.getEndKey().toByteArray());
     byte[] rangeEnd = Namespace.ROW.getUpperBound(state.endKey);
-    PageScan scan =
-        new PageScan(
-            state,
-            start,
-            isLess(end, rangeEnd) ? end : rangeEnd,
-            Math.max(1, rowLimit),
-            Ints.constrainToRange(byteLimit, 1, MAX_PAGE_BYTES));
-    long heldBytes = scan.copiedBytes + scan.page.capacity();
-    scan.fetchBlocks();
-    return scan.limiter.trackMemory(heldBytes, scan.result);
-  }
-
-  private static boolean isLess(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(left, right) < 0;
-  }
-
-  private PageScan(RangeState state, byte[] start, byte[] end, int rowLimit, int byteLimit) {
-    this.rowLimit = rowLimit;
-    this.byteLimit = byteLimit;
-    loop = state.engine.loop();
-    limiter = state.engine.reads();
-    requestStart = start;
-    requestEnd = end;
+    end = isLess(requestEnd, rangeEnd) ? requestEnd : rangeEnd;
+    config = state.engine.config();
     Cutoffs cutoffs = state.clock.readCutoffs();
     cutoffMillis = cutoffs.rowMillis();
-    List<Run> runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
+    memtables = state.getMemtables().stream().map(Memtable::openSnapshot).toList();
+    runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
     long pageBytes = Math.min(byteLimit, rowLimit * estimateRowBytes(runs));
     isInline = pageBytes <= MAX_INLINE_PAGE_BYTES;
-    // Each layer is expected to supply the same fraction of its data, plus a margin.
+    // Each run is expected to supply the same fraction of its data, plus a margin.
     double fraction = Math.min(1, 1.25 * pageBytes / estimateRawBytes(state, runs));
 
-    StorageConfig config = state.engine.config();
     List<EntrySource> sources = new ArrayList<>();
-    for (Memtable memtable : state.getMemtables()) {
-      MemtableSource source = new MemtableSource(memtable, start, end, state.engine.workspace());
-      long shareBytes = (long) (2 * fraction * memtable.getMemoryBytes()) + config.blockBytes();
-      end = source.takeSnapshot(rowLimit, (int) Math.min(byteLimit, shareBytes), end);
-      copiedBytes += source.getCopiedBytes();
-      sources.add(source);
+    for (MemtableSnapshot memtable : memtables) {
+      isInline &= !memtable.needsBackgroundSort();
+      sources.add(new MemtableSource(memtable, start, end, config.getLargeEntryBytes()));
     }
-    snapshotEnd = end;
     for (Run run : runs) {
       int shareBytes = (int) (fraction * state.getStoredBytes(run));
       sources.add(
           run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND));
     }
-    cursor = new MergingCursor(sources, cutoffMillis);
+    cursor = new MergingCursor(sources);
     page = state.engine.allocator().buffer((int) pageBytes + config.blockBytes());
+  }
+
+  private static boolean isLess(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, right) < 0;
   }
 
   private static long estimateRowBytes(List<Run> runs) {
@@ -143,102 +143,131 @@ final class PageScan {
     return rawBytes;
   }
 
+  CompletableFuture<ByteBuf> readPage(ReadLimiter limiter) {
+    int heldBytes = page.capacity();
+    fetchBlocks();
+    return limiter.trackMemory(heldBytes, result);
+  }
+
   private void fetchBlocks() {
-    if (isLargeRead || !cursor.isReadingLargeRow()) {
-      loop.observe(cursor.fetch(), unused -> mergeRows(), this::fail);
-      return;
-    }
-    isLargeRead = true;
-    loop.observe(
-        limiter.submitLargeRead(
-            () -> {
-              fetchBlocks();
-              return result;
-            }),
-        unused -> {},
-        this::fail);
+    loop.observe(cursor.fetch(), unused -> mergeRows(), this::fail);
   }
 
   private void mergeRows() {
     loop.observe(
-        isInline
-            ? Futures.callNow(this::fillPage)
-            : loop.submit(EventLoop.Pool.READ, this::fillPage),
-        isComplete -> {
-          if (isComplete) {
-            result.complete(page);
-          } else {
-            loop.execute(
-                this::fetchBlocks); // Not a direct call, which cached blocks would make recursive.
-          }
-        },
+        isInline ? Futures.callNow(this::addRows) : loop.submit(EventLoop.Pool.READ, this::addRows),
+        this::handleStep,
         this::fail);
   }
 
-  private void fail(IOException failure) {
-    if (!result.isDone()) {
-      page.release();
-      result.completeExceptionally(failure);
-    }
-  }
-
-  /** Adds rows until a source needs a fetch. Returns whether the page is complete. */
-  private boolean fillPage() throws IOException {
-    try {
-      return addRows();
-    } catch (RpcException oversizedRow) {
-      if (cursor.getKey().compare(requestStart) == 0) {
-        throw oversizedRow;
+  private void handleStep(Step step) {
+    switch (step) {
+      // Not a direct call, which cached blocks would make recursive.
+      case NEEDS_FETCH -> loop.execute(this::fetchBlocks);
+      case NEEDS_BACKGROUND_THREAD -> {
+        isInline = false;
+        mergeRows();
       }
-      byte[] rowKey = cursor.getKey().toByteArray();
-      endPage(isLess(rowKey, snapshotEnd) ? rowKey : snapshotEnd);
-      return true;
+      case AT_LARGE_ROW ->
+          loop.observe(
+              Futures.collectAll(cursor.openFragments()),
+              this::readLargeRow,
+              this::handleLargeRowFailure);
+      case FINISHED -> {
+        memtables.forEach(MemtableSnapshot::close);
+        result.complete(page);
+      }
     }
   }
 
-  private boolean addRows() throws IOException {
+  private void fail(IOException failure) {
+    memtables.forEach(MemtableSnapshot::close);
+    page.release();
+    result.completeExceptionally(failure);
+  }
+
+  private Step addRows() throws IOException {
     while (rowCount < rowLimit
         && page.readableBytes() < byteLimit
         && examinedBytes < MAX_EXAMINED_BYTES) {
+      if (isInline && examinedBytes >= MAX_INLINE_EXAMINED_BYTES) {
+        return Step.NEEDS_BACKGROUND_THREAD;
+      }
       Status status = cursor.next();
       if (status == Status.NEEDS_FETCH) {
         if (page.readableBytes() <= byteLimit / 2) {
-          return false;
+          return Step.NEEDS_FETCH;
         }
         break; // The next page's first reads cost no more than this one would.
       }
-      if (status == Status.EXHAUSTED || cursor.getKey().compare(snapshotEnd) >= 0) {
-        endPage(snapshotEnd);
-        return true;
+      if (status == Status.EXHAUSTED) {
+        return endPage(Slice.of(end));
       }
-      addRow();
+      lastKey.clear().append(cursor.getKey());
+      if (cursor.hasLargeVersion()
+          || Slice.sumLengths(cursor.getVersions()) >= config.getLargeEntryBytes()) {
+        return Step.AT_LARGE_ROW;
+      }
+      examinedBytes += cursor.getInputBytes();
+      Slice row = merger.merge(cursor.getVersions(), VersionMerger.Mode.READ, cutoffMillis);
+      if (row != null) {
+        addRow(Version.sliceCells(row, cellsView));
+      }
     }
-    endPage(Namespace.ROW.getLowerBound(lastRowKey.appendByte(0).toByteArray()));
-    return true;
+    return endPage(lastKey.appendByte(0).slice(0, new Slice()));
   }
 
-  /** Adds the cursor's row if it is live. */
-  private void addRow() throws RpcException {
-    List<Slice> versions = cursor.getVersions();
+  private void addRow(Slice cells) {
     Slice rowKey = EntryKey.sliceRowKey(cursor.getKey(), rowKeyView);
-    Slice cells = RowReader.readCells(merger, versions, cutoffMillis, cellsView);
-    if (cells != null) {
-      ScanPage.writeRowHeader(page, rowKey.getLength(), cells.getLength())
-          .writeBytes(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength())
-          .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
-      rowCount++;
+    ScanPage.writeRowHeader(page, rowKey.getLength(), cells.getLength())
+        .writeBytes(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength())
+        .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+    rowCount++;
+  }
+
+  private void readLargeRow(List<FragmentSource> versions) {
+    if (rowCount > 0 && Footprint.sum(versions).versionBytes() > config.getRowPageBytes()) {
+      // The client can use the earlier rows, or stop, before it has to read this one.
+      handleStep(endPage(cursor.getKey()));
+      return;
     }
-    lastRowKey.clear().append(rowKey);
-    for (int index = 0; index < versions.size(); index++) {
-      examinedBytes += rowKey.getLength() + versions.get(index).getLength();
+    loop.observe(
+        pagedReads.startRead(
+            caller, EntryKey.copyOf(cursor.getKey()), versions, runs, cutoffMillis),
+        this::addLargeRow,
+        this::handleLargeRowFailure);
+  }
+
+  private void addLargeRow(PagedRowRead.Page firstPage) {
+    if (!firstPage.isLast()) {
+      Step step = endPage(cursor.getKey());
+      firstPage.writeTo(page);
+      handleStep(step);
+      return;
+    }
+    // Even a row that needed no input has cost a read of its index and a handoff.
+    examinedBytes += Math.max(config.getLargeEntryBytes(), firstPage.examinedBytes());
+    if (!firstPage.cells().isEmpty()) {
+      addRow(firstPage.cells());
+    }
+    mergeRows();
+  }
+
+  /** Keeps the page's progress, so that a scan advances while reads of large rows are refused. */
+  private void handleLargeRowFailure(IOException failure) {
+    if (examinedBytes == 0) {
+      fail(failure);
+    } else {
+      handleStep(endPage(cursor.getKey()));
     }
   }
 
-  private void endPage(byte[] resumeEntryKey) {
+  private Step endPage(Slice resumeKey) {
     ScanPage.writeTrailer(
         page,
-        isLess(resumeEntryKey, requestEnd)
-            ? EntryKey.sliceRowKey(Slice.of(resumeEntryKey), rowKeyView).toByteArray()
+        resumeKey.compare(end) < 0
+            ? EntryKey.sliceRowKey(resumeKey, rowKeyView).toByteArray()
             : Bytes.EMPTY);
+    return Step.FINISHED;
   }
 }

@@ -2,7 +2,11 @@ package io.rowshard.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.runtime.PeerIdentity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,26 +56,18 @@ public interface RangeStore {
   CompletableFuture<Void> replay(List<ByteBuf> redoRecords);
 
   /**
-   * Returns the row's cell block as it is during this call, or an empty buffer. Later mutations are
-   * never included. The caller releases the buffer. Fails with {@code ROW_TOO_LARGE} if the row
-   * needs {@link #getRowPart}.
+   * Returns a {@link io.rowshard.protocol.ColumnPage}, which the caller releases. If the request
+   * continues an open read of {@code caller}, the page belongs to that read's snapshot. Otherwise
+   * it is the first page of the row as it is during this call. Later mutations are never included.
    */
-  CompletableFuture<ByteBuf> get(byte[] rowKey);
+  CompletableFuture<ByteBuf> get(GetRequest request, PeerIdentity caller);
 
   /**
-   * Returns the {@link io.rowshard.protocol.RowPart} that {@code cursor} names. If it names none,
-   * the result is the first part of the row as it is during this call. The caller releases the
-   * buffer.
+   * Returns a {@link io.rowshard.protocol.ScanPage} of the request's keys, cut at the range's end,
+   * as they are during this call. The caller releases the buffer. The page may end with the first
+   * page of a large row, which {@code caller} continues with {@link #get}.
    */
-  CompletableFuture<ByteBuf> getRowPart(byte[] rowKey, byte[] cursor);
-
-  /**
-   * Returns a {@link io.rowshard.protocol.ScanPage} of {@code [startKey, endKey)}, cut at the
-   * range's end, as it is during this call. The caller releases the buffer. The page ends before a
-   * row that needs {@link #getRowPart}, and fails with {@code ROW_TOO_LARGE} if that row's key is
-   * {@code startKey}.
-   */
-  CompletableFuture<ByteBuf> scan(byte[] startKey, byte[] endKey, int rowLimit, int byteLimit);
+  CompletableFuture<ByteBuf> scan(ScanRequest request, PeerIdentity caller);
 
   /**
    * Freezes the memtable during this call, and writes it with {@code checkpoint} as a new run, even
@@ -87,6 +83,9 @@ public interface RangeStore {
 
   /** Returns the current runs, oldest first. Each is durable on three machines. */
   List<RunInfo> getRuns();
+
+  /** Returns the files of replaced runs that reads still use. They must not be deleted yet. */
+  List<FileInfo> getPinnedFiles();
 
   /** Completes when no compaction is running or due, or the store is closed. */
   CompletableFuture<Void> awaitCompactions();

@@ -10,12 +10,10 @@ import java.util.function.Supplier;
  * size, which is not known in advance, so one such read runs at a time.
  */
 final class ReadLimiter {
-  private static final int MAX_QUEUED_READ_COUNT = 32;
   private static final int MAX_LOAD_COUNT = 2;
 
   private final EventLoop loop;
   private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
-  private int queuedReadCount;
   private int loadCount;
   private long usedBytes;
 
@@ -36,17 +34,8 @@ final class ReadLimiter {
     return read.whenComplete((value, failure) -> usedBytes -= byteCount);
   }
 
-  /** Runs a get or scan of a large row after the earlier reads, or fails if too many wait. */
-  <T> CompletableFuture<T> submitLargeRead(Supplier<CompletableFuture<T>> read) {
-    if (queuedReadCount == MAX_QUEUED_READ_COUNT) {
-      return refuseRead(queuedReadCount);
-    }
-    queuedReadCount++;
-    return enqueue(read).whenComplete((value, failure) -> queuedReadCount--);
-  }
-
   /**
-   * As {@link #submitLargeRead}, for a mutation. Few may wait, because a batch cannot wait long.
+   * Runs a load of a large row after the earlier ones. Few may wait, as a batch cannot wait long.
    */
   <T> CompletableFuture<T> submitLargeLoad(Supplier<CompletableFuture<T>> load) {
     if (loadCount == MAX_LOAD_COUNT) {

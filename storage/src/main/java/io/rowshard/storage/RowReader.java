@@ -3,19 +3,13 @@ package io.rowshard.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionFold;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
@@ -27,9 +21,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Reads single rows of one range, for gets and for increments and appends. */
+/** Reads single rows of one range, for increments and appends. */
 final class RowReader {
   /**
    * A run's version of a key.
@@ -152,7 +147,7 @@ final class RowReader {
               }
               return lookUpInOrder(
                   candidates.runs.iterator(),
-                  key,
+                  run -> run.lookUp(key),
                   (run, version) -> {
                     found.put(new RunEntry(run, key), version);
                     return lookup.offerStored(version);
@@ -185,15 +180,19 @@ final class RowReader {
   private static CompletableFuture<Map<RunEntry, byte[]>> loadColumns(
       List<Run> runs, LargeLoad id, ColumnLookup lookup) {
     Map<RunEntry, byte[]> found = new HashMap<>();
+    List<Slice> columns =
+        IntStream.range(0, lookup.getColumnCount())
+            .mapToObj(index -> lookup.getColumn(index).name)
+            .toList();
     return lookUpInOrder(
             runs.iterator(),
-            id.key,
+            run -> run.lookUpColumns(id.key, columns),
             (run, version) -> {
               byte[] selected = lookup.selectUnresolvedCells(version);
               found.put(new RunEntry(run, id.key, id.columns), selected);
               long keptBytes = found.values().stream().mapToLong(bytes -> bytes.length).sum();
-              if (keptBytes > Limits.MAX_ROW_BYTES) {
-                throw VersionFold.describeOversizedRow();
+              if (keptBytes > 3L * Limits.MAX_MUTATION_BYTES) {
+                throw new IOException("the mutation's columns hold " + keptBytes + " bytes");
               }
               return lookup.offerStored(selected);
             })
@@ -225,113 +224,15 @@ final class RowReader {
   }
 
   private static CompletableFuture<Void> lookUpInOrder(
-      Iterator<Run> runs, EntryKey key, VersionVisitor visitor) {
+      Iterator<Run> runs, Function<Run, CompletableFuture<byte[]>> lookUp, VersionVisitor visitor) {
     if (!runs.hasNext()) {
       return completedFuture(null);
     }
     Run run = runs.next();
-    return run.lookUp(key)
+    return lookUp
+        .apply(run)
         .thenCompose(version -> Futures.callNow(() -> visitor.visit(run, version)))
-        .thenCompose(isDone -> isDone ? completedFuture(null) : lookUpInOrder(runs, key, visitor));
-  }
-
-  CompletableFuture<ByteBuf> get(byte[] rowKey) {
-    EntryKey key = EntryKey.forRow(rowKey);
-    Cutoffs cutoffs = state.clock.readCutoffs();
-    long cutoffMillis = cutoffs.rowMillis();
-    List<Slice> versions = new ArrayList<>();
-    long copiedBytes = 0;
-    for (Memtable memtable : state.getMemtables()) {
-      byte[] bytes = memtable.read(key, state.engine.workspace());
-      if (bytes != null) {
-        Slice version = Slice.of(bytes);
-        versions.add(version);
-        copiedBytes += bytes.length;
-        if (Version.hasFlag(version, Version.HIDES_OLDER)) {
-          return encodeRow(versions, cutoffMillis);
-        }
-      }
-    }
-    ReadLimiter limiter = state.engine.reads();
-    CompletableFuture<ByteBuf> row =
-        findCandidates(RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs), key)
-            .thenCompose(
-                candidates ->
-                    candidates.hasLargeEntry
-                        ? limiter.submitLargeRead(
-                            () -> readLargeRow(versions, candidates.runs, key, cutoffMillis))
-                        : readSmallRow(versions, candidates.runs, key, cutoffMillis));
-    return limiter.trackMemory(copiedBytes, row);
-  }
-
-  /** Adds the versions of {@code runs} to {@code versions}, reading them in parallel. */
-  private CompletableFuture<ByteBuf> readSmallRow(
-      List<Slice> versions, List<Run> runs, EntryKey key, long cutoffMillis) {
-    CompletableFuture<List<Slice>> all = completedFuture(versions);
-    for (Run run : runs) {
-      all =
-          all.thenCombine(
-              run.lookUp(key),
-              (newer, version) -> {
-                if (version.length > 0) {
-                  newer.add(Slice.of(version));
-                }
-                return newer;
-              });
-    }
-    return all.thenCompose(found -> encodeRow(found, cutoffMillis));
-  }
-
-  /** As {@link #readSmallRow}, but holds one stored version at a time. */
-  private CompletableFuture<ByteBuf> readLargeRow(
-      List<Slice> versions, List<Run> runs, EntryKey key, long cutoffMillis) {
-    VersionFold fold = new VersionFold(cutoffMillis);
-    return lookUpInOrder(
-            runs.iterator(),
-            key,
-            (run, version) -> {
-              if (version.length > 0) {
-                fold.add(Slice.of(version));
-              }
-              return fold.isComplete();
-            })
         .thenCompose(
-            unused -> {
-              versions.addAll(fold.getVersions());
-              return encodeRow(versions, cutoffMillis);
-            });
-  }
-
-  private CompletableFuture<ByteBuf> encodeRow(List<Slice> versions, long cutoffMillis) {
-    return Futures.callNow(
-        () -> {
-          Slice cells = readCells(new VersionMerger(), versions, cutoffMillis, new Slice());
-          return cells == null
-              ? Unpooled.EMPTY_BUFFER
-              : state
-                  .engine
-                  .allocator()
-                  .buffer(cells.getLength())
-                  .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
-        });
-  }
-
-  /**
-   * Points {@code view} at the row's cell block, or returns null if it has no cell.
-   *
-   * @throws RpcException if the row is above the limit
-   */
-  static @Nullable Slice readCells(
-      VersionMerger merger, List<Slice> versions, long cutoffMillis, Slice view)
-      throws RpcException {
-    Slice row = merger.merge(versions, VersionMerger.Mode.READ, cutoffMillis);
-    if (row == null) {
-      return null;
-    }
-    int cellsLength = row.getLength() - Version.HEADER_BYTES;
-    if (cellsLength > Limits.MAX_ROW_BYTES) {
-      throw VersionFold.describeOversizedRow();
-    }
-    return view.wrap(row.getArray(), row.getOffset() + Version.HEADER_BYTES, cellsLength);
+            isDone -> isDone ? completedFuture(null) : lookUpInOrder(runs, lookUp, visitor));
   }
 }

@@ -11,10 +11,12 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.FragmentMerger;
 import io.rowshard.storage.entry.MergingCursor;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionMerger;
+import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunBuilder;
 import java.io.IOException;
@@ -44,6 +46,7 @@ final class RunWriteJob {
   /** Why a merge step ended. */
   private enum Step {
     NEEDS_FETCH,
+    AT_LARGE_ROW,
     CHUNK_FULL,
     FINISHED
   }
@@ -60,21 +63,16 @@ final class RunWriteJob {
   private final Consumer<IOException> onFailure;
 
   private final Slice rowKeyView = new Slice();
+  private final VersionMerger merger = new VersionMerger();
 
   private byte[] checkpoint = {};
   private Namespace namespace = Namespace.ROW;
   private @Nullable MergingCursor cursor;
   private RunFiles.@Nullable Writer writer;
   private boolean isCancelled;
-  private VersionMerger merger = new VersionMerger();
 
-  /** While this job holds the engine's turn for large rows: completing this ends the turn. */
-  private @Nullable CompletableFuture<Void> largeRowTurn;
-
-  private long turnRowCount;
-
-  /** The I/O during turns, whose delay is taken between them. */
-  private long undelayedBytes;
+  /** The merge of the cursor's row, while that is a large one. */
+  private @Nullable FragmentMerger largeRow;
 
   /**
    * Exactly one of the callbacks runs, after the last use of the sources.
@@ -103,7 +101,11 @@ final class RunWriteJob {
         new RunBuilder(
             state.runContext,
             state.engine.allocator(),
-            new RunBuilder.Layout(config.blockBytes(), config.partitionBytes(), config.ioBytes()));
+            new RunBuilder.Layout(
+                config.blockBytes(),
+                config.partitionBytes(),
+                config.ioBytes(),
+                config.getLargeEntryBytes()));
   }
 
   void start(CompletableFuture<byte[]> checkpoint) {
@@ -138,18 +140,23 @@ final class RunWriteJob {
   }
 
   private void performIo(Step step) {
-    boolean isLargeRow = cursor != null && cursor.isReadingLargeRow();
-    if (!isLargeRow || requireNonNull(cursor).getLargeRowCount() != turnRowCount) {
-      endLargeRowTurn();
+    switch (step) {
+      case NEEDS_FETCH ->
+          continueWith(
+              largeRow == null ? requireNonNull(cursor).fetch() : largeRow.fetch(),
+              this::submitStepAfterDelay);
+      case AT_LARGE_ROW ->
+          continueWith(
+              Futures.collectAll(requireNonNull(cursor).openFragments()),
+              versions -> {
+                largeRow = new FragmentMerger(versions, mode, cutoffs.getCutoffMillis(namespace));
+                submitStep();
+              });
+      case CHUNK_FULL, FINISHED -> writeChunk(step);
     }
-    if (step == Step.NEEDS_FETCH) {
-      if (isLargeRow && largeRowTurn == null) {
-        loop.schedule(plan.getDelayNanos(takeUndelayedBytes()), this::awaitLargeRowTurn);
-      } else {
-        fetchInput();
-      }
-      return;
-    }
+  }
+
+  private void writeChunk(Step step) {
     if (writer == null) {
       writer = state.runContext.files().createWriter();
     }
@@ -162,43 +169,8 @@ final class RunWriteJob {
     }
   }
 
-  private void fetchInput() {
-    continueWith(requireNonNull(cursor).fetch(), this::submitStepAfterDelay);
-  }
-
-  private void awaitLargeRowTurn() {
-    CompletableFuture<Void> turn = new CompletableFuture<>();
-    largeRowTurn = turn;
-    turnRowCount = requireNonNull(cursor).getLargeRowCount();
-    loop.observe(
-        state
-            .engine
-            .reads()
-            .enqueue(
-                () -> {
-                  fetchInput();
-                  return turn;
-                }),
-        ended -> {});
-  }
-
-  private void endLargeRowTurn() {
-    if (largeRowTurn != null) {
-      merger = new VersionMerger(); // The old one holds a copy of the row.
-      largeRowTurn.complete(null);
-      largeRowTurn = null;
-    }
-  }
-
-  private long takeUndelayedBytes() {
-    long byteCount = undelayedBytes;
-    undelayedBytes = 0;
-    return byteCount;
-  }
-
   private void submitStepAfterDelay(int byteCount) {
-    undelayedBytes += byteCount;
-    long delayNanos = largeRowTurn == null ? plan.getDelayNanos(takeUndelayedBytes()) : 0;
+    long delayNanos = plan.getDelayNanos(byteCount);
     if (delayNanos == 0) {
       submitStep();
     } else {
@@ -209,12 +181,22 @@ final class RunWriteJob {
   private Step mergeEntries() throws IOException {
     while (!builder.isChunkFull()) {
       if (cursor == null) {
-        cursor =
-            new MergingCursor(
-                plan.openSources(namespace, cutoffs), cutoffs.getCutoffMillis(namespace));
+        cursor = new MergingCursor(plan.openSources(namespace, cutoffs));
+      }
+      if (largeRow != null) {
+        if (mergeFragment(cursor.getKey(), largeRow) == Status.NEEDS_FETCH) {
+          return Step.NEEDS_FETCH;
+        }
+        continue;
       }
       Status status = cursor.next();
       if (status == Status.READY) {
+        if (!isInRange(cursor.getKey())) {
+          continue;
+        }
+        if (cursor.hasLargeVersion()) {
+          return Step.AT_LARGE_ROW;
+        }
         addEntry(cursor.getKey(), cursor.getVersions());
       } else if (status == Status.NEEDS_FETCH) {
         return Step.NEEDS_FETCH;
@@ -229,12 +211,28 @@ final class RunWriteJob {
     return Step.CHUNK_FULL;
   }
 
-  private void addEntry(Slice key, List<Slice> versions) throws IOException {
-    // Idempotency keys do not sort by row key alone, so no interval selects a range's share.
-    if (namespace == Namespace.IDEMPOTENCY_KEY
-        && !state.containsRow(EntryKey.sliceRowKey(key, rowKeyView))) {
-      return;
+  /** Idempotency keys do not sort by row key alone, so no interval selects a range's share. */
+  private boolean isInRange(Slice key) {
+    return namespace == Namespace.ROW || state.containsRow(EntryKey.sliceRowKey(key, rowKeyView));
+  }
+
+  private Status mergeFragment(Slice key, FragmentMerger row) throws IOException {
+    Status status = row.mergeCells(state.engine.config().getLargeEntryBytes(), Long.MAX_VALUE);
+    if (status == Status.READY) {
+      builder.addFragment(row.takeFragment());
+    } else if (status == Status.EXHAUSTED) {
+      largeRow = null;
+      if (builder.hasOpenLargeEntry()) {
+        builder.addFragment(row.takeFragment());
+        builder.endLargeEntry(key);
+      } else {
+        addEntry(key, List.of(row.takeFragment())); // The row may now be small, or empty.
+      }
     }
+    return status;
+  }
+
+  private void addEntry(Slice key, List<Slice> versions) throws IOException {
     Slice version = merger.merge(versions, mode, cutoffs.getCutoffMillis(namespace));
     if (version == null) {
       return;
@@ -262,7 +260,6 @@ final class RunWriteJob {
   }
 
   private void fail(IOException failure) {
-    endLargeRowTurn();
     builder.takeChunk().release();
     if (writer != null) {
       writer.close();

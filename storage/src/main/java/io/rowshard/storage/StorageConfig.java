@@ -63,6 +63,16 @@ public record StorageConfig(
     checkArgument(value >= minimum, "%s is %s, expected at least %s", name, value, minimum);
   }
 
+  /** Returns the size from which a row is stored as fragments, and merged off the event loop. */
+  int getLargeEntryBytes() {
+    return 16 * blockBytes;
+  }
+
+  /** Returns the size at which one response of a large row ends. */
+  int getRowPageBytes() {
+    return 4 * ioBytes;
+  }
+
   /** Returns the production defaults, with a cache of {@code cacheBytes}. */
   public static StorageConfig forMemory(long cacheBytes) {
     return builder(cacheBytes).build();

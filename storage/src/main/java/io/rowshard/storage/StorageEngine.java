@@ -16,7 +16,8 @@ public interface StorageEngine {
    * java.io.IOException} if the newest checkpoint cannot be read.
    *
    * @param table returns the table's current options
-   * @param onRunsChanged runs after each change of {@link RangeStore#getRuns}
+   * @param onRunsChanged runs after each change of {@link RangeStore#getRuns} or {@link
+   *     RangeStore#getPinnedFiles}
    */
   CompletableFuture<RangeStore> open(
       RangeRecord range, Supplier<TableInfo> table, RunFiles files, Runnable onRunsChanged);

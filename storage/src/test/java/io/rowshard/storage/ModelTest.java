@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
  */
 class ModelTest {
   private static final int OPERATION_COUNT = 1500;
+  private static final int LARGE_CACHE_BYTES = 1 << 24;
 
   @Property(tries = 250, seed = "1", shrinking = ShrinkingMode.OFF)
   void matchesReferenceModel(@ForAll long seed) {
@@ -45,10 +46,12 @@ class ModelTest {
     private final Random random;
     private final StoreFixture fixture;
     private final ReferenceStore expected;
+    private final int cacheBytes;
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
     private long rangeId = 1;
+    private int crashCount;
     private String startKey = "";
     private String endKey = "";
     private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
@@ -58,9 +61,8 @@ class ModelTest {
 
     Scenario(long seed) {
       random = new Random(seed);
-      fixture =
-          new StoreFixture(
-              seed, StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24)).build());
+      cacheBytes = choose(0, 20_000, LARGE_CACHE_BYTES);
+      fixture = new StoreFixture(seed, StoreFixture.createSmallConfig(cacheBytes).build());
       int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
       int keyRetentionMillis = choose(2_000, 20_000, 1 << 30);
       fixture.setExpiry(Duration.ofMillis(timeToLiveMillis), Duration.ofMillis(keyRetentionMillis));
@@ -99,6 +101,7 @@ class ModelTest {
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
       assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
       scanAndCheck("", "", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      fixture.simulation.runFor(Duration.ofSeconds(10));
       fixture.closeAndAssertNoLeak();
       return fixture.simulation.getTraceHash();
     }
@@ -191,15 +194,28 @@ class ModelTest {
     private void startGet() {
       String rowKey = generateRowKey();
       Map<String, String> cells = expected.get(rowKey, getNowMillis());
-      checkLater(fixture.getAsync(rowKey), actual -> assertThat(actual).isEqualTo(cells));
-      // A compaction or a crash may come between two parts.
+      checkRead(fixture.getAsync(rowKey), actual -> assertThat(actual).isEqualTo(cells));
+    }
+
+    /**
+     * Only the end of its store may make a read of several pages start again. Such reads have
+     * memory in proportion to the cache, so they may be refused only if that is small.
+     */
+    private <T> void checkRead(CompletableFuture<T> read, Consumer<T> check) {
+      int earlierCrashCount = crashCount;
       fixture.process.observe(
-          fixture.getInPartsAsync(rowKey),
-          actual -> assertThat(actual).isEqualTo(cells),
-          failure ->
-              assertThat(failure)
-                  .hasMessageMatching(
-                      "injected failure|the read started again|range \\d+ is closed"));
+          read,
+          check,
+          failure -> {
+            String pattern = "injected failure";
+            if (crashCount > earlierCrashCount) {
+              pattern += "|the read started again|range \\d+ is closed";
+            }
+            if (cacheBytes < LARGE_CACHE_BYTES) {
+              pattern += "|the server is overloaded: reads of large rows .*";
+            }
+            assertThat(failure).hasMessageMatching(pattern);
+          });
     }
 
     private void startScan() {
@@ -212,7 +228,7 @@ class ModelTest {
 
     private void scanAndCheck(String from, String to, int rowLimit, int byteLimit) {
       SortedMap<String, Map<String, String>> rows = expected.scan(from, to, getNowMillis());
-      checkLater(
+      checkRead(
           fixture.scanAsync(from, to, rowLimit, byteLimit),
           page -> {
             assertThat(page.rows()).hasSizeLessThanOrEqualTo(rowLimit);
@@ -246,6 +262,7 @@ class ModelTest {
     private void crash() {
       RangeStore old = fixture.store;
       old.close();
+      crashCount++;
       flush = CompletableFuture.completedFuture(null);
       fixture.store = awaitSuccess(() -> fixture.open(rangeId, startKey, endKey, old.getRuns()));
       assertThat(toText(fixture.store.takeCheckpoint()))

@@ -5,19 +5,13 @@ import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.increment;
 import static io.rowshard.storage.TestMutation.put;
-import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Bytes;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.Limits;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -73,79 +67,6 @@ class RangeStoreTest {
   }
 
   @Test
-  void endsPageAtOversizedRowAndReadsItInParts() {
-    fixture.apply(put("a", "c", "small"));
-    for (int index = 0; index < 5; index++) {
-      fixture.apply(put("b", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
-    }
-    assertThatThrownBy(() -> fixture.get("b")).hasMessageContaining("exceeds the limit");
-    StoreFixture.Page page = fixture.simulation.await(fixture.scanAsync("", "", 10, 1 << 20));
-    assertThat(page.rows()).containsOnlyKeys("a");
-    assertThat(page.resumeKey()).isEqualTo("b");
-    assertThatThrownBy(fixture::scanAll).hasMessageContaining("exceeds the limit");
-    assertThatThrownBy(() -> fixture.simulation.await(fixture.getInPartsAsync("b")))
-        .hasMessageContaining("await their flush");
-
-    fixture.flush();
-    Map<String, String> cells = fixture.simulation.await(fixture.getInPartsAsync("b"));
-    assertThat(cells.keySet()).containsExactly("c0", "c1", "c2", "c3", "c4");
-    assertThat(cells.values().stream().map(String::length)).containsOnly(Limits.MAX_CELL_BYTES);
-  }
-
-  @Test
-  void startsRowAgainIfCursorIsMalformedOrItsRunIsGone() {
-    fixture.apply(put("row", "c", "old"));
-    fixture.flush();
-    byte[] cursor = readFirstCursor("row");
-    assertThat(isAnsweredWithFirstPart(cursor)).isFalse();
-    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length - 1))).isTrue();
-    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(cursor, cursor.length + 8))).isTrue();
-
-    for (int index = 0; index < 9; index++) {
-      fixture.apply(put("row", "c", "new"));
-      fixture.flush();
-    }
-    fixture.compact();
-    assertThat(isAnsweredWithFirstPart(cursor)).isTrue();
-  }
-
-  /** A cursor without the newer run could skip the deletion of the row. */
-  @Test
-  void startsRowAgainIfCursorIsForgedOrOfAnotherRow() {
-    for (String value : List.of("old", "new")) {
-      fixture.apply(put("row", "c", value));
-      fixture.flush();
-    }
-    byte[] cursor = readFirstCursor("row");
-    int firstRunOffset = Long.BYTES + Integer.BYTES;
-    byte[] withoutNewerRun =
-        Bytes.concat(
-            Arrays.copyOf(cursor, firstRunOffset),
-            Arrays.copyOfRange(cursor, firstRunOffset + Long.BYTES, cursor.length));
-
-    assertThat(isAnsweredWithFirstPart(cursor)).isFalse();
-    assertThat(isAnsweredWithFirstPart(withoutNewerRun)).isTrue();
-    assertThat(isAnsweredWithFirstPart(Arrays.copyOf(withoutNewerRun, firstRunOffset + Long.BYTES)))
-        .isTrue();
-    assertThat(isAnsweredWithFirstPart(readFirstCursor("other"))).isTrue();
-  }
-
-  private byte[] readFirstCursor(String rowKey) {
-    ByteBuf first =
-        fixture.simulation.await(fixture.store.getRowPart(toBytes(rowKey), new byte[0]));
-    byte[] cursor = ByteBufUtil.getBytes(first.readSlice(first.skipBytes(1).readInt()));
-    first.release();
-    return cursor;
-  }
-
-  private boolean isAnsweredWithFirstPart(byte[] cursor) {
-    ByteBuf part = fixture.simulation.await(fixture.store.getRowPart(toBytes("row"), cursor));
-    boolean isFirst = part.readBoolean();
-    part.release();
-    return isFirst;
-  }
-
-  @Test
   void readsLargeEntriesOnlyWhenNeeded() {
     byte[] value = new byte[1 << 20];
     new Random(1).nextBytes(value);
@@ -156,24 +77,6 @@ class RangeStoreTest {
     assertThat(fixture.simulation.await(fixture.scanAsync("", "", 1, 1 << 20)).rows())
         .containsOnlyKeys("row0");
     assertThat(fixture.files.readCount).isEqualTo(1);
-  }
-
-  @Test
-  void survivesCompactionOfOversizedRow() {
-    for (int index = 0; index < 10; index++) {
-      fixture.apply(put("wide", "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));
-      fixture.apply(put("small", "c", "v" + index));
-      fixture.flush();
-    }
-    fixture.simulation.runUntil(() -> fixture.getCount("compaction.failures") > 0);
-    assertThat(fixture.get("small")).isEqualTo(Map.of("c", "v9"));
-    assertThat(fixture.simulation.await(fixture.getInPartsAsync("wide")).keySet()).hasSize(10);
-
-    fixture.apply(deleteRow("wide"));
-    fixture.flush();
-    fixture.compact();
-    assertThat(fixture.store.getRuns()).hasSize(1);
-    assertThat(fixture.scanAll()).containsOnlyKeys("small");
   }
 
   @Test
@@ -304,8 +207,7 @@ class RangeStoreTest {
             .toList();
     assertThat(results.stream().map(fixture.simulation::await).map(RangeStoreTest::getValue))
         .containsExactlyInAnyOrder(6L, 7L, 1L);
-    assertThat(fixture.simulation.await(fixture.getInPartsAsync("wide")).get("n"))
-        .isEqualTo(encodeLong(7));
+    assertThat(fixture.get("wide").get("n")).isEqualTo(encodeLong(7));
   }
 
   @Test
@@ -340,26 +242,6 @@ class RangeStoreTest {
       fixture.apply(put("wide", "c" + index, "x".repeat(1_000)));
     }
     assertThat(fixture.store.getActiveMaxRowBytes()).isBetween(1_000_000, 1_100_000);
-  }
-
-  @Test
-  void readsOneLargeRowAtATime() {
-    byte[] value = new byte[300_000];
-    new Random(1).nextBytes(value);
-    for (int index = 0; index < 10; index++) {
-      fixture.apply(put("row" + index % 3, "c" + index, toText(value)));
-      fixture.flush();
-    }
-    fixture.files.maxConcurrentLargeReadCount = 0;
-    List<CompletableFuture<?>> operations =
-        List.of(
-            fixture.store.awaitCompactions(),
-            fixture.getAsync("row0"),
-            fixture.scanAsync("row1", "", 1, 1 << 20),
-            fixture.applyAsync(increment("row2", "n", 1).encode()));
-    operations.forEach(fixture.simulation::await);
-    assertThat(fixture.store.getRuns()).hasSize(1);
-    assertThat(fixture.files.maxConcurrentLargeReadCount).isEqualTo(1);
   }
 
   @Test

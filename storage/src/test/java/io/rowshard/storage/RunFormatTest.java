@@ -48,14 +48,14 @@ class RunFormatTest {
   private final byte[] file = readResource("run-v1.hex").get(0);
   private final byte[] summary = readResource("run-v1.hex").get(1);
 
-  private static StoreFixture createFixture() {
+  static StoreFixture createFixture() {
     StoreFixture fixture = new StoreFixture(1, StoreFixture.createSmallConfig(1 << 20).build());
     fixture.setExpiry(Duration.ZERO, Duration.ofDays(36_500));
     return fixture;
   }
 
   /** Returns the bytes of each line that is not a comment. */
-  private static List<byte[]> readResource(String name) {
+  static List<byte[]> readResource(String name) {
     try {
       return Resources.readLines(Resources.getResource(name), US_ASCII).stream()
           .filter(line -> !line.startsWith("#"))
@@ -66,8 +66,7 @@ class RunFormatTest {
     }
   }
 
-  private static CompletableFuture<RangeStore> open(
-      StoreFixture fixture, byte[] file, byte[] summary) {
+  static CompletableFuture<RangeStore> open(StoreFixture fixture, byte[] file, byte[] summary) {
     RunInfo run =
         RunInfo.newBuilder()
             .setFile(fixture.files.addFile(file))
@@ -99,9 +98,9 @@ class RunFormatTest {
 
   @Test
   void refusesNewerFormatVersion() {
-    summary[0] = 2;
+    summary[0] = 3;
     assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
-        .hasMessageContaining("format version 2, expected 1");
+        .hasMessageContaining("format version 3, expected 1 to 2");
     List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {2}));
     assertThatThrownBy(() -> fixture.simulation.await(fixture.store.replay(records)))
         .hasMessageContaining("format version 2, expected 1");
@@ -162,8 +161,16 @@ class RunFormatTest {
           List<CompletableFuture<?>> reads = new ArrayList<>();
           EXPECTED_ROWS.keySet().stream()
               .sorted()
-              .forEach(key -> reads.add(store.get(toBytes(key))));
-          reads.add(store.scan(new byte[0], new byte[0], 100, 1 << 20));
+              .forEach(
+                  key ->
+                      reads.add(
+                          store.get(
+                              StoreFixture.createGetRequest(toBytes(key)).build(),
+                              StoreFixture.CALLER)));
+          reads.add(
+              store.scan(
+                  StoreFixture.createScanRequest(new byte[0], new byte[0], 100, 1 << 20),
+                  StoreFixture.CALLER));
           reads.add(store.findSplitKey());
           reads.add(fixture.applyAsync(KEYED_INCREMENT.encode()));
           reads.forEach(read -> fixture.process.observe(read, value -> {}, failures::add));
@@ -187,12 +194,17 @@ class RunFormatTest {
     fixture.apply(KEYED_INCREMENT);
     fixture.simulation.await(fixture.store.flush(toBytes("sessions")));
     HexFormat hex = HexFormat.of();
+    printRun(fixture);
+    System.out.println("# One redo record on each line.");
+    fixture.redoRecords.forEach(
+        record -> System.out.println(hex.formatHex(record.array(), 0, record.writerIndex())));
+  }
+
+  static void printRun(StoreFixture fixture) {
+    HexFormat hex = HexFormat.of();
     RunInfo run = fixture.store.getRuns().get(0);
     System.out.println("# A run file, then its summary.");
     System.out.println(hex.formatHex(fixture.files.contents.get(run.getFile().getFileId())));
     System.out.println(hex.formatHex(run.getSummary().toByteArray()));
-    System.out.println("# One redo record on each line.");
-    fixture.redoRecords.forEach(
-        record -> System.out.println(hex.formatHex(record.array(), 0, record.writerIndex())));
   }
 }

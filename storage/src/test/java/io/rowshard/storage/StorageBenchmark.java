@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.ScanPage;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.NettyRuntime;
@@ -203,28 +204,36 @@ final class StorageBenchmark {
     }
     await(() -> writePuts(store, ROWS_PER_FLUSH));
     IntFunction<byte[]> key = index -> getKey(setKey(increment, scramble(firstWrite + index)));
-    measureLatency("get", 20_000, () -> store.get(key.apply(random.nextInt(rowCount))));
     measureLatency(
-        "scan of 10 rows",
-        5_000,
-        () -> store.scan(key.apply(random.nextInt(rowCount)), new byte[0], 10, 1 << 20));
+        "get",
+        20_000,
+        () ->
+            store.get(
+                StoreFixture.createGetRequest(key.apply(random.nextInt(rowCount))).build(),
+                StoreFixture.CALLER));
+    measureLatency(
+        "scan of 10 rows", 5_000, () -> scanPage(store, key.apply(random.nextInt(rowCount)), 10));
 
     long startNanos = System.nanoTime();
     long byteCount = 0;
     byte[] resumeKey = {};
     do {
       byte[] startKey = resumeKey;
-      ByteBuf page = await(() -> store.scan(startKey, new byte[0], 100_000, 1 << 20));
+      ByteBuf page = await(() -> scanPage(store, startKey, 100_000));
       byteCount += page.readableBytes();
-      for (int length = page.readShort(); length > 0; length = page.readShort()) {
-        page.skipBytes(length + page.readInt());
-      }
-      resumeKey = ByteBufUtil.getBytes(page);
+      resumeKey = ScanPage.readSummary(page).resumeKey().toByteArray();
       page.release();
     } while (resumeKey.length > 0);
     System.out.printf(
         "  full scan: %.0f MB/s%n", 1e3 * byteCount / (System.nanoTime() - startNanos));
     closeStores(List.of(store));
+  }
+
+  private static CompletableFuture<ByteBuf> scanPage(
+      RangeStore store, byte[] startKey, int rowLimit) {
+    return store.scan(
+        StoreFixture.createScanRequest(startKey, new byte[0], rowLimit, 1 << 20),
+        StoreFixture.CALLER);
   }
 
   private void measureLatency(String name, int count, Callable<CompletableFuture<ByteBuf>> read)
@@ -248,7 +257,7 @@ final class StorageBenchmark {
       long startNanos = System.nanoTime();
       await(() -> writePuts(store, batchRows));
       long middleNanos = System.nanoTime();
-      await(() -> store.scan(getKey(getNextPut()), new byte[0], 10, 1 << 20)).release();
+      await(() -> scanPage(store, getKey(getNextPut()), 10)).release();
       writeNanos += middleNanos - startNanos;
       scanNanos += System.nanoTime() - middleNanos;
     }

@@ -8,16 +8,18 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.ColumnPage;
 import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.RowPart;
+import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.RangeStore.Result;
@@ -36,7 +38,10 @@ import java.util.concurrent.CompletableFuture;
 final class StoreFixture {
   record Page(NavigableMap<String, Map<String, String>> rows, String resumeKey) {}
 
-  private static final String DELETED_VALUE = "<deleted>";
+  /** A decoded {@link ColumnPage}. */
+  record Columns(long readId, int index, NavigableMap<String, String> cells) {}
+
+  static final PeerIdentity CALLER = new PeerIdentity(PeerIdentity.Role.CLIENT, "reader");
 
   final Simulation simulation;
   final SimulatedProcess process;
@@ -135,63 +140,57 @@ final class StoreFixture {
     simulation.await(store.awaitCompactions());
   }
 
+  static GetRequest.Builder createGetRequest(byte[] rowKey) {
+    return GetRequest.newBuilder().setRowKey(ByteString.copyFrom(rowKey));
+  }
+
+  static ScanRequest createScanRequest(
+      byte[] startKey, byte[] endKey, int rowLimit, int byteLimit) {
+    return ScanRequest.newBuilder()
+        .setStartKey(ByteString.copyFrom(startKey))
+        .setEndKey(ByteString.copyFrom(endKey))
+        .setRowLimit(rowLimit)
+        .setByteLimit(byteLimit)
+        .build();
+  }
+
+  CompletableFuture<Columns> getPageAsync(
+      PeerIdentity caller, String rowKey, long readId, int pageIndex) {
+    GetRequest request =
+        createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build();
+    return store.get(request, caller).thenApply(StoreFixture::decodeColumns);
+  }
+
+  /** Fails if the read had to start again, because it is then no snapshot of this call. */
   CompletableFuture<Map<String, String>> getAsync(String rowKey) {
-    return store
-        .get(toBytes(rowKey))
-        .thenApply(
-            block -> {
-              Map<String, String> cells = decodeCells(block);
-              block.release();
-              return cells;
-            });
+    return getPageAsync(CALLER, rowKey, ColumnPage.NO_READ_ID, 0)
+        .thenCompose(first -> readRemainingPages(rowKey, first));
   }
 
   Map<String, String> get(String rowKey) {
     return simulation.await(getAsync(rowKey));
   }
 
-  /** Fails if the read had to start again, because it is then no snapshot of this call. */
-  CompletableFuture<Map<String, String>> getInPartsAsync(String rowKey) {
-    return addParts(store, toBytes(rowKey), new byte[0], new TreeMap<>());
-  }
-
-  private static CompletableFuture<Map<String, String>> addParts(
-      RangeStore store, byte[] rowKey, byte[] cursor, Map<String, String> cells) {
-    return store
-        .getRowPart(rowKey, cursor)
+  /** Returns the cells of {@code page} and of all later pages. */
+  CompletableFuture<Map<String, String>> readRemainingPages(String rowKey, Columns page) {
+    if (page.readId == ColumnPage.NO_READ_ID) {
+      return CompletableFuture.completedFuture(page.cells);
+    }
+    return getPageAsync(CALLER, rowKey, page.readId, page.index + 1)
         .thenCompose(
-            part -> {
-              boolean isRestart = part.readBoolean() && cursor.length > 0;
-              byte[] nextCursor = ByteBufUtil.getBytes(part.readSlice(part.readInt()));
-              addCells(part, cells);
-              part.release();
-              if (isRestart) {
+            next -> {
+              if (next.index == 0) {
                 return CompletableFuture.failedFuture(new IOException("the read started again"));
               }
-              if (nextCursor.length > 0) {
-                return addParts(store, rowKey, nextCursor, cells);
-              }
-              cells.values().removeIf(DELETED_VALUE::equals);
-              return CompletableFuture.completedFuture(cells);
+              next.cells.forEach((name, value) -> appendCell(page.cells, name, value));
+              return readRemainingPages(rowKey, new Columns(next.readId, next.index, page.cells));
             });
-  }
-
-  private static void addCells(ByteBuf part, Map<String, String> cells) {
-    while (part.isReadable()) {
-      int nameLength = part.readUnsignedShort();
-      int valueLength = part.readInt();
-      cells.putIfAbsent(
-          part.readString(nameLength, ISO_8859_1),
-          valueLength == RowPart.DELETED
-              ? DELETED_VALUE
-              : part.readString(valueLength, ISO_8859_1));
-    }
   }
 
   CompletableFuture<Page> scanAsync(String startKey, String endKey, int rowLimit, int byteLimit) {
     return store
-        .scan(toBytes(startKey), toBytes(endKey), rowLimit, byteLimit)
-        .thenApply(StoreFixture::decodePage);
+        .scan(createScanRequest(toBytes(startKey), toBytes(endKey), rowLimit, byteLimit), CALLER)
+        .thenCompose(this::decodePage);
   }
 
   NavigableMap<String, Map<String, String>> scanAll() {
@@ -218,7 +217,7 @@ final class StoreFixture {
     assertThat(files.openWriterCount).isZero();
   }
 
-  private static Page decodePage(ByteBuf page) {
+  private CompletableFuture<Page> decodePage(ByteBuf page) {
     TreeMap<String, Map<String, String>> rows = new TreeMap<>();
     for (int keyLength = page.readUnsignedShort();
         keyLength > 0;
@@ -228,18 +227,40 @@ final class StoreFixture {
       assertThat(rows.ceilingKey(key)).as("row that precedes %s", key).isNull();
       rows.put(key, decodeCells(page.readSlice(cellsLength)));
     }
-    String resumeKey = page.toString(ISO_8859_1);
-    page.release();
-    return new Page(rows, resumeKey);
+    String resumeKey = page.readString(page.readUnsignedShort(), ISO_8859_1);
+    if (!page.isReadable()) {
+      page.release();
+      return CompletableFuture.completedFuture(new Page(rows, resumeKey));
+    }
+    assertThat(rows).as("rows before a column page").isEmpty();
+    return readRemainingPages(resumeKey, decodeColumns(page))
+        .thenApply(
+            cells -> {
+              if (!cells.isEmpty()) {
+                rows.put(resumeKey, cells);
+              }
+              return new Page(rows, resumeKey + '\0');
+            });
   }
 
-  private static Map<String, String> decodeCells(ByteBuf block) {
+  private static Columns decodeColumns(ByteBuf page) {
+    Columns columns = new Columns(page.readLong(), page.readInt(), decodeCells(page));
+    page.release();
+    return columns;
+  }
+
+  private static void appendCell(NavigableMap<String, String> cells, String name, String value) {
+    assertThat(cells.ceilingKey(name)).as("column that precedes %s", name).isNull();
+    cells.put(name, value);
+  }
+
+  private static NavigableMap<String, String> decodeCells(ByteBuf block) {
     TreeMap<String, String> cells = new TreeMap<>();
     CellCursor cell = new CellCursor().wrap(block, block.readerIndex(), block.readableBytes());
     while (cell.next()) {
       String name = block.toString(cell.getNameOffset(), cell.getNameLength(), ISO_8859_1);
-      assertThat(cells.ceilingKey(name)).as("column that precedes %s", name).isNull();
-      cells.put(name, block.toString(cell.getValueOffset(), cell.getValueLength(), ISO_8859_1));
+      appendCell(
+          cells, name, block.toString(cell.getValueOffset(), cell.getValueLength(), ISO_8859_1));
     }
     return cells;
   }

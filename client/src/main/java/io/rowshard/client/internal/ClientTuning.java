@@ -20,7 +20,7 @@ import com.google.auto.value.AutoBuilder;
  * @param tableGraceNanos how long a new table may take to reach every server's map
  * @param maxUnknownWrites the writes of unknown status that stay resolvable
  * @param maxScanPageBytes the size at which a scan page ends
- * @param maxRowBytes the memory at which a row that is read in parts fails
+ * @param maxRowBytes the memory at which a row that is read in pages fails
  */
 public record ClientTuning(
     int batchBytes,

@@ -146,11 +146,6 @@ public final class Operation<T> {
       return;
     }
     Code code = RpcException.getCode(failure);
-    if (code == Code.ROW_TOO_LARGE) {
-      cancelTimer();
-      result.completeExceptionally(failure); // The row reader continues with another operation.
-      return;
-    }
     if (code == Code.TIMEOUT) {
       timeoutCount++;
     }

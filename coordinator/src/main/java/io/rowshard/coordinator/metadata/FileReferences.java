@@ -18,7 +18,10 @@ public final class FileReferences {
   private List<FileInfo> unreferencedFiles = new ArrayList<>();
 
   public static List<FileInfo> listFiles(RangeManifest manifest) {
-    return Lists.transform(manifest.getRunsList(), RunInfo::getFile);
+    List<FileInfo> files =
+        new ArrayList<>(Lists.transform(manifest.getRunsList(), RunInfo::getFile));
+    files.addAll(manifest.getPinnedFilesList());
+    return files;
   }
 
   public static List<FileInfo> listFiles(LogManifest manifest) {

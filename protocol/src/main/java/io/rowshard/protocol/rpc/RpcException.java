@@ -36,8 +36,6 @@ public final class RpcException extends IOException {
     CORRUPT(14),
     /** Any other I/O error on the peer. */
     IO_ERROR(15),
-    /** The row at the request's key does not fit in one response, and must be read in parts. */
-    ROW_TOO_LARGE(16),
     /** The server has too many reads. See {@link RpcException#getRetryAfterMillis}. */
     OVERLOADED(17),
     /** The peer's release lacks the method or an option, so no part of the request ran. */

@@ -190,6 +190,7 @@ final class MetadataCommitter {
       update.setManifest(
           RangeManifest.newBuilder()
               .addAllRuns(range.getStore().getRuns())
+              .addAllPinnedFiles(range.getStore().getPinnedFiles())
               .setFlushedLsn(range.getLogPosition().getFlushedLsn()));
     }
     return update.build();

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.RangeStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -19,9 +20,13 @@ final class PagePrefetcher {
   static final long EXPIRY_NANOS = SECONDS.toNanos(1);
 
   private record Prefetch(
-      ScanRequest request, CompletableFuture<ByteBuf> page, EventLoop.Timer expiry) {
-    boolean canAnswer(ScanRequest actual) {
-      return request.getRangeId() == actual.getRangeId()
+      ScanRequest request,
+      PeerIdentity caller,
+      CompletableFuture<ByteBuf> page,
+      EventLoop.Timer expiry) {
+    boolean canAnswer(ScanRequest actual, PeerIdentity actualCaller) {
+      return caller.equals(actualCaller)
+          && request.getRangeId() == actual.getRangeId()
           && request.getEpoch() == actual.getEpoch()
           && request.getStartKey().equals(actual.getStartKey())
           && request.getEndKey().equals(actual.getEndKey())
@@ -42,38 +47,39 @@ final class PagePrefetcher {
   }
 
   /** Returns the page of {@code request}, as {@link RangeStore#scan} does. */
-  CompletableFuture<ByteBuf> readPage(RangeStore store, ScanRequest request) {
+  CompletableFuture<ByteBuf> readPage(RangeStore store, ScanRequest request, PeerIdentity caller) {
     if (request.getScanId() == 0) {
-      return scanStore(store, request);
+      return store.scan(request, caller);
     }
     Prefetch prefetch = prefetchesByScanId.get(request.getScanId());
     CompletableFuture<ByteBuf> page;
-    if (prefetch != null && prefetch.canAnswer(request)) {
+    if (prefetch != null && prefetch.canAnswer(request, caller)) {
       prefetchesByScanId.remove(request.getScanId()).expiry.cancel();
       page = prefetch.page;
     } else {
       discardPrefetch(request.getScanId());
-      page = scanStore(store, request);
+      page = store.scan(request, caller);
     }
     return page.thenApply(
         body -> {
-          startPrefetch(store, request, body);
+          startPrefetch(store, request, caller, body);
           return body;
         });
   }
 
-  private void startPrefetch(RangeStore store, ScanRequest previous, ByteBuf previousPage) {
+  private void startPrefetch(
+      RangeStore store, ScanRequest previous, PeerIdentity caller, ByteBuf previousPage) {
     long scanId = previous.getScanId();
     if (prefetchesByScanId.size() >= maxPrefetchCount || prefetchesByScanId.containsKey(scanId)) {
       return;
     }
     ScanPage.Summary summary = ScanPage.readSummary(previousPage);
     int rowLimit = previous.getRowLimit() - summary.rowCount();
-    if (rowLimit > 0 && !summary.resumeKey().isEmpty()) {
+    if (rowLimit > 0 && !summary.resumeKey().isEmpty() && !summary.endsInsideRow()) {
       ScanRequest next =
           previous.toBuilder().setStartKey(summary.resumeKey()).setRowLimit(rowLimit).build();
       EventLoop.Timer expiry = loop.schedule(EXPIRY_NANOS, () -> discardPrefetch(scanId));
-      prefetchesByScanId.put(scanId, new Prefetch(next, scanStore(store, next), expiry));
+      prefetchesByScanId.put(scanId, new Prefetch(next, caller, store.scan(next, caller), expiry));
     }
   }
 
@@ -83,13 +89,5 @@ final class PagePrefetcher {
       prefetch.expiry.cancel();
       loop.observe(prefetch.page, ByteBuf::release, failure -> {});
     }
-  }
-
-  private static CompletableFuture<ByteBuf> scanStore(RangeStore store, ScanRequest request) {
-    return store.scan(
-        request.getStartKey().toByteArray(),
-        request.getEndKey().toByteArray(),
-        request.getRowLimit(),
-        request.getByteLimit());
   }
 }

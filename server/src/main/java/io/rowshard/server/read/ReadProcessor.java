@@ -3,10 +3,8 @@ package io.rowshard.server.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.GetRequest;
-import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
-import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.server.ServerContext;
 import io.rowshard.server.admission.ReadScheduler;
@@ -18,7 +16,6 @@ import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until that
  * state is committed and the log's replicas have confirmed that this server still owns it. No lease
- * or clock is involved.
+ * or clock is involved. Each page of a large row is a get, and so passes the same checks.
  */
 public final class ReadProcessor {
   private static final int GET_COST_BYTES = 16 << 10;
@@ -61,29 +58,13 @@ public final class ReadProcessor {
   }
 
   public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
-    readRow(request, request.getSerializedSize(), responder, RangeStore::get);
-  }
-
-  public void handleGetRowPart(GetRowPartRequest request, Responder<ByteBuf> responder) {
-    byte[] cursor = request.getCursor().toByteArray();
-    readRow(
-        request.getRow(),
-        request.getSerializedSize(),
-        responder,
-        (store, key) -> store.getRowPart(key, cursor));
-  }
-
-  private void readRow(
-      GetRequest request,
-      int requestBytes,
-      Responder<ByteBuf> responder,
-      BiFunction<RangeStore, byte[], CompletableFuture<ByteBuf>> evaluator) {
     byte[] key = request.getRowKey().toByteArray();
     long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
     Target target = new Target(request.getRangeId(), request.getEpoch(), key, rowMask);
     submitRead(
-        new Read(target, responder, GET_COST_BYTES, store -> evaluator.apply(store, key)),
-        requestBytes);
+        new Read(
+            target, responder, GET_COST_BYTES, store -> store.get(request, responder.getCaller())),
+        request.getSerializedSize());
   }
 
   public void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
@@ -100,7 +81,11 @@ public final class ReadProcessor {
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
     Target target = new Target(request.getRangeId(), request.getEpoch(), startKey, ALL_ROWS);
     submitRead(
-        new Read(target, responder, costBytes, store -> prefetcher.readPage(store, limitedRequest)),
+        new Read(
+            target,
+            responder,
+            costBytes,
+            store -> prefetcher.readPage(store, limitedRequest, responder.getCaller())),
         request.getSerializedSize());
   }
 
@@ -221,10 +206,7 @@ public final class ReadProcessor {
               },
               failure -> {
                 reservedBytes -= costBytes;
-                Code code = RpcException.getCode(failure);
-                responder.fail(
-                    code == Code.ROW_TOO_LARGE ? code : Code.UNAVAILABLE,
-                    "the read failed: " + failure.getMessage());
+                responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
               });
     }
   }

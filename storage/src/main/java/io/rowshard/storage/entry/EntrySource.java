@@ -19,15 +19,13 @@ public interface EntrySource {
   Status next() throws IOException;
 
   /**
-   * Returns the current entry, after {@link Status#READY}. A large entry has an empty value, so
-   * that a merge of many sources holds only the one that it needs.
+   * Returns the current entry, after {@link Status#READY}. A large entry has an empty value, and is
+   * read through {@link #openFragments}.
    */
   EntryCursor getEntry();
 
-  /** Reads the current entry's value. */
-  default CompletableFuture<Slice> fetchValue() {
-    return CompletableFuture.completedFuture(getEntry().getValue());
-  }
+  /** Opens the value of the current entry, which is large. Called on the event loop. */
+  CompletableFuture<FragmentSource> openFragments();
 
   /** Reads more input, and returns the number of bytes read. */
   default CompletableFuture<Integer> fetch() {

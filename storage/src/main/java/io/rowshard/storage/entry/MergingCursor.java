@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Visits each key of several sources once, with all its versions. It has the threading rules of
@@ -28,27 +27,16 @@ public final class MergingCursor {
   private final List<Input> consumed = new ArrayList<>();
 
   private final List<Slice> versions = new ArrayList<>();
+  private boolean hasLargeVersion;
 
-  private final long cutoffMillis;
-
-  /** While a large row is being read: its versions before {@link #foldIndex}. */
-  private @Nullable VersionFold fold;
-
-  private int foldIndex;
-  private long largeRowCount;
-
-  /** Merges {@code sources}, which are newest first. Cells below the cutoff may be dropped. */
-  public MergingCursor(List<EntrySource> sources, long cutoffMillis) {
-    this.cutoffMillis = cutoffMillis;
+  /** Merges {@code sources}, which are newest first. */
+  public MergingCursor(List<EntrySource> sources) {
     for (EntrySource source : sources) {
       consumed.add(new Input(source, source.getEntry().getKey(), consumed.size()));
     }
   }
 
   public Status next() throws IOException {
-    if (fold != null) {
-      return continueFold(fold);
-    }
     for (int index = consumed.size() - 1; index >= 0; index--) {
       Status status = consumed.get(index).source.next();
       if (status == Status.READY) {
@@ -64,68 +52,63 @@ public final class MergingCursor {
       return Status.EXHAUSTED;
     }
     versions.clear();
-    boolean isLarge = false;
+    hasLargeVersion = false;
+    boolean isHidden = false;
     do {
       Input input = ready.remove();
       consumed.add(input);
-      Slice version = input.source.getEntry().getValue();
-      versions.add(version);
-      isLarge |= version.isEmpty();
-    } while (!ready.isEmpty() && ready.element().key.compare(getKey()) == 0);
-    if (!isLarge) {
-      return Status.READY;
-    }
-    fold = new VersionFold(cutoffMillis);
-    foldIndex = 0;
-    largeRowCount++;
-    return continueFold(fold);
-  }
-
-  private Status continueFold(VersionFold current) throws IOException {
-    for (; foldIndex < versions.size() && !current.isComplete(); foldIndex++) {
-      if (versions.get(foldIndex).isEmpty()) {
-        return Status.NEEDS_FETCH;
+      if (!isHidden) {
+        Slice version = input.source.getEntry().getValue();
+        versions.add(version);
+        hasLargeVersion |= version.isEmpty();
+        isHidden = !version.isEmpty() && Version.hasFlag(version, Version.HIDES_OLDER);
       }
-      current.add(versions.set(foldIndex, Slice.of(Bytes.EMPTY)));
-    }
-    versions.clear();
-    versions.addAll(current.getVersions());
-    fold = null;
+    } while (!ready.isEmpty() && ready.element().key.compare(getKey()) == 0);
     return Status.READY;
   }
 
-  /** Returns whether the next {@link #fetch} reads a large entry. */
-  public boolean isReadingLargeRow() {
-    return fold != null;
+  /** Returns whether the current key must be read through {@link #openFragments}. */
+  public boolean hasLargeVersion() {
+    return hasLargeVersion;
   }
 
-  /** Returns the number of large rows that this cursor has begun to read. */
-  public long getLargeRowCount() {
-    return largeRowCount;
+  /**
+   * Opens the versions of the current key, newest first. Called on the event loop. They are valid
+   * until this cursor advances.
+   */
+  public List<CompletableFuture<FragmentSource>> openFragments() {
+    List<CompletableFuture<FragmentSource>> sources = new ArrayList<>();
+    for (Slice version : versions) {
+      sources.add(
+          version.isEmpty()
+              ? consumed.get(sources.size()).source.openFragments()
+              : CompletableFuture.completedFuture(SingleFragmentSource.of(version)));
+    }
+    return sources;
+  }
+
+  /** Returns the size of the current key's entries, including those that a newer one hides. */
+  public long getInputBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < consumed.size(); index++) {
+      EntryCursor entry = consumed.get(index).source.getEntry();
+      byteCount +=
+          EntryCursor.HEADER_BYTES + entry.getKey().getLength() + entry.getValue().getLength();
+    }
+    return byteCount;
   }
 
   public Slice getKey() {
     return consumed.get(0).key;
   }
 
-  /** Returns the versions of the current key, newest first. */
+  /** Returns the versions of the current key, newest first. A large one is empty. */
   public List<Slice> getVersions() {
     return versions;
   }
 
   /** Fetches, in parallel, for every source that needs it. Returns the number of bytes read. */
   public CompletableFuture<Integer> fetch() {
-    if (fold != null) {
-      return consumed
-          .get(foldIndex)
-          .source
-          .fetchValue()
-          .thenApply(
-              version -> {
-                versions.set(foldIndex, version);
-                return version.getLength();
-              });
-    }
     CompletableFuture<Integer> byteCount = CompletableFuture.completedFuture(0);
     for (Input input : consumed) {
       byteCount = byteCount.thenCombine(input.source.fetch(), Integer::sum);

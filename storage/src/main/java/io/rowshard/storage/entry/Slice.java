@@ -2,6 +2,7 @@ package io.rowshard.storage.entry;
 
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
+import java.util.List;
 
 /** A reusable view of part of an array. It is valid until its owner points it elsewhere. */
 public final class Slice {
@@ -11,6 +12,14 @@ public final class Slice {
 
   public static Slice of(byte[] array) {
     return new Slice().wrap(array, 0, array.length);
+  }
+
+  public static long sumLengths(List<Slice> slices) {
+    long byteCount = 0;
+    for (int index = 0; index < slices.size(); index++) {
+      byteCount += slices.get(index).length;
+    }
+    return byteCount;
   }
 
   public Slice wrap(byte[] array, int offset, int length) {

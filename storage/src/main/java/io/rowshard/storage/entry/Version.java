@@ -45,6 +45,17 @@ public final class Version {
     target.appendByte(flags).appendLong(timestampMillis);
   }
 
+  /** Returns {@code version} without its cells. */
+  public static Slice sliceHeader(Slice version) {
+    return new Slice().wrap(version.getArray(), version.getOffset(), HEADER_BYTES);
+  }
+
+  /** Points {@code view} at the cells of {@code version}. */
+  public static Slice sliceCells(Slice version, Slice view) {
+    return view.wrap(
+        version.getArray(), version.getOffset() + HEADER_BYTES, version.getLength() - HEADER_BYTES);
+  }
+
   public static int getFlags(Slice version) {
     return version.getArray()[version.getOffset()];
   }

@@ -48,6 +48,15 @@ public final class VersionCursor {
     return true;
   }
 
+  /** Appends all of this cell but its value, with other flags and another value length. */
+  ByteBuilder appendPrefix(ByteBuilder target, int cellFlags, int newValueLength) {
+    target.appendShort(cellFlags | name.getLength()).appendInt(newValueLength);
+    if ((cellFlags & Version.CELL_TIMESTAMP) != 0) {
+      target.appendLong(timestampMillis);
+    }
+    return target.append(name);
+  }
+
   public boolean hasFlag(int cellFlag) {
     return (flagsAndNameLength & cellFlag) != 0;
   }

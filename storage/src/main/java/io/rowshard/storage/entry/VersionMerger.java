@@ -13,7 +13,20 @@ public final class VersionMerger {
     /** No older version exists, so tombstones are dropped. */
     COMPLETE,
     /** As {@link #COMPLETE}, and without cell timestamps, so the cells are a plain cell block. */
-    READ
+    READ;
+
+    /** Returns whether the result includes {@code cell}, which is the newest of its column. */
+    boolean keepsCell(VersionCursor cell, long cutoffMillis) {
+      return cell.getTimestampMillis() >= cutoffMillis
+          && (this == PARTIAL || !cell.hasFlag(Version.CELL_TOMBSTONE));
+    }
+
+    /** Returns the flags of {@code cell} in a result with the timestamp {@code versionMillis}. */
+    int getCellFlags(VersionCursor cell, long versionMillis) {
+      boolean hasTimestamp = this != READ && cell.getTimestampMillis() != versionMillis;
+      return (hasTimestamp ? Version.CELL_TIMESTAMP : 0)
+          | (cell.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0);
+    }
   }
 
   /** A larger merge is measured first, because a growing array briefly takes twice its size. */
@@ -29,16 +42,6 @@ public final class VersionMerger {
 
   private final ByteBuilder output = new ByteBuilder();
   private final Slice result = new Slice();
-  private final int maxBytes;
-
-  public VersionMerger() {
-    this(Integer.MAX_VALUE);
-  }
-
-  /** Creates a merger for one use, whose result is incomplete if it exceeds {@code maxBytes}. */
-  VersionMerger(int maxBytes) {
-    this.maxBytes = maxBytes;
-  }
 
   /**
    * Returns the merged version, which is valid until the next call and may be one of the inputs, or
@@ -71,14 +74,9 @@ public final class VersionMerger {
     reserveOutput(versions);
     int flags = openCursors(versions) & ~Version.HAS_CELL_FLAGS;
     Version.appendHeader(output, 0, timestampMillis);
-    while (!cursors.isEmpty() && output.getLength() <= maxBytes) {
+    while (!cursors.isEmpty()) {
       findLeastColumn();
-      VersionCursor cell = column.get(0);
-      boolean isDropped =
-          cell.getTimestampMillis() < cutoffMillis
-              || (mode != Mode.PARTIAL && cell.hasFlag(Version.CELL_TOMBSTONE));
-      if (!isDropped
-          && appendColumn(mode != Mode.READ && cell.getTimestampMillis() != timestampMillis) != 0) {
+      if (mode.keepsCell(column.get(0), cutoffMillis) && appendColumn(mode, timestampMillis) != 0) {
         flags |= Version.HAS_CELL_FLAGS;
       }
       skipColumn();
@@ -90,21 +88,15 @@ public final class VersionMerger {
   /** Empties the output. For a large merge, this also allocates about as much as it will need. */
   private void reserveOutput(List<Slice> versions) {
     output.clear();
-    long inputBytes = 0;
-    for (int index = 0; index < versions.size(); index++) {
-      inputBytes += versions.get(index).getLength();
-    }
-    if (inputBytes <= MAX_UNMEASURED_BYTES) {
+    if (Slice.sumLengths(versions) <= MAX_UNMEASURED_BYTES) {
       return;
     }
     long outputBytes = Version.HEADER_BYTES;
     for (openCursors(versions); !cursors.isEmpty(); skipColumn()) {
       findLeastColumn();
-      if (outputBytes <= maxBytes) {
-        outputBytes += Version.CELL_HEADER_BYTES + Long.BYTES + column.get(0).getName().getLength();
-        for (int index = findBaseIndex(); index >= 0; index--) {
-          outputBytes += column.get(index).getValueLength();
-        }
+      outputBytes += Version.CELL_HEADER_BYTES + Long.BYTES + column.get(0).getName().getLength();
+      for (int index = findBaseIndex(); index >= 0; index--) {
+        outputBytes += column.get(index).getValueLength();
       }
     }
     output.extend(Math.toIntExact(outputBytes));
@@ -160,7 +152,7 @@ public final class VersionMerger {
   }
 
   /** Appends the column's newest cell, joined to the cells that it extends. Returns its flags. */
-  private int appendColumn(boolean withTimestamp) {
+  private int appendColumn(Mode mode, long versionMillis) {
     VersionCursor newest = column.get(0);
     int baseIndex = findBaseIndex();
     int valueLength = 0;
@@ -168,14 +160,9 @@ public final class VersionMerger {
       valueLength += column.get(index).getValueLength();
     }
     int cellFlags =
-        (withTimestamp ? Version.CELL_TIMESTAMP : 0)
-            | (newest.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0)
+        mode.getCellFlags(newest, versionMillis)
             | (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) ? Version.CELL_SUFFIX : 0);
-    output.appendShort(cellFlags | newest.getName().getLength()).appendInt(valueLength);
-    if (withTimestamp) {
-      output.appendLong(newest.getTimestampMillis());
-    }
-    output.append(newest.getName());
+    newest.appendPrefix(output, cellFlags, valueLength);
     for (int index = baseIndex; index >= 0; index--) {
       output.append(column.get(index).getValue());
     }

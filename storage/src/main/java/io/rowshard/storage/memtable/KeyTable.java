@@ -1,10 +1,13 @@
 package io.rowshard.storage.memtable;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Gives each distinct key a consecutive ID. Lookups use a hash table, and the keys are sorted only
@@ -12,6 +15,9 @@ import java.util.Arrays;
  */
 final class KeyTable {
   static final int NOT_FOUND = -1;
+
+  private static final int MAX_INLINE_SORTED_COUNT = 1 << 10;
+  private static final int MAX_INLINE_COPIED_COUNT = 1 << 18;
 
   private final ByteBuilder keys = new ByteBuilder();
 
@@ -22,7 +28,7 @@ final class KeyTable {
   private long[] slots = new long[4];
 
   /** The IDs below this array's length, in key order. It is replaced, never changed. */
-  private int[] sortedIds = IntArrays.EMPTY_ARRAY;
+  private final AtomicReference<int[]> sortedIds = new AtomicReference<>(IntArrays.EMPTY_ARRAY);
 
   int getKeyCount() {
     return keyOffsets.size() - 1;
@@ -83,48 +89,72 @@ final class KeyTable {
     slots = grown;
   }
 
-  /**
-   * Returns all IDs in key order, sorting only the keys added since the last call. Synchronized
-   * because a flush and a scan may both ask a frozen memtable.
-   */
-  synchronized int[] getSortedIds() {
-    int oldCount = sortedIds.length;
-    if (oldCount == getKeyCount()) {
-      return sortedIds;
-    }
-    int[] newIds = new int[getKeyCount() - oldCount];
-    Arrays.setAll(newIds, index -> oldCount + index);
-    Slice key = new Slice();
-    IntArrays.mergeSort(newIds, (left, right) -> compare(sliceKey(left, key), right));
-    int[] merged = new int[getKeyCount()];
-    int oldIndex = 0;
-    for (int index = 0; index < newIds.length; index++) {
-      int oldEnd = findLowerBound(sortedIds, oldIndex, sliceKey(newIds[index], key));
-      System.arraycopy(sortedIds, oldIndex, merged, oldIndex + index, oldEnd - oldIndex);
-      merged[oldEnd + index] = newIds[index];
-      oldIndex = oldEnd;
-    }
-    System.arraycopy(sortedIds, oldIndex, merged, oldIndex + newIds.length, oldCount - oldIndex);
-    sortedIds = merged;
-    return merged;
-  }
-
-  /** Returns the first index of {@code ids}, from {@code low}, whose key is at least the key. */
-  int findLowerBound(int[] ids, int low, Slice key) {
-    int high = ids.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (compare(key, ids[middle]) > 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
   private int compare(Slice key, int id) {
     int offset = keyOffsets.getInt(id);
     return key.compare(keys.getArray(), offset, keyOffsets.getInt(id + 1) - offset);
+  }
+
+  /** The keys at the instant of its creation. Any thread may read it while more are added. */
+  final class Snapshot {
+    private final byte[] keyBytes = keys.getArray();
+    private final int[] offsets = keyOffsets.elements();
+    private final int keyCount = KeyTable.this.getKeyCount();
+    private final int[] earlierIds = requireNonNull(sortedIds.get());
+
+    int getKeyCount() {
+      return keyCount;
+    }
+
+    Slice sliceKey(int id, Slice view) {
+      return view.wrap(keyBytes, offsets[id], offsets[id + 1] - offsets[id]);
+    }
+
+    /** A sort compares the new keys, and copies the IDs of all others. */
+    boolean needsBackgroundSort() {
+      int newKeyCount = keyCount - earlierIds.length;
+      return newKeyCount > MAX_INLINE_SORTED_COUNT
+          || (newKeyCount > 0 && keyCount > MAX_INLINE_COPIED_COUNT);
+    }
+
+    /** Returns all IDs in key order, sorting only the keys that no earlier snapshot had sorted. */
+    int[] sortIds() {
+      int oldCount = earlierIds.length;
+      if (oldCount == keyCount) {
+        return earlierIds;
+      }
+      int[] newIds = new int[keyCount - oldCount];
+      Arrays.setAll(newIds, index -> oldCount + index);
+      Slice key = new Slice();
+      IntArrays.mergeSort(newIds, (left, right) -> compareKey(sliceKey(left, key), right));
+      int[] merged = new int[keyCount];
+      int oldIndex = 0;
+      for (int index = 0; index < newIds.length; index++) {
+        int oldEnd = findLowerBound(earlierIds, oldIndex, sliceKey(newIds[index], key));
+        System.arraycopy(earlierIds, oldIndex, merged, oldIndex + index, oldEnd - oldIndex);
+        merged[oldEnd + index] = newIds[index];
+        oldIndex = oldEnd;
+      }
+      System.arraycopy(earlierIds, oldIndex, merged, oldIndex + newIds.length, oldCount - oldIndex);
+      sortedIds.updateAndGet(known -> known.length > keyCount ? known : merged);
+      return merged;
+    }
+
+    /** Returns the first index of {@code ids}, from {@code low}, whose key is at least the key. */
+    int findLowerBound(int[] ids, int low, Slice key) {
+      int high = ids.length;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (compareKey(key, ids[middle]) > 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+
+    private int compareKey(Slice key, int id) {
+      return key.compare(keyBytes, offsets[id], offsets[id + 1] - offsets[id]);
+    }
   }
 }

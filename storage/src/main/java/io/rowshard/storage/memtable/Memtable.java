@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * versions are merged, along with older ones of similar size. A chain's length and the copying per
  * byte are therefore logarithmic in the size of the row, however often it is written.
  *
- * <p>One thread writes. Once writes have ended, any threads may read, each with its own {@link
- * Workspace}.
+ * <p>One thread writes. Other threads read through a {@link MemtableSnapshot} or a {@link
+ * VersionChain}, each with its own {@link Workspace}, so a record must never change.
  */
 public final class Memtable {
   /** Scratch space that one thread reuses for all memtables. */
@@ -73,6 +73,9 @@ public final class Memtable {
   private final IntArrayList writeCounts = new IntArrayList();
   private final IntArrayList chainBytes = new IntArrayList();
 
+  private final List<MemtableSnapshot> snapshots = new ArrayList<>();
+
+  private int referenceCount = 1;
   private long memoryBytes;
   private int maxChainBytes;
   private long newestTimestampMillis;
@@ -95,8 +98,24 @@ public final class Memtable {
     return newestTimestampMillis;
   }
 
-  KeyTable getKeys() {
-    return keys;
+  /** Returns the current contents, and retains the memtable until the snapshot is closed. */
+  public MemtableSnapshot openSnapshot() {
+    MemtableSnapshot snapshot = retain().viewFrozen();
+    snapshots.add(snapshot);
+    return snapshot;
+  }
+
+  void closeSnapshot(MemtableSnapshot snapshot) {
+    snapshots.remove(snapshot);
+    release();
+  }
+
+  /**
+   * Returns, on any thread, the contents of a memtable whose writes have ended. It is not closed.
+   */
+  public MemtableSnapshot viewFrozen() {
+    return new MemtableSnapshot(
+        this, keys.new Snapshot(), headAddresses.elements(), chainBytes.elements());
   }
 
   public void add(Slice key, Slice version, Workspace workspace) {
@@ -105,6 +124,10 @@ public final class Memtable {
       headAddresses.add(NO_ADDRESS);
       writeCounts.add(0);
       chainBytes.add(0);
+    } else {
+      for (int index = 0; index < snapshots.size(); index++) {
+        snapshots.get(index).saveChain(id);
+      }
     }
     int olderBytes = Version.hasFlag(version, Version.HIDES_OLDER) ? 0 : chainBytes.getInt(id);
     chainBytes.set(id, olderBytes + version.getLength());
@@ -135,17 +158,22 @@ public final class Memtable {
 
   /** Returns all of the key's versions as one, or null if it has none. */
   public byte @Nullable [] read(EntryKey key, Workspace workspace) {
-    int id = keys.find(key.getBytes(), key.getHash());
-    return id == KeyTable.NOT_FOUND ? null : read(id, workspace).toByteArray();
+    VersionChain chain = findChain(key);
+    return chain == null ? null : chain.read(workspace).toByteArray();
   }
 
-  /** Returns all of a key's versions as one, valid until {@code workspace} is used again. */
-  Slice read(int id, Workspace workspace) {
+  /** Returns the key's current versions, or null if it has none. */
+  public @Nullable VersionChain findChain(EntryKey key) {
+    int id = keys.find(key.getBytes(), key.getHash());
+    return id == KeyTable.NOT_FOUND
+        ? null
+        : new VersionChain(this, headAddresses.getLong(id), chainBytes.getInt(id));
+  }
+
+  Slice readChain(long headAddress, Workspace workspace) {
     workspace.clearVersions();
     int maxCopiedBytes = MAX_MERGED_VERSION_BYTES;
-    for (long address = headAddresses.getLong(id);
-        address != NO_ADDRESS;
-        address = workspace.previousAddress) {
+    for (long address = headAddress; address != NO_ADDRESS; address = workspace.previousAddress) {
       if (workspace.copies.getLength() > maxCopiedBytes) {
         Slice merged = Slice.of(workspace.mergeVersions().toByteArray());
         workspace.clearVersions(); // Overwritten values do not accumulate on the heap.
@@ -247,10 +275,18 @@ public final class Memtable {
     return samples;
   }
 
-  /** Returns the memory to the pool. No thread may use the memtable afterwards. */
+  /** Adds a reference, which {@link #release} removes. The creator holds the first one. */
+  public Memtable retain() {
+    referenceCount++;
+    return this;
+  }
+
+  /** Removes a reference. The last one returns the memory to the pool. */
   public void release() {
-    arena.release();
-    setMemoryBytes(0);
+    if (--referenceCount == 0) {
+      arena.release();
+      setMemoryBytes(0);
+    }
   }
 
   private void setMemoryBytes(long newMemoryBytes) {

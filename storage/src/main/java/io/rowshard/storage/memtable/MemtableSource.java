@@ -1,74 +1,70 @@
 package io.rowshard.storage.memtable;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The entries of a memtable in {@code [startKey, endKey)}, one version for each key. */
+/** The entries of a memtable's snapshot in {@code [startKey, endKey)}, one version for each key. */
 public final class MemtableSource implements EntrySource {
-  private final Memtable memtable;
-  private final Memtable.Workspace workspace;
-  private final int[] sortedIds;
-  private final ByteBuilder batch = new ByteBuilder();
+  private final MemtableSnapshot snapshot;
+  private final KeyTable.Snapshot keys;
+  private final Slice startKey;
+  private final Slice endKey;
+  private final int largeEntryBytes;
+  private final Memtable.Workspace workspace = new Memtable.Workspace();
+  private final ByteBuilder entryBytes = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
   private final Slice key = new Slice();
+  private int @Nullable [] sortedIds;
   private int nextIndex;
   private int endIndex;
-
-  /** Sorts the memtable's new keys. Until a {@link #takeSnapshot}, the memtable must not change. */
-  public MemtableSource(
-      Memtable memtable, byte[] startKey, byte[] endKey, Memtable.Workspace workspace) {
-    this.memtable = memtable;
-    this.workspace = workspace;
-    KeyTable keys = memtable.getKeys();
-    sortedIds = keys.getSortedIds();
-    nextIndex = keys.findLowerBound(sortedIds, 0, Slice.of(startKey));
-    endIndex = keys.findLowerBound(sortedIds, nextIndex, Slice.of(endKey));
-  }
+  private @Nullable VersionChain chain;
 
   /**
-   * Copies the first entries, up to either limit, and ends the source after them, so that it no
-   * longer uses the memtable or the workspace.
+   * Creates a source whose first {@link #next} sorts the memtable's new keys.
    *
-   * @return the first key that was left out, or {@code endKey} if that is less or there is none
+   * @param largeEntryBytes the size from which a value is left to {@link #openFragments}
    */
-  public byte[] takeSnapshot(int entryLimit, int byteLimit, byte[] endKey) {
-    copyBatch(entryLimit, byteLimit);
-    boolean isCut =
-        nextIndex < endIndex
-            && memtable.getKeys().sliceKey(sortedIds[nextIndex], key).compare(endKey) < 0;
-    endIndex = nextIndex;
-    return isCut ? key.toByteArray() : endKey;
-  }
-
-  /** Returns the size of the entries that are copied now. */
-  public int getCopiedBytes() {
-    return batch.getLength();
-  }
-
-  private void copyBatch(int entryLimit, int byteLimit) {
-    batch.clear();
-    for (int count = 0;
-        count < entryLimit && batch.getLength() < byteLimit && nextIndex < endIndex;
-        count++) {
-      int id = sortedIds[nextIndex++];
-      EntryCursor.append(batch, memtable.getKeys().sliceKey(id, key), memtable.read(id, workspace));
-    }
-    entry.wrap(batch.getArray(), 0, batch.getLength());
+  public MemtableSource(
+      MemtableSnapshot snapshot, byte[] startKey, byte[] endKey, int largeEntryBytes) {
+    this.snapshot = snapshot;
+    keys = snapshot.getKeys();
+    this.startKey = Slice.of(startKey);
+    this.endKey = Slice.of(endKey);
+    this.largeEntryBytes = largeEntryBytes;
   }
 
   @Override
   public Status next() {
-    if (entry.next()) {
-      return Status.READY;
+    if (sortedIds == null) {
+      sortedIds = keys.sortIds();
+      nextIndex = keys.findLowerBound(sortedIds, 0, startKey);
+      endIndex = keys.findLowerBound(sortedIds, nextIndex, endKey);
     }
-    copyBatch(1, Integer.MAX_VALUE);
-    return entry.next() ? Status.READY : Status.EXHAUSTED;
+    if (nextIndex == endIndex) {
+      return Status.EXHAUSTED;
+    }
+    int id = sortedIds[nextIndex++];
+    chain = snapshot.getChain(id);
+    Slice version = chain.byteCount() < largeEntryBytes ? chain.read(workspace) : new Slice();
+    EntryCursor.append(entryBytes.clear(), keys.sliceKey(id, key), version);
+    entry.wrap(entryBytes.getArray(), 0, entryBytes.getLength()).next();
+    return Status.READY;
   }
 
   @Override
   public EntryCursor getEntry() {
     return entry;
+  }
+
+  @Override
+  public CompletableFuture<FragmentSource> openFragments() {
+    return CompletableFuture.completedFuture(requireNonNull(chain).openFragments());
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.protocol.proto.RunInfo;
@@ -8,6 +9,7 @@ import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -117,7 +119,33 @@ public final class Run {
         : Presence.ABSENT;
   }
 
-  /** Looks up a key that the Bloom filter does not rule out. */
+  /** Opens the entry of a key whose presence is {@link Presence#LARGE}. */
+  public CompletableFuture<FragmentSource> openLargeEntry(EntryKey key) {
+    return loadPartition(key)
+        .thenCompose(partition -> getLargeEntry(requireNonNull(partition), key).openFragments());
+  }
+
+  /**
+   * Looks up an entry of any size. Of a large one, it reads and returns only the cells of {@code
+   * columns}, which ascend and must not change until the lookup completes.
+   */
+  public CompletableFuture<byte[]> lookUpColumns(EntryKey key, List<Slice> columns) {
+    return loadPartition(key)
+        .thenCompose(
+            partition ->
+                switch (getPresence(partition, key)) {
+                  case ABSENT -> completedFuture(Bytes.EMPTY);
+                  case POSSIBLE -> lookUp(key);
+                  case LARGE ->
+                      getLargeEntry(requireNonNull(partition), key).selectColumns(columns);
+                });
+  }
+
+  private LargeEntry getLargeEntry(SectionIndex partition, EntryKey key) {
+    return new LargeEntry(reader, partition, partition.find(key.getBytes()), Priority.FOREGROUND);
+  }
+
+  /** Looks up a key whose presence is {@link Presence#POSSIBLE}. */
   public CompletableFuture<byte[]> lookUp(EntryKey key) {
     byte[] cached = cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
     if (cached != null) {
@@ -196,9 +224,7 @@ public final class Run {
                 parts.add(
                     isCoarse
                         ? completedFuture(samplePartition(directory, index))
-                        : reader
-                            .loadPartition(directory, index, Priority.BACKGROUND)
-                            .thenApply(Run::sampleBlocks));
+                        : sampleBlocks(directory, index));
               }
               return Futures.collectAll(parts);
             })
@@ -218,12 +244,22 @@ public final class Run {
     return List.of(new KeySample(directory.getLastKey(index), byteCount));
   }
 
-  private static List<KeySample> sampleBlocks(SectionIndex partition) {
-    List<KeySample> samples = new ArrayList<>();
-    for (int index = 0; index < partition.getCount(); index++) {
-      samples.add(new KeySample(partition.getLastKey(index), partition.getLength(index)));
-    }
-    return samples;
+  /** A sample extends from the end of the previous section, so that it includes fragments. */
+  private CompletableFuture<List<KeySample>> sampleBlocks(
+      SectionIndex directory, int partitionIndex) {
+    return reader
+        .loadPartition(directory, partitionIndex, Priority.BACKGROUND)
+        .thenApply(
+            partition -> {
+              List<KeySample> samples = new ArrayList<>();
+              long offset = partitionIndex == 0 ? 0 : directory.getEndOffset(partitionIndex - 1);
+              for (int index = 0; index < partition.getCount(); index++) {
+                long endOffset = partition.getEndOffset(index);
+                samples.add(new KeySample(partition.getLastKey(index), endOffset - offset));
+                offset = endOffset;
+              }
+              return samples;
+            });
   }
 
   /** Frees the run's share of the cache. Reads in progress are unaffected. */

@@ -1,5 +1,7 @@
 package io.rowshard.storage.run;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -12,6 +14,7 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.run.SectionIndex.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +30,13 @@ public final class RunBuilder {
    * @param blockBytes of a data block, before compression
    * @param partitionBytes of a partition's index entries and Bloom filter
    * @param chunkBytes of one append to the file
+   * @param largeEntryBytes of an entry that is stored as fragments
    */
-  public record Layout(int blockBytes, int partitionBytes, int chunkBytes) {}
+  public record Layout(int blockBytes, int partitionBytes, int chunkBytes, int largeEntryBytes) {}
 
   private static final int FILTER_BYTES_PER_KEY = 2;
 
-  /**
-   * Partitions grow in proportion to longer keys, because the directory has a key for each
-   * partition and stays in memory.
-   */
   private static final int LONG_KEY_BYTES = 128;
-
-  /** An entry the size of this many blocks is marked as large, and is read only when needed. */
-  private static final int BLOCKS_PER_LARGE_ENTRY = 16;
 
   private final RunContext context;
   private final ByteBufAllocator allocator;
@@ -55,6 +52,7 @@ public final class RunBuilder {
 
   private byte[] firstKey = Bytes.EMPTY;
   private @Nullable ByteBuf chunk;
+  private ColumnIndex.@Nullable Builder largeEntry;
   private long fileBytes;
   private long entryCount;
   private long rawBytes;
@@ -70,60 +68,112 @@ public final class RunBuilder {
     runId = context.cache().allocateRunId();
   }
 
+  /** Grows a section in proportion to a long key, because an index in memory has a key for each. */
+  static long scaleForKey(int sectionBytes, Slice key) {
+    return (long) sectionBytes * Math.max(1, key.getLength() / LONG_KEY_BYTES);
+  }
+
   public void add(Slice key, Slice version) throws IOException {
-    if (entryCount++ == 0) {
-      firstKey = key.toByteArray();
+    if (version.getLength() >= layout.largeEntryBytes) {
+      addFragment(version);
+      endLargeEntry(key);
+      return;
     }
     if (version.getLength() >= layout.blockBytes) {
-      endBlock(false); // A read of a small row never has to decompress a large one.
+      endBlock(); // A read of a small row never has to decompress a large one.
     }
     int keyOffset = block.getLength() + EntryCursor.HEADER_BYTES;
     EntryCursor.append(block, key, version);
     lastKey.wrap(block.getArray(), keyOffset, key.getLength());
+    countEntry(key, Version.getTimestampMillis(version));
+    if (block.getLength() >= layout.blockBytes) {
+      endBlock();
+      endPartitionIfFull();
+    }
+  }
+
+  /** Adds the next cells of a large entry. The first fragment supplies the entry's header. */
+  public void addFragment(Slice fragment) {
+    if (largeEntry == null) {
+      endBlock();
+      largeEntry = new ColumnIndex.Builder(this, layout, fragment);
+    }
+    largeEntry.addCells(fragment);
+  }
+
+  public boolean hasOpenLargeEntry() {
+    return largeEntry != null;
+  }
+
+  /** Makes the fragments added since the previous entry the value of {@code key}. */
+  public void endLargeEntry(Slice key) throws IOException {
+    ColumnIndex.Builder entry = requireNonNull(largeEntry);
+    largeEntry = null;
+    lastKey.wrap(Slice.of(key.toByteArray()));
+    writeIndex(entry.encodeIndex(), Kind.COLUMN_INDEX, partitionEntries);
+    countEntry(key, entry.getTimestampMillis());
+    endPartitionIfFull();
+  }
+
+  private void countEntry(Slice key, long timestampMillis) {
+    if (entryCount++ == 0) {
+      firstKey = key.toByteArray();
+    }
     keyHashes.add(key.computeHash());
-    long timestampMillis = Version.getTimestampMillis(version);
     if (EntryKey.Namespace.of(key) == EntryKey.Namespace.ROW) {
       newestRowMillis = Math.max(newestRowMillis, timestampMillis);
     } else {
       newestIdempotencyKeyMillis = Math.max(newestIdempotencyKeyMillis, timestampMillis);
     }
-    if (block.getLength() >= layout.blockBytes) {
-      endBlock(version.getLength() / layout.blockBytes >= BLOCKS_PER_LARGE_ENTRY);
-      if (partitionEntries.getLength() + FILTER_BYTES_PER_KEY * keyHashes.size()
-          >= (long) layout.partitionBytes * Math.max(1, key.getLength() / LONG_KEY_BYTES)) {
-        endPartition();
-      }
-    }
   }
 
-  /** Caches an added entry, so that the finished run finds it without a read. */
+  /** Caches an added entry unless it is large, so that the finished run finds it without a read. */
   public void cacheEntry(EntryKey key, Slice version) {
-    if (context.cache().isCacheable(version.getLength())) {
+    if (version.getLength() < layout.largeEntryBytes
+        && context.cache().isCacheable(version.getLength())) {
       context.cache().entries.put(new RunCache.EntryId(runId, key), version.toByteArray());
     }
   }
 
-  private void endBlock(boolean isLarge) {
+  private void endBlock() {
     if (block.getLength() > 0) {
-      lastKey.wrap(Slice.of(lastKey.toByteArray())); // Lets go of a large block's array.
-      long offset = fileBytes;
-      int length = writeSection(block.slice(0, new Slice()));
-      SectionIndex.appendEntry(partitionEntries, lastKey, offset, length, isLarge);
-      rawBytes += block.getLength();
-      block.clear();
+      lastKey.wrap(Slice.of(lastKey.toByteArray())); // The block's array is about to be reused.
+      writeBlock(block, lastKey, Kind.REGULAR, partitionEntries);
+    }
+  }
+
+  /** Writes and clears {@code entries}, and lists the block in {@code indexEntries}. */
+  void writeBlock(ByteBuilder entries, Slice indexKey, Kind kind, ByteBuilder indexEntries) {
+    writeListedSection(entries.slice(0, new Slice()), indexKey, kind, indexEntries);
+    rawBytes += entries.getLength();
+    entries.clear();
+  }
+
+  private void writeListedSection(Slice raw, Slice indexKey, Kind kind, ByteBuilder indexEntries) {
+    long offset = fileBytes;
+    SectionIndex.appendEntry(indexEntries, indexKey, offset, writeSection(raw), kind);
+  }
+
+  /** Writes and caches an index that ends at the last key. */
+  private void writeIndex(byte[] index, Kind kind, ByteBuilder parentEntries) throws IOException {
+    context
+        .cache()
+        .partitions
+        .put(new RunCache.SectionId(runId, fileBytes), SectionIndex.parse(index));
+    writeListedSection(Slice.of(index), lastKey, kind, parentEntries);
+  }
+
+  private void endPartitionIfFull() throws IOException {
+    if (partitionEntries.getLength() + FILTER_BYTES_PER_KEY * keyHashes.size()
+        >= scaleForKey(layout.partitionBytes, lastKey)) {
+      endPartition();
     }
   }
 
   private void endPartition() throws IOException {
     if (!keyHashes.isEmpty()) {
       byte[] partition = SectionIndex.encode(BloomFilter.build(keyHashes), partitionEntries);
-      long offset = fileBytes;
-      int length = writeSection(Slice.of(partition));
-      SectionIndex.appendEntry(directoryEntries, lastKey, offset, length, false);
-      context
-          .cache()
-          .partitions
-          .put(new RunCache.SectionId(runId, offset), SectionIndex.parse(partition));
+      writeIndex(partition, Kind.REGULAR, directoryEntries);
       partitionEntries.clear();
       keyHashes.clear();
     }
@@ -155,7 +205,7 @@ public final class RunBuilder {
 
   /** Encodes the rest of the file, which the next {@link #takeChunk} returns. */
   public void finish(byte[] checkpoint) throws IOException {
-    endBlock(false);
+    endBlock();
     endPartition();
     directoryOffset = fileBytes;
     checkpointOffset =

@@ -9,6 +9,14 @@ import io.rowshard.segment.RunFiles;
  *
  * @param reads counts reads of run files
  * @param readBytes counts their bytes
+ * @param fragmentFetchBytes the size of one read of a large entry's fragments
+ * @param unindexedReads bounds the server's reads of large entries of format version 1
  */
 public record RunContext(
-    EventLoop loop, RunFiles files, RunCache cache, Counter reads, Counter readBytes) {}
+    EventLoop loop,
+    RunFiles files,
+    RunCache cache,
+    Counter reads,
+    Counter readBytes,
+    int fragmentFetchBytes,
+    ReadQueue unindexedReads) {}

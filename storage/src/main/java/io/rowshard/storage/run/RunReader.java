@@ -9,6 +9,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +53,10 @@ final class RunReader {
     this.directory = directory;
   }
 
+  RunContext getContext() {
+    return context;
+  }
+
   @Nullable SectionIndex peekDirectory() {
     return directory;
   }
@@ -76,17 +81,42 @@ final class RunReader {
 
   CompletableFuture<SectionIndex> loadPartition(
       SectionIndex directory, int index, Priority priority) {
-    SectionIndex cached = peekPartition(directory, index);
+    return loadIndex(directory, index, priority, SectionIndex::parse);
+  }
+
+  CompletableFuture<ColumnIndex> loadColumnIndex(
+      SectionIndex partition, int index, Priority priority) {
+    return loadIndex(partition, index, priority, ColumnIndex::parseFragments)
+        .thenApply(ColumnIndex::new);
+  }
+
+  private CompletableFuture<SectionIndex> loadIndex(
+      SectionIndex parent, int index, Priority priority, Parser<SectionIndex> parser) {
+    SectionIndex cached = peekPartition(parent, index);
     if (cached != null) {
       return completedFuture(cached);
     }
     return readShared(
         indexReads,
-        directory.getOffset(index),
-        directory.getLength(index),
+        parent.getOffset(index),
+        parent.getLength(index),
         priority,
-        SectionIndex::parse,
-        loaded -> context.cache().partitions.put(getSectionId(directory, index), loaded));
+        parser,
+        loaded -> context.cache().partitions.put(getSectionId(parent, index), loaded));
+  }
+
+  /** Reads the value of a block that has one entry. */
+  CompletableFuture<Slice> loadOnlyValue(SectionIndex blocks, int index, Priority priority) {
+    return loadBlock(blocks, index, priority)
+        .thenCompose(
+            bytes -> {
+              EntryCursor only = new EntryCursor().wrap(bytes, 0, bytes.length);
+              return only.next()
+                  ? completedFuture(only.getValue())
+                  : failedFuture(
+                      describeCorruption(
+                          blocks.getOffset(index), new IOException("block is empty")));
+            });
   }
 
   CompletableFuture<byte[]> loadBlock(SectionIndex partition, int index, Priority priority) {

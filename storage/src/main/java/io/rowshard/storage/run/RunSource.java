@@ -2,13 +2,14 @@ package io.rowshard.storage.run;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntrySource;
+import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,17 @@ final class RunSource implements EntrySource {
     this.priority = priority;
   }
 
+  /** Returns the entries of all the blocks that {@code blocks} lists, which have row keys. */
+  static RunSource openBlocks(
+      RunReader reader, SectionIndex blocks, int fetchBytes, Priority priority) {
+    byte[] endKey = EntryKey.Namespace.ROW.getUpperBound(Bytes.EMPTY);
+    RunSource source = new RunSource(reader, Bytes.EMPTY, endKey, fetchBytes, fetchBytes, priority);
+    source.partition = blocks;
+    source.isLastPartition = true;
+    source.isFullyFetched = blocks.getCount() == 0;
+    return source;
+  }
+
   @Override
   public EntryCursor getEntry() {
     return entry;
@@ -100,20 +112,14 @@ final class RunSource implements EntrySource {
   }
 
   @Override
-  public CompletableFuture<Slice> fetchValue() {
-    SectionIndex blocks = requireNonNull(partition);
-    int index = nextBlockIndex - 1;
-    return reader
-        .loadBlock(blocks, index, priority)
-        .thenCompose(
-            bytes -> {
-              EntryCursor only = new EntryCursor().wrap(bytes, 0, bytes.length);
-              return only.next()
-                  ? completedFuture(only.getValue())
-                  : failedFuture(
-                      reader.describeCorruption(
-                          blocks.getOffset(index), new IOException("block is empty")));
-            });
+  public CompletableFuture<FragmentSource> openFragments() {
+    return new LargeEntry(reader, requireNonNull(partition), nextBlockIndex - 1, priority)
+        .openFragments();
+  }
+
+  /** Reads the whole value of the current entry, which is in a large block. */
+  CompletableFuture<Slice> fetchLargeValue() {
+    return reader.loadOnlyValue(requireNonNull(partition), nextBlockIndex - 1, priority);
   }
 
   /** Counts one more block as fetched. */

@@ -10,13 +10,28 @@ import java.io.IOException;
 
 /**
  * An immutable list of sections by their last key: {@code headerLength:u32 header entry*}, where
- * each entry's value is {@code offset:u64 length:u32 isLarge:u8}. A large block has exactly one
- * entry.
+ * each entry's value is {@code offset:u64 length:u32 kind:u8}.
  *
  * <p>A run has two levels. Its <em>directory</em> lists partitions, and has the run's first key as
- * its header. A <em>partition</em> lists data blocks, and has their Bloom filter as its header.
+ * its header. A <em>partition</em> lists data blocks, and has their Bloom filter as its header. A
+ * large entry adds a third level, its {@link ColumnIndex}.
  */
 final class SectionIndex {
+  /** What a listed section holds. */
+  enum Kind {
+    /** A partition, or a block of small entries. */
+    REGULAR(0),
+    /** A block of one large entry, which is read only when its value is needed. */
+    LARGE_BLOCK(1),
+    COLUMN_INDEX(2);
+
+    private final int id;
+
+    Kind(int id) {
+      this.id = id;
+    }
+  }
+
   private static final int VALUE_BYTES = Long.BYTES + Integer.BYTES + 1;
 
   private final byte[] array;
@@ -31,10 +46,9 @@ final class SectionIndex {
     this.entryOffsets = entryOffsets;
   }
 
-  static void appendEntry(
-      ByteBuilder entries, Slice lastKey, long offset, int length, boolean isLarge) {
+  static void appendEntry(ByteBuilder entries, Slice lastKey, long offset, int length, Kind kind) {
     entries.appendShort(lastKey.getLength()).appendInt(VALUE_BYTES).append(lastKey);
-    entries.appendLong(offset).appendInt(length).appendByte(isLarge ? 1 : 0);
+    entries.appendLong(offset).appendInt(length).appendByte(kind.id);
   }
 
   static byte[] encode(byte[] header, ByteBuilder entries) {
@@ -87,8 +101,21 @@ final class SectionIndex {
     return Bytes.getInt(array, entryOffsets[index + 1] - VALUE_BYTES + Long.BYTES);
   }
 
+  Kind getKind(int index) {
+    int id = array[entryOffsets[index + 1] - 1];
+    if (id == Kind.REGULAR.id) {
+      return Kind.REGULAR;
+    }
+    return id == Kind.COLUMN_INDEX.id ? Kind.COLUMN_INDEX : Kind.LARGE_BLOCK;
+  }
+
+  /** Returns whether the section stands for exactly one entry, which is large. */
   boolean isLarge(int index) {
-    return array[entryOffsets[index + 1] - 1] != 0;
+    return getKind(index) != Kind.REGULAR;
+  }
+
+  long getEndOffset(int index) {
+    return getOffset(index) + getLength(index);
   }
 
   /** Returns the first section whose last key is at least {@code key}, or else the count. */

@@ -15,8 +15,9 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * payload}. The checksum covers everything after it.
  */
 final class Sections {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int CODEC_OFFSET = 5;
   private static final int RAW_LENGTH_OFFSET = 6;
@@ -83,9 +84,10 @@ final class Sections {
   }
 
   static void checkFormatVersion(int formatVersion) throws IOException {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new IOException(
-          "run has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+          "run has format version %d, expected %d to %d"
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
   }
 

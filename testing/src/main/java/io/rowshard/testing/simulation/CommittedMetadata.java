@@ -4,12 +4,15 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
@@ -173,8 +176,11 @@ final class CommittedMetadata {
 
   private List<Replica> listReplicas(RangeRecord range) {
     List<Replica> replicas = new ArrayList<>();
-    for (RunInfo run : range.getManifest().getRunsList()) {
-      replicas.addAll(listReplicas(run.getFile().getFileId(), run.getFile().getServerIdsList()));
+    for (FileInfo file :
+        Iterables.concat(
+            Lists.transform(range.getManifest().getRunsList(), RunInfo::getFile),
+            range.getManifest().getPinnedFilesList())) {
+      replicas.addAll(listReplicas(file.getFileId(), file.getServerIdsList()));
     }
     return replicas;
   }

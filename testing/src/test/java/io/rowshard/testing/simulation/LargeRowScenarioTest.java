@@ -13,9 +13,9 @@ import io.rowshard.client.Row;
 import io.rowshard.client.RowPage;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
-import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,10 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A row that puts have grown beyond the limit of one response stays readable. */
+/** A row that takes several responses is read as one snapshot. */
 final class LargeRowScenarioTest {
   private static final int COLUMN_COUNT = 8;
-  private static final int VALUE_BYTES = Limits.MAX_ROW_BYTES / (COLUMN_COUNT - 2);
+  private static final int VALUE_BYTES = 8 << 20;
 
   private final Scenario scenario = new Scenario(Collections.nCopies(4, ""), 1L << 30);
 
@@ -64,27 +64,60 @@ final class LargeRowScenarioTest {
   }
 
   @Test
-  void getKeepsItsSnapshotDespiteWriteBetweenParts() {
-    assertGrownRow(getWithDeleteBetweenParts(() -> {}));
+  void getKeepsItsSnapshotDespiteWriteAndFlushBetweenPages() {
+    assertGrownRow(getWithDeleteBetweenPages(scenario::flushTable));
   }
 
   @Test
-  void getReturnsOnlyTheNewSnapshotAfterWriteAndCrashBetweenParts() {
-    assertColumns(getWithDeleteBetweenParts(scenario::crashOwner), 1, 3, 4, 5, 6);
+  void getReturnsOnlyTheNewSnapshotAfterWriteAndCrashBetweenPages() {
+    assertColumns(getWithDeleteBetweenPages(scenario::crashOwner), 1, 3, 4, 5, 6);
   }
 
-  /** Stalls a get after two parts, deletes columns 2 and 7, and runs {@code fault}. */
-  private Row getWithDeleteBetweenParts(Runnable fault) {
-    AtomicInteger partCount = new AtomicInteger();
+  @Test
+  void getReturnsOnlyTheNewSnapshotAfterWriteAndMoveBetweenPages() {
+    Runnable move = () -> scenario.simulation.await(scenario.startMove(scenario.findOtherServer()));
+    assertColumns(getWithDeleteBetweenPages(move), 1, 3, 4, 5, 6);
+  }
+
+  @Test
+  void getReturnsOnlyTheNewSnapshotAfterWriteAndSplitBetweenPages() {
+    Runnable split = () -> scenario.simulation.await(scenario.startSplit());
+    assertColumns(getWithDeleteBetweenPages(split), 1, 3, 4, 5, 6);
+  }
+
+  @Test
+  void replacedRunsAreDeletedOnlyAfterTheGetThatUsesThem() {
+    scenario.flushTable();
+    scenario.save(new Put(TABLE, KEY).add("c8", createValue(8)));
+    scenario.flushTable();
+    Runnable compaction =
+        () -> {
+          while (scenario.getCount("storage.compaction.runs") == 0) {
+            scenario.simulation.await(scenario.observer.write(Scenario.createPut("later")));
+            scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
+          }
+          scenario.simulation.runFor(Duration.ofSeconds(5));
+          assertThat(scenario.getRange().getManifest().getPinnedFilesList()).isNotEmpty();
+        };
+
+    assertColumns(getWithDeleteBetweenPages(compaction), 1, 2, 3, 4, 5, 6, 7, 8);
+
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.getRange().getManifest().getPinnedFilesList()).isEmpty();
+  }
+
+  /** Stalls a get after two pages, deletes columns 2 and 7, and runs {@code fault}. */
+  private Row getWithDeleteBetweenPages(Runnable fault) {
+    AtomicInteger pageCount = new AtomicInteger();
     scenario.network.setFrameFilter(
         (source, target, content) ->
             source == scenario.clientMachine
-                    && Scenario.getMethodId(content) == Methods.GET_ROW_PART.id()
-                    && partCount.incrementAndGet() > 2
+                    && Scenario.getMethodId(content) == Methods.GET.id()
+                    && pageCount.incrementAndGet() > 2
                 ? Verdict.DISCARD_REST
                 : Verdict.DELIVER);
     CompletableFuture<Optional<Row>> get = scenario.client.get(TABLE, KEY);
-    scenario.simulation.runUntil(() -> partCount.get() > 2);
+    scenario.simulation.runUntil(() -> pageCount.get() > 2);
 
     scenario.simulation.await(scenario.observer.write(new Delete(TABLE, KEY).add("c2").add("c7")));
     fault.run();

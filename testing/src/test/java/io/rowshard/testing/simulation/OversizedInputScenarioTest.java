@@ -43,6 +43,11 @@ final class OversizedInputScenarioTest {
             .setEpoch(scenario.getRange().getEpoch())
             .setRowKey(ByteString.copyFrom(KEY))
             .build();
+    // No barrier completes, so the owner has to hold or refuse each result.
+    Node owner = scenario.getOwner();
+    scenario.cluster.getServers().stream()
+        .filter(server -> !server.equals(owner))
+        .forEach(server -> scenario.network.block(server.getMachine(), owner.getMachine()));
     List<CompletableFuture<Boolean>> calls =
         Stream.generate(
                 () ->
@@ -51,6 +56,8 @@ final class OversizedInputScenarioTest {
                         .handle((row, failure) -> failure == null))
             .limit(12)
             .toList();
+    scenario.simulation.runFor(Duration.ofMillis(200));
+    scenario.network.heal();
     assertThat(calls.stream().filter(scenario.simulation::await).count()).isBetween(1L, 6L);
 
     List<CompletableFuture<Optional<Row>>> gets =

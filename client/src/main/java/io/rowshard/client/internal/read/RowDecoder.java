@@ -27,14 +27,31 @@ public final class RowDecoder {
    * @throws IndexOutOfBoundsException if the cell block is truncated
    */
   Row readRow(byte[] key, ByteBuf source, int cellsLength) {
-    cells.wrap(source, source.readerIndex(), cellsLength);
-    source.skipBytes(cellsLength);
+    clearCells();
+    addCells(source, cellsLength);
+    return buildRow(key);
+  }
+
+  void clearCells() {
     columns.clear();
     values.clear();
+  }
+
+  /** As {@link #readRow}, but adds the cells to those that {@link #buildRow} returns. */
+  void addCells(ByteBuf source, int cellsLength) {
+    cells.wrap(source, source.readerIndex(), cellsLength);
+    source.skipBytes(cellsLength);
     while (cells.next()) {
       columns.add(ByteBufUtil.getBytes(source, cells.getNameOffset(), cells.getNameLength()));
       values.add(ByteBufUtil.getBytes(source, cells.getValueOffset(), cells.getValueLength()));
     }
+  }
+
+  int getCellCount() {
+    return columns.size();
+  }
+
+  Row buildRow(byte[] key) {
     return new Row(key, columns.toArray(byte[][]::new), values.toArray(byte[][]::new));
   }
 

@@ -14,7 +14,6 @@ import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetRequest;
-import io.rowshard.protocol.proto.GetRowPartRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -27,7 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gets and scan pages. Each goes to the owner of one range, and follows the range if it moves. */
 public final class RowReader {
@@ -35,6 +34,9 @@ public final class RowReader {
   private interface RangeCall<T> {
     void send(Operation<T> operation, RpcChannel channel, TableRoutes routes, int index);
   }
+
+  /** Either whole rows, or the start of one large row. */
+  private record ScanResponse(RowPage page, @Nullable PagedRow incompleteRow) {}
 
   private final ClientContext context;
   private final Cluster cluster;
@@ -49,75 +51,38 @@ public final class RowReader {
   }
 
   public CompletableFuture<Optional<Row>> get(String table, byte[] key, long deadlineNanos) {
-    CompletableFuture<Optional<Row>> row =
+    return readRemainingPages(table, new PagedRow(key), deadlineNanos);
+  }
+
+  private CompletableFuture<Optional<Row>> readRemainingPages(
+      String table, PagedRow row, long deadlineNanos) {
+    CompletableFuture<Boolean> nextPage =
         read(
             "get",
             table,
-            key,
-            deadlineNanos,
-            (operation, channel, routes, index) ->
-                call(
-                    operation,
-                    channel,
-                    Methods.GET,
-                    createGetRequest(routes, index, key),
-                    cells -> decodeRow(key, cells)));
-    return replaceIfTooLarge(row, () -> getInParts(table, key, deadlineNanos));
-  }
-
-  private static GetRequest createGetRequest(TableRoutes routes, int index, byte[] key) {
-    return GetRequest.newBuilder()
-        .setRangeId(routes.getRangeId(index))
-        .setEpoch(routes.getEpoch(index))
-        .setRowKey(ByteString.copyFrom(key))
-        .build();
-  }
-
-  private static <T> CompletableFuture<T> replaceIfTooLarge(
-      CompletableFuture<T> read, Supplier<CompletableFuture<T>> replacement) {
-    return read.exceptionallyCompose(
-        failure ->
-            failure.getCause() instanceof RpcException cause
-                    && cause.getCode() == Code.ROW_TOO_LARGE
-                ? replacement.get()
-                : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<Optional<Row>> getInParts(
-      String table, byte[] key, long deadlineNanos) {
-    return getParts(table, key, deadlineNanos, new RowAssembler(), ByteString.EMPTY);
-  }
-
-  /** Adds the parts from {@code cursor} on to {@code assembler}, and returns its row. */
-  private CompletableFuture<Optional<Row>> getParts(
-      String table, byte[] key, long deadlineNanos, RowAssembler assembler, ByteString cursor) {
-    CompletableFuture<ByteString> nextCursor =
-        read(
-            "get",
-            table,
-            key,
+            row.getKey(),
             deadlineNanos,
             (operation, channel, routes, index) -> {
               long maxRowBytes = context.tuning().maxRowBytes();
-              if (assembler.getMemoryBytes() > maxRowBytes) {
+              if (row.getMemoryBytes() > maxRowBytes) {
                 operation.fail(
                     ErrorCode.RESOURCE_EXHAUSTED,
                     "the row needs more than %d bytes, which is half of this JVM's heap; raise -Xmx"
                         .formatted(maxRowBytes));
                 return;
               }
-              GetRowPartRequest request =
-                  GetRowPartRequest.newBuilder()
-                      .setRow(createGetRequest(routes, index, key))
-                      .setCursor(cursor)
+              GetRequest request =
+                  row.createNextRequest()
+                      .setRangeId(routes.getRangeId(index))
+                      .setEpoch(routes.getEpoch(index))
                       .build();
-              call(operation, channel, Methods.GET_ROW_PART, request, assembler::addPart);
+              call(operation, channel, Methods.GET, request, row::addPage);
             });
-    return nextCursor.thenCompose(
-        next ->
-            next.isEmpty()
-                ? CompletableFuture.completedFuture(assembler.buildRow(key))
-                : getParts(table, key, deadlineNanos, assembler, next));
+    return nextPage.thenCompose(
+        isComplete ->
+            isComplete
+                ? CompletableFuture.completedFuture(row.buildRow())
+                : readRemainingPages(table, row, deadlineNanos));
   }
 
   public CompletableFuture<RowPage> scanPage(
@@ -128,7 +93,7 @@ public final class RowReader {
       int byteLimit,
       long scanId,
       long deadlineNanos) {
-    CompletableFuture<RowPage> page =
+    CompletableFuture<ScanResponse> response =
         read(
             "scan",
             table,
@@ -136,7 +101,7 @@ public final class RowReader {
             deadlineNanos,
             (operation, channel, routes, index) -> {
               if (!Keys.isInRange(startKey, startKey, endKey)) {
-                operation.complete(new RowPage(List.of(), null));
+                operation.complete(new ScanResponse(new RowPage(List.of(), null), null));
                 return;
               }
               byte[] rangeEndKey = routes.getEndKey(index);
@@ -157,28 +122,29 @@ public final class RowReader {
                   request,
                   body -> decodePage(body, rangeEndKey, endKey));
             });
-    return replaceIfTooLarge(
-        page,
-        () ->
-            getInParts(table, startKey, deadlineNanos)
-                .thenApply(
-                    row ->
-                        createPage(
-                            row.stream().toList(),
-                            Arrays.copyOf(startKey, startKey.length + 1),
-                            endKey)));
+    return response.thenCompose(received -> finishPage(table, received, endKey, deadlineNanos));
   }
 
-  private static Optional<Row> decodeRow(byte[] key, ByteBuf cells) {
-    return cells.isReadable()
-        ? Optional.of(new RowDecoder().readRow(key, cells, cells.readableBytes()))
-        : Optional.empty();
+  private CompletableFuture<RowPage> finishPage(
+      String table, ScanResponse response, byte[] endKey, long deadlineNanos) {
+    PagedRow pagedRow = response.incompleteRow;
+    if (pagedRow == null) {
+      return CompletableFuture.completedFuture(response.page);
+    }
+    byte[] nextKey = Arrays.copyOf(pagedRow.getKey(), pagedRow.getKey().length + 1);
+    return readRemainingPages(table, pagedRow, deadlineNanos)
+        .thenApply(row -> createPage(row.stream().toList(), nextKey, endKey));
   }
 
-  private static RowPage decodePage(ByteBuf body, byte[] rangeEndKey, byte[] scanEndKey) {
+  private static ScanResponse decodePage(ByteBuf body, byte[] rangeEndKey, byte[] scanEndKey) {
     RowPage page = ScannedRows.readPage(body);
     byte[] nextKey = page.nextStartKey() == null ? rangeEndKey : page.nextStartKey();
-    return createPage(page.rows(), nextKey, scanEndKey);
+    PagedRow incompleteRow = null;
+    if (body.isReadable()) {
+      incompleteRow = new PagedRow(nextKey);
+      incompleteRow.addPage(body);
+    }
+    return new ScanResponse(createPage(page.rows(), nextKey, scanEndKey), incompleteRow);
   }
 
   private static RowPage createPage(List<Row> rows, byte[] nextKey, byte[] scanEndKey) {

@@ -28,7 +28,8 @@ final class ScannedRows extends AbstractList<Row> {
   }
 
   /**
-   * Copies and checks a page. Its next start key is null if it has no resume key.
+   * Copies and checks a page, and consumes it up to its column page, if it has one. The next start
+   * key is null if it has no resume key.
    *
    * @throws IndexOutOfBoundsException if the page is truncated
    */
@@ -48,8 +49,9 @@ final class ScannedRows extends AbstractList<Row> {
         // The cursor checks each cell's bounds.
       }
     }
-    byte[] resumeKey = page.isReadable() ? ByteBufUtil.getBytes(page) : null;
-    return new RowPage(new ScannedRows(page, rowOffsets), resumeKey);
+    byte[] resumeKey = ByteBufUtil.getBytes(page.readSlice(page.readUnsignedShort()));
+    body.skipBytes(page.readerIndex());
+    return new RowPage(new ScannedRows(page, rowOffsets), resumeKey.length == 0 ? null : resumeKey);
   }
 
   @Override

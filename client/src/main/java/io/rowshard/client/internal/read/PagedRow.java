@@ -1,0 +1,69 @@
+package io.rowshard.client.internal.read;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.rowshard.client.Row;
+import io.rowshard.protocol.ColumnPage;
+import io.rowshard.protocol.proto.GetRequest;
+import java.util.Optional;
+
+/** The {@link ColumnPage}s of one row that have arrived. They all belong to one snapshot. */
+final class PagedRow {
+  /** The heap that two array headers and their references take. */
+  private static final int CELL_OVERHEAD_BYTES = 64;
+
+  private final byte[] key;
+  private final RowDecoder decoder = new RowDecoder();
+  private long readId = ColumnPage.NO_READ_ID;
+  private int nextPageIndex;
+  private long cellBytes;
+
+  PagedRow(byte[] key) {
+    this.key = key;
+  }
+
+  byte[] getKey() {
+    return key;
+  }
+
+  /** Returns the request for the next page, without its range. */
+  GetRequest.Builder createNextRequest() {
+    return GetRequest.newBuilder()
+        .setRowKey(ByteString.copyFrom(key))
+        .setReadId(readId)
+        .setPageIndex(nextPageIndex);
+  }
+
+  /**
+   * Adds the next page, or starts again with the first page of a new snapshot.
+   *
+   * @return whether the row is complete
+   * @throws IndexOutOfBoundsException if the page is malformed; the next request then starts again
+   */
+  boolean addPage(ByteBuf page) {
+    readId = ColumnPage.NO_READ_ID;
+    long nextReadId = page.readLong();
+    int pageIndex = page.readInt();
+    if (pageIndex == 0) {
+      decoder.clearCells();
+      cellBytes = 0;
+    } else if (pageIndex != nextPageIndex) {
+      throw new IndexOutOfBoundsException(
+          "page has index " + pageIndex + ", expected 0 or " + nextPageIndex);
+    }
+    cellBytes += page.readableBytes();
+    decoder.addCells(page, page.readableBytes());
+    readId = nextReadId;
+    nextPageIndex = pageIndex + 1;
+    return readId == ColumnPage.NO_READ_ID;
+  }
+
+  long getMemoryBytes() {
+    return cellBytes + (long) CELL_OVERHEAD_BYTES * decoder.getCellCount();
+  }
+
+  /** Returns the row, once it is complete. */
+  Optional<Row> buildRow() {
+    return decoder.getCellCount() == 0 ? Optional.empty() : Optional.of(decoder.buildRow(key));
+  }
+}

@@ -1,0 +1,188 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.ColumnPage;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.FragmentMerger;
+import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.FragmentSource.Footprint;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionMerger;
+import io.rowshard.storage.run.ReadQueue;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of a large row: a merge of a snapshot that pauses after each page. It reserves its
+ * memory before it starts, and merges on a background thread. Confined to the event loop. See
+ * journal/large-rows.md.
+ */
+final class PagedRowRead {
+  /** Live cells of the row, and the request that continues after them. See {@link ColumnPage}. */
+  record Page(long readId, int index, Slice cells, long examinedBytes) {
+    boolean isLast() {
+      return readId == ColumnPage.NO_READ_ID;
+    }
+
+    ByteBuf encode(ByteBufAllocator allocator) {
+      return writeTo(allocator.buffer(ColumnPage.HEADER_BYTES + cells.getLength()));
+    }
+
+    ByteBuf writeTo(ByteBuf target) {
+      return ColumnPage.writeHeader(target, readId, index)
+          .writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+    }
+  }
+
+  /** A read ends if its client requests no new page for this long. */
+  static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  /** As {@link #IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
+  static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** Long enough to outlast an abandoned read. A waiting read retains its memtables. */
+  private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private static final int MAX_WAITING_COUNT = 32;
+
+  /** A page ends, even with no cell, once its input has this many times the size of a page. */
+  private static final int MAX_EXAMINED_PAGE_COUNT = 16;
+
+  /** A large cell is held as it is stored, decompressed, and in a page. */
+  private static final int CELL_COPY_COUNT = 3;
+
+  private final EventLoop loop;
+  private final long id;
+  private final int pageBytes;
+  private final FragmentMerger merger;
+  private final ReadQueue queue;
+  private final ReadQueue.Reservation reservation;
+  private final Runnable onEnd;
+
+  /** The latest page. It is kept so that a request whose response was lost can be repeated. */
+  private CompletableFuture<Page> page = new CompletableFuture<>();
+
+  private int pageIndex;
+  private EventLoop.@Nullable Timer timer;
+  private boolean isCancelled;
+
+  /**
+   * Queues a read of {@code versions}, which are newest first.
+   *
+   * @param onEnd runs once, after the last use of {@code versions}
+   */
+  PagedRowRead(
+      EngineContext engine,
+      long id,
+      List<FragmentSource> versions,
+      long cutoffMillis,
+      Runnable onEnd) {
+    loop = engine.loop();
+    this.id = id;
+    this.onEnd = onEnd;
+    pageBytes = engine.config().getRowPageBytes();
+    merger = new FragmentMerger(versions, VersionMerger.Mode.READ, cutoffMillis);
+    Footprint total = Footprint.sum(versions);
+    // A read of one page never waits for a read whose duration depends on its client.
+    queue = total.versionBytes() <= pageBytes ? engine.singlePageReads() : engine.multiPageReads();
+    reservation =
+        queue.reserve(
+            total.bufferBytes()
+                + (long) CELL_COPY_COUNT * total.maxDeferredBytes()
+                + 2 * Math.min(total.versionBytes(), pageBytes));
+  }
+
+  /** Returns the first page. Once it is complete, the read no longer uses any memtable. */
+  CompletableFuture<Page> start() {
+    CompletableFuture<Page> firstPage = page;
+    if (!reservation.awaitGrant().isDone()) {
+      long timeoutNanos = queue.getWaitingCount() > MAX_WAITING_COUNT ? 0 : QUEUE_TIMEOUT_NANOS;
+      timer = loop.schedule(timeoutNanos, reservation::release);
+    }
+    loop.observe(reservation.awaitGrant(), unused -> mergeCells(), this::fail);
+    return firstPage;
+  }
+
+  /** Returns the latest page again or the one after it, or null for any other {@code index}. */
+  @Nullable CompletableFuture<Page> readPage(int index) {
+    if (index == pageIndex + 1 && page.isDone()) {
+      pageIndex = index;
+      page = new CompletableFuture<>();
+      mergeCells();
+    }
+    return index == pageIndex ? page : null;
+  }
+
+  private void mergeCells() {
+    cancelTimer();
+    loop.observe(
+        loop.submit(
+            EventLoop.Pool.READ,
+            () -> merger.mergeCells(pageBytes, (long) MAX_EXAMINED_PAGE_COUNT * pageBytes)),
+        status -> {
+          if (status == Status.NEEDS_FETCH) {
+            loop.observe(merger.fetch(), byteCount -> mergeCells(), this::fail);
+          } else {
+            completePage(status == Status.EXHAUSTED);
+          }
+        },
+        this::fail);
+  }
+
+  private void completePage(boolean isLast) {
+    long examinedBytes = merger.getExaminedBytes();
+    Slice cells = Version.sliceCells(merger.takeFragment(), new Slice());
+    if (isLast || isCancelled) {
+      end();
+    } else {
+      scheduleIdleCheck(IDLE_TIMEOUT_NANOS);
+    }
+    page.complete(new Page(isLast ? ColumnPage.NO_READ_ID : id, pageIndex, cells, examinedBytes));
+  }
+
+  private void scheduleIdleCheck(long remainingNanos) {
+    timer =
+        loop.schedule(
+            CONTENDED_IDLE_TIMEOUT_NANOS,
+            () -> {
+              if (remainingNanos <= CONTENDED_IDLE_TIMEOUT_NANOS || queue.getWaitingCount() > 0) {
+                end();
+              } else {
+                scheduleIdleCheck(remainingNanos - CONTENDED_IDLE_TIMEOUT_NANOS);
+              }
+            });
+  }
+
+  /** Ends the read, after the page in progress if there is one. */
+  void cancel() {
+    isCancelled = true;
+    if (page.isDone()) {
+      end();
+    }
+  }
+
+  private void fail(IOException failure) {
+    end();
+    page.completeExceptionally(failure);
+  }
+
+  private void end() {
+    cancelTimer();
+    reservation.release();
+    onEnd.run();
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.protocol.ColumnPage;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.storage.PagedRowRead.Page;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.SingleFragmentSource;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionMerger;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.memtable.VersionChain;
+import io.rowshard.storage.run.Futures;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.Run.Presence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the snapshot of one get, and reads its first page. Small versions are merged on the event
+ * loop, and all others by a {@link PagedRowRead}.
+ */
+final class RowGet {
+  private final RangeState state;
+  private final PagedRowReads pagedReads;
+  private final PeerIdentity caller;
+  private final EntryKey key;
+  private final Cutoffs cutoffs;
+
+  /** All versions, newest first. */
+  private final List<CompletableFuture<FragmentSource>> versions = new ArrayList<>();
+
+  /** The same for as long as each is small. A run without the row has an empty slice. */
+  private final List<CompletableFuture<Slice>> smallVersions = new ArrayList<>();
+
+  RowGet(RangeState state, PagedRowReads pagedReads, PeerIdentity caller, EntryKey key) {
+    this.state = state;
+    this.pagedReads = pagedReads;
+    this.caller = caller;
+    this.key = key;
+    cutoffs = state.clock.readCutoffs();
+  }
+
+  CompletableFuture<Page> readFirstPage() {
+    List<Memtable> retained = new ArrayList<>();
+    long copiedBytes = 0;
+    boolean hidesRuns = false;
+    for (Memtable memtable : state.getMemtables()) {
+      VersionChain chain = hidesRuns ? null : memtable.findChain(key);
+      if (chain == null) {
+        continue;
+      }
+      if (isLarge(chain.byteCount())) {
+        retained.add(memtable.retain());
+        versions.add(completedFuture(chain.openFragments()));
+      } else {
+        Slice version = Slice.of(chain.read(state.engine.workspace()).toByteArray());
+        addSmallVersion(completedFuture(version));
+        copiedBytes += version.getLength();
+        hidesRuns = Version.hasFlag(version, Version.HIDES_OLDER);
+      }
+    }
+    List<Run> runs =
+        hidesRuns ? List.of() : RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
+    CompletableFuture<Page> page =
+        findPresences(runs)
+            .thenCompose(presences -> readRuns(runs, presences))
+            .whenComplete((firstPage, failure) -> retained.forEach(Memtable::release));
+    return state.engine.reads().trackMemory(copiedBytes, page);
+  }
+
+  private boolean isLarge(long byteCount) {
+    return byteCount >= state.engine.config().getLargeEntryBytes();
+  }
+
+  private void addSmallVersion(CompletableFuture<Slice> version) {
+    smallVersions.add(version);
+    versions.add(version.thenApply(SingleFragmentSource::of));
+  }
+
+  private CompletableFuture<List<Presence>> findPresences(List<Run> runs) {
+    List<Presence> presences = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      Presence presence = run.peekPresence(key);
+      if (presence == null) {
+        return Futures.collectAll(runs.stream().map(each -> each.loadPresence(key)).toList());
+      }
+      presences.add(presence);
+    }
+    return completedFuture(presences);
+  }
+
+  private CompletableFuture<Page> readRuns(List<Run> runs, List<Presence> presences) {
+    for (int index = 0; index < runs.size(); index++) {
+      Run run = runs.get(index);
+      switch (presences.get(index)) {
+        case ABSENT -> {}
+        case POSSIBLE -> addSmallVersion(run.lookUp(key).thenApply(Slice::of));
+        case LARGE -> versions.add(run.openLargeEntry(key));
+      }
+    }
+    if (smallVersions.size() < versions.size()) {
+      return startPagedRead(runs);
+    }
+    CompletableFuture<List<Slice>> found = completedFuture(new ArrayList<>());
+    for (CompletableFuture<Slice> version : smallVersions) {
+      found = found.thenCombine(version, RowGet::addIfPresent);
+    }
+    return found.thenCompose(
+        slices ->
+            isLarge(Slice.sumLengths(slices))
+                ? startPagedRead(runs)
+                : completedFuture(mergeVersions(slices)));
+  }
+
+  private static List<Slice> addIfPresent(List<Slice> slices, Slice version) {
+    if (!version.isEmpty()) {
+      slices.add(version);
+    }
+    return slices;
+  }
+
+  private Page mergeVersions(List<Slice> slices) {
+    Slice row = new VersionMerger().merge(slices, VersionMerger.Mode.READ, cutoffs.rowMillis());
+    Slice cells = row == null ? new Slice() : Version.sliceCells(row, new Slice());
+    return new Page(ColumnPage.NO_READ_ID, 0, cells, Slice.sumLengths(slices));
+  }
+
+  private CompletableFuture<Page> startPagedRead(List<Run> runs) {
+    return Futures.collectAll(versions)
+        .thenCompose(
+            sources -> pagedReads.startRead(caller, key, sources, runs, cutoffs.rowMillis()));
+  }
+}

@@ -1,0 +1,190 @@
+package io.rowshard.storage.entry;
+
+import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.VersionMerger.Mode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the versions of one row in column order, a fragment at a time, so that its memory does not
+ * depend on the size of the row. The cells are those that {@link VersionMerger} returns. It has the
+ * threading rules of {@link EntrySource}.
+ */
+public final class FragmentMerger {
+  /** A source, positioned at a cell. Age 0 is the newest. */
+  private static final class Input implements Comparable<Input> {
+    final FragmentSource source;
+    final int age;
+    final VersionCursor cell = new VersionCursor();
+    @Nullable Slice deferredColumn;
+
+    Input(FragmentSource source, int age) {
+      this.source = source;
+      this.age = age;
+    }
+
+    Slice getColumn() {
+      return deferredColumn == null ? cell.getName() : deferredColumn;
+    }
+
+    @Override
+    public int compareTo(Input other) {
+      int order = getColumn().compare(other.getColumn());
+      return order != 0 ? order : Integer.compare(age, other.age);
+    }
+  }
+
+  private final Mode mode;
+  private final long cutoffMillis;
+  private final PriorityQueue<Input> ready = new PriorityQueue<>();
+
+  /** The inputs that must advance before the next column is known, newest first. */
+  private final List<Input> consumed = new ArrayList<>();
+
+  /** Inputs of at least this age are expired, or hidden by a newer version. */
+  private int hiddenAge = Integer.MAX_VALUE;
+
+  private int versionFlags;
+  private long timestampMillis = Long.MIN_VALUE;
+  private ByteBuilder output = startFragment();
+  private boolean hasCellFlags;
+  private long examinedBytes;
+
+  /** Merges {@code sources}, which are newest first, and drops cells older than the cutoff. */
+  public FragmentMerger(List<FragmentSource> sources, Mode mode, long cutoffMillis) {
+    this.mode = mode;
+    this.cutoffMillis = cutoffMillis;
+    for (FragmentSource source : sources) {
+      consumed.add(new Input(source, consumed.size()));
+    }
+  }
+
+  private static ByteBuilder startFragment() {
+    ByteBuilder fragment = new ByteBuilder();
+    fragment.extend(Version.HEADER_BYTES);
+    return fragment;
+  }
+
+  /**
+   * Adds cells to the output fragment until it reaches {@code fragmentBytes}, or its input, which
+   * includes the cells that are dropped, reaches {@code maxExaminedBytes}.
+   *
+   * @return {@link Status#READY} if the fragment is complete and input remains, or {@link
+   *     Status#EXHAUSTED} if it is the last
+   */
+  public Status mergeCells(int fragmentBytes, long maxExaminedBytes) throws IOException {
+    while (advanceConsumedInputs()) {
+      if (ready.isEmpty()) {
+        return Status.EXHAUSTED;
+      }
+      if (output.getLength() - Version.HEADER_BYTES >= fragmentBytes
+          || examinedBytes >= maxExaminedBytes) {
+        return Status.READY;
+      }
+      Input newest = ready.remove();
+      consumed.add(newest);
+      if (newest.deferredColumn != null) {
+        break;
+      }
+      appendCell(newest.cell);
+      while (!ready.isEmpty() && ready.element().getColumn().compare(newest.getColumn()) == 0) {
+        consumed.add(ready.remove());
+      }
+    }
+    return Status.NEEDS_FETCH;
+  }
+
+  /** Returns false if an input needs a fetch. */
+  private boolean advanceConsumedInputs() throws IOException {
+    int waitingCount = 0;
+    for (int index = 0; index < consumed.size(); index++) {
+      Input input = consumed.get(index);
+      Status status = advanceInput(input);
+      if (status == Status.READY) {
+        ready.add(input);
+      } else if (status == Status.NEEDS_FETCH) {
+        consumed.set(waitingCount++, input);
+      }
+    }
+    while (consumed.size() > waitingCount) {
+      consumed.remove(consumed.size() - 1);
+    }
+    return waitingCount == 0;
+  }
+
+  private Status advanceInput(Input input) throws IOException {
+    input.deferredColumn = null;
+    while (input.age < hiddenAge) {
+      if (input.deferredColumn != null || input.cell.next()) {
+        examinedBytes +=
+            Version.CELL_HEADER_BYTES
+                + input.getColumn().getLength()
+                + input.cell.getValue().getLength();
+        return Status.READY;
+      }
+      input.cell.clear();
+      Status status = input.source.next();
+      if (status != Status.READY) {
+        return status;
+      }
+      applyHeader(input.source.getFragment(), input.age);
+      input.cell.wrap(input.source.getFragment());
+      input.deferredColumn = input.source.getDeferredColumn();
+    }
+    return Status.EXHAUSTED;
+  }
+
+  /** Every visible input has passed its header to this method before the first cell is merged. */
+  private void applyHeader(Slice fragment, int age) {
+    versionFlags |= Version.getFlags(fragment) & ~Version.HAS_CELL_FLAGS;
+    timestampMillis = Math.max(timestampMillis, Version.getTimestampMillis(fragment));
+    if (Version.getTimestampMillis(fragment) < cutoffMillis) {
+      hideInputsFrom(age);
+    } else if (Version.hasFlag(fragment, Version.HIDES_OLDER)) {
+      hideInputsFrom(age + 1);
+    }
+  }
+
+  private void hideInputsFrom(int age) {
+    hiddenAge = age;
+    ready.removeIf(input -> input.age >= age);
+  }
+
+  private void appendCell(VersionCursor cell) {
+    if (mode.keepsCell(cell, cutoffMillis)) {
+      int cellFlags = mode.getCellFlags(cell, timestampMillis);
+      hasCellFlags |= cellFlags != 0;
+      cell.appendPrefix(output, cellFlags, cell.getValueLength()).append(cell.getValue());
+    }
+  }
+
+  /** Returns the size of the input that the output fragment has consumed. */
+  public long getExaminedBytes() {
+    return examinedBytes;
+  }
+
+  /** Returns the output fragment, which may have no cell, and starts the next one. */
+  public Slice takeFragment() {
+    Slice fragment = output.slice(0, new Slice());
+    output.truncate(0);
+    Version.appendHeader(
+        output, versionFlags | (hasCellFlags ? Version.HAS_CELL_FLAGS : 0), timestampMillis);
+    output = startFragment();
+    hasCellFlags = false;
+    examinedBytes = 0;
+    return fragment;
+  }
+
+  /** Fetches, in parallel, for every source that needs it. Returns the number of bytes read. */
+  public CompletableFuture<Integer> fetch() {
+    CompletableFuture<Integer> byteCount = CompletableFuture.completedFuture(0);
+    for (Input input : consumed) {
+      byteCount = byteCount.thenCombine(input.source.fetch(), Integer::sum);
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,28 @@
+package io.rowshard.storage.memtable;
+
+import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.SingleFragmentSource;
+import io.rowshard.storage.entry.Slice;
+
+/**
+ * The versions that one key had in a memtable at one instant. Later writes do not change them, and
+ * any thread may read them while the memtable is retained.
+ *
+ * @param byteCount the total size of the versions
+ */
+public record VersionChain(Memtable memtable, long headAddress, int byteCount) {
+  /** A read holds copies of the versions, their merge, and a page with the largest cell. */
+  private static final int COPY_COUNT = 3;
+
+  /** Returns all the versions as one, valid until {@code workspace} is used again. */
+  public Slice read(Memtable.Workspace workspace) {
+    return memtable.readChain(headAddress, workspace);
+  }
+
+  /** Returns a source that uses the memtable only in its first {@code next}. */
+  public FragmentSource openFragments() {
+    return new SingleFragmentSource(
+        new FragmentSource.Footprint(byteCount, (long) COPY_COUNT * byteCount, 0),
+        () -> read(new Memtable.Workspace()));
+  }
+}

@@ -1,0 +1,80 @@
+package io.rowshard.storage.run;
+
+import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.Slice;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The stored fragments of an entry that has a {@link ColumnIndex}. Large cells are deferred. */
+final class IndexedFragmentSource implements FragmentSource {
+  /** One fetch, which may exceed its size by a block, and one decoded block. */
+  private static final int BUFFERED_FETCH_COUNT = 3;
+
+  private final ColumnIndex index;
+  private final int fetchBytes;
+  private final RunSource blocks;
+  private Slice fragment = new Slice();
+  private @Nullable Slice deferredColumn;
+  private boolean isDeferredCellFetched;
+
+  IndexedFragmentSource(RunReader reader, ColumnIndex index, int fetchBytes, Priority priority) {
+    this.index = index;
+    this.fetchBytes = fetchBytes;
+    blocks = RunSource.openBlocks(reader, index.fragments(), fetchBytes, priority);
+  }
+
+  @Override
+  public Footprint getFootprint() {
+    return new Footprint(
+        index.getVersionBytes(),
+        (long) BUFFERED_FETCH_COUNT * fetchBytes,
+        index.getMaxLargeCellBytes());
+  }
+
+  @Override
+  public Status next() throws IOException {
+    deferredColumn = null;
+    if (isDeferredCellFetched) {
+      isDeferredCellFetched = false;
+      return Status.READY;
+    }
+    fragment = index.getVersionHeader();
+    Status status = blocks.next();
+    if (status == Status.READY) {
+      if (blocks.getEntry().getValue().isEmpty()) {
+        deferredColumn = ColumnIndex.sliceColumn(blocks.getEntry().getKey());
+      } else {
+        fragment = blocks.getEntry().getValue();
+      }
+    }
+    return status;
+  }
+
+  @Override
+  public Slice getFragment() {
+    return fragment;
+  }
+
+  @Override
+  public @Nullable Slice getDeferredColumn() {
+    return deferredColumn;
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetch() {
+    if (deferredColumn == null) {
+      return blocks.fetch();
+    }
+    return blocks
+        .fetchLargeValue()
+        .thenApply(
+            value -> {
+              fragment = value;
+              isDeferredCellFetched = true;
+              return value.getLength();
+            });
+  }
+}
