@@ -1,13 +1,20 @@
 package io.rowshard.storage;
 
-import com.google.protobuf.ByteString;
+import static com.google.common.primitives.Bytes.concat;
+
+import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.CellSeeker;
+import io.rowshard.storage.entry.SeekableVersion;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
+import io.rowshard.storage.run.StoredCell;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the current cell of each column that an increment or append names, from the row's versions
@@ -21,24 +28,23 @@ final class ColumnLookup {
     /** The mutation's delta or suffix. */
     final Slice operand = new Slice();
 
-    /** The current value, unless the cell is in the active memtable. */
-    final Slice storedValue = new Slice();
+    /**
+     * The current value, as far as the mutation needs it: a counter for an increment, and for an
+     * append a cell that is not in the active memtable.
+     */
+    byte[] value = Bytes.EMPTY;
 
     boolean exists;
     boolean isInActiveMemtable;
     int valueLength;
 
-    /** The current value, if it has 8 bytes. */
-    long counterValue;
-
     private boolean isResolved;
 
     private void reset() {
-      storedValue.wrap(name.getArray(), 0, 0);
+      value = Bytes.EMPTY;
       exists = false;
       isInActiveMemtable = false;
       valueLength = 0;
-      counterValue = 0;
       isResolved = false;
     }
   }
@@ -47,38 +53,36 @@ final class ColumnLookup {
 
   private final ByteBuilder mutationCopy = new ByteBuilder();
   private final Slice view = new Slice();
-  private final VersionCursor cell = new VersionCursor();
+  private final VersionCursor operands = new VersionCursor();
+  private final CellSeeker cell = new CellSeeker();
   private final List<Column> columns = new ArrayList<>();
   private int columnCount;
   private int unresolvedCount;
   private long cutoffMillis;
-  private boolean hasLiveVersion;
+  private boolean isAppend;
 
   /** Starts a lookup, in which cells older than {@code cutoffMillis} are absent. */
   void start(MutationView mutation, long cutoffMillis) {
     this.cutoffMillis = cutoffMillis;
-    hasLiveVersion = false;
+    isAppend = mutation.getType() == MutationType.APPEND;
     Version.appendHeader(mutationCopy.clear(), 0, 0);
     mutationCopy.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
+    for (int index = 0; index < columnCount; index++) {
+      columns.get(index).reset();
+    }
     if (columns.size() > MAX_RETAINED_COLUMNS) {
       columns.clear();
     }
     columnCount = 0;
-    for (cell.wrap(mutationCopy.slice(0, view)); cell.next(); columnCount++) {
+    for (operands.wrap(mutationCopy.slice(0, view)); operands.next(); columnCount++) {
       if (columnCount == columns.size()) {
         columns.add(new Column());
       }
       Column column = columns.get(columnCount);
-      column.name.wrap(cell.getName());
-      column.operand.wrap(cell.getValue());
-      column.reset();
+      column.name.wrap(operands.getName());
+      column.operand.wrap(operands.getValue());
     }
     unresolvedCount = columnCount;
-  }
-
-  /** Returns whether any version offered was unexpired, whatever its columns. */
-  boolean hasLiveVersion() {
-    return hasLiveVersion;
   }
 
   int getColumnCount() {
@@ -89,92 +93,105 @@ final class ColumnLookup {
     return columns.get(index);
   }
 
-  /** Takes a version of the active memtable, and returns whether older ones are irrelevant. */
-  boolean offerActive(Slice version) {
-    return offerVersion(version, true);
+  /** Returns whether older versions are irrelevant. */
+  boolean isComplete() {
+    return unresolvedCount == 0;
   }
 
-  /** As {@link #offerActive}, for a version from elsewhere. An empty array is no version. */
-  boolean offerStored(byte[] version) {
-    return version.length > 0 && offerVersion(view.wrap(version, 0, version.length), false);
-  }
-
-  /** Returns a value that is equal for lookups of the same columns, and is never empty. */
-  ByteString encodeColumnNames() {
-    ByteBuilder names = new ByteBuilder().appendInt(columnCount);
+  /** Returns whether an append knows each cell that it must copy to the active memtable. */
+  boolean hasStoredValues() {
     for (int index = 0; index < columnCount; index++) {
-      Slice name = columns.get(index).name;
-      names.appendShort(name.getLength()).append(name);
-    }
-    return ByteString.copyFrom(names.getArray(), 0, names.getLength());
-  }
-
-  /** Returns a copy of a stored version without the cells that cannot affect this lookup. */
-  byte[] selectUnresolvedCells(byte[] version) {
-    if (version.length == 0) {
-      return version;
-    }
-    ByteBuilder selected = new ByteBuilder().append(version, 0, Version.HEADER_BYTES);
-    int cellOffset = Version.HEADER_BYTES;
-    int index = 0;
-    for (VersionCursor cursor = new VersionCursor().wrap(Slice.of(version)); cursor.next(); ) {
-      while (index < columnCount && columns.get(index).name.compare(cursor.getName()) < 0) {
-        index++;
-      }
-      int endOffset = cursor.getValue().getEndOffset();
-      if (index < columnCount
-          && !columns.get(index).isResolved
-          && columns.get(index).name.compare(cursor.getName()) == 0) {
-        selected.append(version, cellOffset, endOffset - cellOffset);
-      }
-      cellOffset = endOffset;
-    }
-    return selected.toByteArray();
-  }
-
-  private boolean offerVersion(Slice version, boolean isActive) {
-    hasLiveVersion |= Version.getTimestampMillis(version) >= cutoffMillis;
-    cell.wrap(version);
-    boolean hasCell = cell.next();
-    for (int index = 0; hasCell && unresolvedCount > 0 && index < columnCount; ) {
       Column column = columns.get(index);
-      int order = cell.getName().compare(column.name);
-      if (order == 0 && !column.isResolved) {
-        takeCell(column, isActive);
-      }
-      if (order < 0) {
-        hasCell = cell.next();
-      } else {
-        index++;
+      if (!column.isInActiveMemtable && column.value.length != column.valueLength) {
+        return false;
       }
     }
-    return unresolvedCount == 0 || Version.hasFlag(version, Version.HIDES_OLDER);
+    return true;
+  }
+
+  /** Returns the first unresolved column from {@code startIndex} on, or else the column count. */
+  int findUnresolved(int startIndex) {
+    int index = startIndex;
+    while (index < columnCount && columns.get(index).isResolved) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Takes a version of the active memtable, and returns {@link #isComplete}. */
+  boolean offerActive(SeekableVersion version) {
+    offerVersion(version, 0, null, true);
+    return isComplete();
+  }
+
+  /** As {@link #offerActive}, for the memtable that is being flushed. */
+  boolean offerFrozen(SeekableVersion version) {
+    offerVersion(version, 0, null, false);
+    return isComplete();
+  }
+
+  /**
+   * Takes a run's cells for the columns from {@code startIndex} through {@code lastColumn}, or
+   * through the end if that is null. Returns the next unresolved column after those.
+   */
+  int offerStored(SeekableVersion version, int startIndex, @Nullable Slice lastColumn) {
+    return version.getLength() == 0
+        ? columnCount
+        : offerVersion(version, startIndex, lastColumn, false);
+  }
+
+  /** Resolves a column with the newest cell of all remaining runs. */
+  void offerLoaded(int index, StoredCell stored) {
+    Column column = columns.get(index);
+    if (stored.isLive(cutoffMillis)) {
+      column.exists = true;
+      column.valueLength = stored.valueLength();
+      column.value = stored.value();
+    }
+    markResolved(column);
+  }
+
+  private int offerVersion(
+      SeekableVersion version, int startIndex, @Nullable Slice lastColumn, boolean isActive) {
+    cell.wrap(version);
+    int index = findUnresolved(startIndex);
+    for (; index < columnCount; index = findUnresolved(index + 1)) {
+      Column column = columns.get(index);
+      if (lastColumn != null && column.name.compare(lastColumn) > 0) {
+        break;
+      }
+      if (cell.seek(column.name)) {
+        takeCell(column, isActive);
+      } else if (cell.hidesOlderVersions()) {
+        markResolved(column);
+      }
+    }
+    cell.clear();
+    return index;
   }
 
   private void takeCell(Column column, boolean isActive) {
     // A suffix renews the cells that it extends, so only the newest timestamp counts.
     boolean isLive =
         column.exists
-            || (!cell.hasFlag(Version.CELL_TOMBSTONE) && cell.getTimestampMillis() >= cutoffMillis);
+            || (!cell.hasFlag(Version.CELL_TOMBSTONE)
+                && cell.readTimestampMillis() >= cutoffMillis);
     if (isLive) {
-      Slice value = cell.getValue();
-      if (column.valueLength + cell.getValueLength() <= Long.BYTES) {
-        long prefix = 0;
-        for (int offset = value.getOffset(); offset < value.getEndOffset(); offset++) {
-          prefix = (prefix << Byte.SIZE) | Byte.toUnsignedLong(value.getArray()[offset]);
-        }
-        column.counterValue |= prefix << (Byte.SIZE * column.valueLength);
-      }
       column.exists = true;
       column.isInActiveMemtable = isActive;
       column.valueLength += cell.getValueLength();
-      if (!isActive) {
-        column.storedValue.wrap(value);
+      if (isAppend ? !isActive : column.valueLength <= Long.BYTES) {
+        byte[] prefix = cell.readValue();
+        column.value = column.value.length == 0 ? prefix : concat(prefix, column.value);
       }
     }
     if (!isLive || !cell.hasFlag(Version.CELL_SUFFIX)) {
-      column.isResolved = true;
-      unresolvedCount--;
+      markResolved(column);
     }
+  }
+
+  private void markResolved(Column column) {
+    column.isResolved = true;
+    unresolvedCount--;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
@@ -26,7 +27,8 @@ final class LsmRangeStore implements RangeStore {
   private final MutationEvaluator evaluator;
   private final CompactionScheduler scheduler;
   private final Runnable onRunsChanged;
-  private final RowReader reader;
+  private final CellResolver resolver;
+  private final RangeLoader loader;
   private final RangeCompactor compactor;
   private final RunPins pins;
   private final PagedRowReads pagedReads;
@@ -38,6 +40,7 @@ final class LsmRangeStore implements RangeStore {
   LsmRangeStore(
       RangeState state,
       MutationEvaluator evaluator,
+      LoadScheduler loadScheduler,
       CompactionScheduler scheduler,
       byte[] openingCheckpoint,
       Runnable onRunsChanged) {
@@ -46,7 +49,8 @@ final class LsmRangeStore implements RangeStore {
     this.scheduler = scheduler;
     this.openingCheckpoint = openingCheckpoint;
     this.onRunsChanged = onRunsChanged;
-    reader = new RowReader(state);
+    resolver = new CellResolver(state);
+    loader = new RangeLoader(state, resolver, loadScheduler);
     compactor = new RangeCompactor(state, scheduler, onRunsChanged);
     pins = new RunPins(state, this::reportReleasedFiles);
     pagedReads = new PagedRowReads(state, pins);
@@ -57,12 +61,13 @@ final class LsmRangeStore implements RangeStore {
   @Override
   public Result apply(MutationView mutation, ByteBuf redo) {
     checkState(!isClosed, "range %s is closed", state.rangeId);
-    return evaluator.apply(state, reader, mutation, redo);
+    return evaluator.apply(state, resolver, mutation, redo);
   }
 
   @Override
-  public CompletableFuture<Void> load(MutationView mutation) {
-    return readIfOpen(() -> reader.load(mutation));
+  public Load startLoad(WriteBatch batch) {
+    checkState(!isClosed, "range %s is closed", state.rangeId);
+    return loader.startLoad(batch);
   }
 
   @Override
@@ -213,6 +218,7 @@ final class LsmRangeStore implements RangeStore {
     }
     isClosed = true;
     pagedReads.close();
+    loader.close();
     state.active.release();
     if (flush != null) {
       flush.cancel();

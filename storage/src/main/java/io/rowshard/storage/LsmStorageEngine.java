@@ -28,6 +28,7 @@ final class LsmStorageEngine implements StorageEngine {
   private final RunCache cache;
   private final ReadQueue unindexedReads;
   private final MutationEvaluator evaluator;
+  private final LoadScheduler loadScheduler;
   private final CompactionScheduler scheduler;
 
   LsmStorageEngine(
@@ -45,12 +46,13 @@ final class LsmStorageEngine implements StorageEngine {
             new StorageMetrics(registry),
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
             new Memtable.Workspace(),
-            new ReadLimiter(loop),
+            new ReadLimiter(),
             new ReadQueue(loop, config.cacheBytes() / 8),
             new ReadQueue(loop, config.cacheBytes() / 2));
     cache = new RunCache(config.cacheBytes());
     unindexedReads = new ReadQueue(loop, 0);
     evaluator = new MutationEvaluator(context.workspace());
+    loadScheduler = new LoadScheduler(config, loop, registry);
     scheduler = new CompactionScheduler(config, loop);
   }
 
@@ -82,7 +84,8 @@ final class LsmStorageEngine implements StorageEngine {
     return checkpoint.thenApply(
         bytes -> {
           RangeState state = new RangeState(context, runContext, range, table, runs);
-          return new LsmRangeStore(state, evaluator, scheduler, bytes, onRunsChanged);
+          return new LsmRangeStore(
+              state, evaluator, loadScheduler, scheduler, bytes, onRunsChanged);
         });
   }
 

@@ -10,11 +10,15 @@ import io.rowshard.protocol.MutationView;
 import io.rowshard.storage.ColumnLookup.Column;
 import io.rowshard.storage.RangeStore.Result;
 import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.CellSeeker;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.HeapVersion;
+import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.StoredCell;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +26,19 @@ import org.jspecify.annotations.Nullable;
  * serves all ranges of an event loop.
  */
 final class MutationEvaluator {
-  private static final Result APPLIED = new Result.Applied(Bytes.EMPTY, false);
+  private static final Result.Applied APPLIED = new Result.Applied(Bytes.EMPTY, false);
   private static final Result NEEDS_LOAD = new Result.NeedsLoad();
 
   private final Memtable.Workspace workspace;
   private final RedoRecord record = new RedoRecord();
   private final ColumnLookup row = new ColumnLookup();
-  private final ColumnLookup earlierResult = new ColumnLookup();
+  private final IdempotencyRecord idempotencyRecord = new IdempotencyRecord();
 
   MutationEvaluator(Memtable.Workspace workspace) {
     this.workspace = workspace;
   }
 
-  Result apply(RangeState state, RowReader reader, MutationView mutation, ByteBuf redo) {
+  Result apply(RangeState state, CellResolver resolver, MutationView mutation, ByteBuf redo) {
     record.clear();
     return switch (mutation.getType()) {
       case PUT -> {
@@ -46,7 +50,7 @@ final class MutationEvaluator {
         encodeDelete(mutation, state.clock.readMillis());
         yield commitRecord(state, redo, APPLIED);
       }
-      case INCREMENT, APPEND -> evaluateMutation(state, reader, mutation, redo);
+      case INCREMENT, APPEND -> evaluateMutation(state, resolver, mutation, redo);
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE does not change a row");
     };
   }
@@ -68,36 +72,75 @@ final class MutationEvaluator {
   }
 
   private Result evaluateMutation(
-      RangeState state, RowReader reader, MutationView mutation, ByteBuf redo) {
+      RangeState state, CellResolver resolver, MutationView mutation, ByteBuf redo) {
     Cutoffs cutoffs = state.clock.readCutoffs();
-    boolean isIncrement = mutation.getType() == MutationType.INCREMENT;
     boolean hasIdempotencyKey = mutation.getIdempotencyKeyLength() > 0;
-    row.start(mutation, cutoffs.rowMillis());
-    if (!reader.resolveColumns(EntryKey.forMutation(Namespace.ROW, mutation), cutoffs, row)) {
+    Result keyResult = hasIdempotencyKey ? checkIdempotencyKey(resolver, mutation, cutoffs) : null;
+    if (keyResult != null) {
+      return keyResult;
+    }
+    if (!resolveRow(resolver, mutation, cutoffs)) {
       return NEEDS_LOAD;
     }
-    if (hasIdempotencyKey) {
-      earlierResult.start(mutation, cutoffs.idempotencyKeyMillis());
-      EntryKey key = EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation);
-      if (!reader.resolveColumns(key, cutoffs, earlierResult)) {
-        return NEEDS_LOAD;
-      }
-      if (earlierResult.hasLiveVersion()) {
-        return isIncrement ? repeatIncrementResult() : new Result.Applied(Bytes.EMPTY, true);
-      }
-    }
+    boolean isIncrement = mutation.getType() == MutationType.INCREMENT;
     String violation = isIncrement ? findIncrementViolation() : findAppendViolation();
-    if (violation == null && hasIdempotencyKey) {
-      violation = findIdempotentResultViolation(mutation);
-    }
     if (violation != null) {
       return new Result.Rejected(violation);
     }
-    if (hasIdempotencyKey) {
-      encodeIdempotencyKey(mutation, isIncrement, cutoffs.nowMillis());
+    if (!isIncrement && !row.hasStoredValues()) {
+      return NEEDS_LOAD;
     }
     record.beginEntry(Namespace.ROW, mutation, Version.EVALUATED, cutoffs.nowMillis());
-    return commitRecord(state, redo, isIncrement ? encodeIncrement() : encodeAppend());
+    Result.Applied result = isIncrement ? encodeIncrement() : encodeAppend();
+    if (hasIdempotencyKey) {
+      record.endEntry();
+      idempotencyRecord.beginEntry(record, mutation, result.values(), cutoffs.nowMillis());
+    }
+    return commitRecord(state, redo, result);
+  }
+
+  private boolean resolveRow(CellResolver resolver, MutationView mutation, Cutoffs cutoffs) {
+    row.start(mutation, cutoffs.rowMillis());
+    return resolver.resolveColumns(EntryKey.forMutation(Namespace.ROW, mutation), cutoffs, row);
+  }
+
+  /** Returns the mutation's result, or null if its idempotency key is unused. */
+  private @Nullable Result checkIdempotencyKey(
+      CellResolver resolver, MutationView mutation, Cutoffs cutoffs) {
+    EntryKey key = EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation);
+    StoredCell stored = resolver.findIdempotencyRecord(key, cutoffs);
+    if (stored == null) {
+      return NEEDS_LOAD;
+    }
+    if (!stored.isLive(cutoffs.idempotencyKeyMillis())) {
+      return null;
+    }
+    Slice version = Slice.of(stored.value());
+    if (Version.hasFlag(version, Version.HAS_FINGERPRINT)) {
+      return idempotencyRecord.answerRepetition(mutation, version);
+    }
+    if (mutation.getType() == MutationType.APPEND) {
+      return new Result.Applied(Bytes.EMPTY, true);
+    }
+    return resolveRow(resolver, mutation, cutoffs)
+        ? repeatUnverifiedIncrement(version)
+        : NEEDS_LOAD;
+  }
+
+  /**
+   * Answers from a key of format version 1, which matches any mutation and holds the first result
+   * by column. A column that it lacks reports the row's unchanged value.
+   */
+  private Result repeatUnverifiedIncrement(Slice version) {
+    byte[] values = new byte[row.getColumnCount() * Long.BYTES];
+    CellSeeker earlier = new CellSeeker().wrap(new HeapVersion(version));
+    for (int index = 0; index < row.getColumnCount(); index++) {
+      Column column = row.getColumn(index);
+      boolean hasResult = earlier.seek(column.name) && earlier.getValueLength() == Long.BYTES;
+      long value = hasResult ? Bytes.getLong(earlier.readValue(), 0) : getCounterValue(column);
+      Bytes.setLong(values, index * Long.BYTES, value);
+    }
+    return new Result.Applied(values, true);
   }
 
   private @Nullable String findIncrementViolation() {
@@ -108,9 +151,10 @@ final class MutationEvaluator {
             .formatted(describeColumn(column), column.valueLength);
       }
       long delta = getDelta(column);
-      if (LongMath.saturatedAdd(column.counterValue, delta) != column.counterValue + delta) {
+      long value = getCounterValue(column);
+      if (LongMath.saturatedAdd(value, delta) != value + delta) {
         return "%s would overflow: its value is %d and the delta is %d"
-            .formatted(describeColumn(column), column.counterValue, delta);
+            .formatted(describeColumn(column), value, delta);
       }
     }
     return null;
@@ -136,60 +180,32 @@ final class MutationEvaluator {
         : null;
   }
 
-  /** An increment's result is recorded twice, in the row and under its idempotency key. */
-  private static @Nullable String findIdempotentResultViolation(MutationView mutation) {
-    int limitBytes = Limits.MAX_MUTATION_BYTES / 2;
-    return mutation.getType() == MutationType.INCREMENT && mutation.getCellsLength() > limitBytes
-        ? MutationView.describeExcess(
-            "increment with an idempotency key", mutation.getCellsLength(), limitBytes)
-        : null;
-  }
-
-  private Result encodeIncrement() {
+  private Result.Applied encodeIncrement() {
     byte[] values = new byte[row.getColumnCount() * Long.BYTES];
     for (int index = 0; index < row.getColumnCount(); index++) {
       Column column = row.getColumn(index);
-      long value = column.counterValue + getDelta(column);
+      long value = getCounterValue(column) + getDelta(column);
       record.beginCell(0, column.name, Long.BYTES).appendLong(value);
       Bytes.setLong(values, index * Long.BYTES, value);
     }
     return new Result.Applied(values, false);
   }
 
-  private Result encodeAppend() {
+  private Result.Applied encodeAppend() {
     for (int index = 0; index < row.getColumnCount(); index++) {
       Column column = row.getColumn(index);
       int cellFlags = column.isInActiveMemtable ? Version.CELL_SUFFIX : 0;
       record
-          .beginCell(
-              cellFlags, column.name, column.storedValue.getLength() + column.operand.getLength())
-          .append(column.storedValue)
+          .beginCell(cellFlags, column.name, column.value.length + column.operand.getLength())
+          .append(column.value, 0, column.value.length)
           .append(column.operand);
     }
     return APPLIED;
   }
 
-  /** Records the result: an increment's new values, or for an append one empty cell. */
-  private void encodeIdempotencyKey(MutationView mutation, boolean isIncrement, long nowMillis) {
-    record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, Version.HIDES_OLDER, nowMillis);
-    if (isIncrement) {
-      encodeIncrement();
-    } else {
-      record.beginCell(0, row.getColumn(0).name, 0);
-    }
-    record.endEntry();
-  }
-
-  /** Returns the first result. A column that it lacks reports the row's unchanged value. */
-  private Result repeatIncrementResult() {
-    byte[] values = new byte[row.getColumnCount() * Long.BYTES];
-    for (int index = 0; index < row.getColumnCount(); index++) {
-      Column earlier = earlierResult.getColumn(index);
-      Column column = earlier.valueLength == Long.BYTES ? earlier : row.getColumn(index);
-      long value = column.valueLength == Long.BYTES ? column.counterValue : 0;
-      Bytes.setLong(values, index * Long.BYTES, value);
-    }
-    return new Result.Applied(values, true);
+  /** Returns 0 for a cell that is absent or not numeric. */
+  private static long getCounterValue(Column column) {
+    return column.valueLength == Long.BYTES ? Bytes.getLong(column.value, 0) : 0;
   }
 
   private static long getDelta(Column column) {

@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public interface RangeStore {
   /** The result of {@link #apply}. */
   sealed interface Result {
-    /** The mutation needs cells that are in runs: {@link #load} them, and apply it again. */
+    /** The mutation needs cells that are in runs: call {@link #startLoad}, and apply it again. */
     record NeedsLoad() implements Result {}
 
     /**
@@ -31,8 +32,21 @@ public interface RangeStore {
     @SuppressWarnings("ArrayRecordComponent")
     record Applied(byte[] values, boolean isDuplicate) implements Result {}
 
-    /** The mutation had no effect, because of the row's current cells. */
+    /** The mutation had no effect, because of the row's cells or a used idempotency key. */
     record Rejected(String reason) implements Result {}
+  }
+
+  /** Reads cells from runs for a batch, and keeps them in memory until it is closed. */
+  interface Load extends AutoCloseable {
+    /**
+     * Completes in a later task, when {@link #apply} normally succeeds; it may still ask for
+     * another load. Fails only if a read fails or the store is closed.
+     */
+    CompletableFuture<Void> getCompletion();
+
+    /** Releases the cells, or abandons an unfinished load, which then never completes. */
+    @Override
+    void close();
   }
 
   /**
@@ -43,11 +57,11 @@ public interface RangeStore {
   Result apply(MutationView mutation, ByteBuf redo);
 
   /**
-   * Reads what {@code mutation} needs from runs, if anything; the view is not used after the call.
-   * Concurrent loads of one row share the read. An {@link #apply} from the future's completion
-   * normally succeeds, but may ask for another load.
+   * Starts to read what the current mutation of {@code batch} needs, and as much for its later
+   * mutations as memory allows. Concurrent loads share their reads. The batch must be detached, and
+   * its position does not change.
    */
-  CompletableFuture<Void> load(MutationView mutation);
+  Load startLoad(WriteBatch batch);
 
   /**
    * Repeats redo records in order, on a background thread, before any other use of the store. Each

@@ -15,7 +15,7 @@ import java.io.IOException;
  * change the memtable only through {@link #applyTo}, so they cannot differ. Reusable.
  */
 final class RedoRecord {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final ByteBuilder bytes = new ByteBuilder();
   private final EntryCursor entries = new EntryCursor();
@@ -58,9 +58,9 @@ final class RedoRecord {
 
   void readFrom(ByteBuf source) throws IOException {
     int formatVersion = source.getByte(source.readerIndex());
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException(
-          "redo record has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+          "redo record has format version " + formatVersion + ", expected 1 to " + FORMAT_VERSION);
     }
     bytes.clear().append(source, source.readerIndex(), source.readableBytes());
   }

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  * The sizes, rates and intervals of a {@link StorageEngine}.
  *
  * @param cacheBytes heap memory for Bloom filters, indexes, entries and blocks of runs
+ * @param loadBytes heap memory for the cells that increments and appends read from runs; one
+ *     mutation at a time may exceed it
  * @param memtableChunkBytes the unit in which memtables take memory; a power of two
  * @param blockBytes the size of a run's data block before compression
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once
@@ -27,6 +29,7 @@ import java.util.concurrent.TimeUnit;
  */
 public record StorageConfig(
     long cacheBytes,
+    long loadBytes,
     int memtableChunkBytes,
     int blockBytes,
     int partitionBytes,
@@ -41,6 +44,7 @@ public record StorageConfig(
     long flushRetryNanos) {
   public StorageConfig {
     checkAtLeast("cacheBytes", cacheBytes, 0);
+    checkAtLeast("loadBytes", loadBytes, 0);
     checkAtLeast("memtableChunkBytes", memtableChunkBytes, 1);
     checkAtLeast("blockBytes", blockBytes, 1);
     checkAtLeast("partitionBytes", partitionBytes, 1);
@@ -81,6 +85,7 @@ public record StorageConfig(
   public static Builder builder(long cacheBytes) {
     return new AutoBuilder_StorageConfig_Builder()
         .cacheBytes(cacheBytes)
+        .loadBytes(cacheBytes / 4)
         .memtableChunkBytes(16 << 10)
         .blockBytes(16 << 10)
         .partitionBytes(16 << 10)
@@ -99,6 +104,8 @@ public record StorageConfig(
   @AutoBuilder
   public interface Builder {
     Builder cacheBytes(long value);
+
+    Builder loadBytes(long value);
 
     Builder memtableChunkBytes(int value);
 

@@ -25,7 +25,7 @@ final class StorageMetrics {
     compaction = registerJob("compaction");
     repair = registerJob("repair");
     expiredRuns = registerCounter("expired.runs", "Runs dropped whole because they had expired");
-    loads = registerCounter("loads", "Increments and appends that waited for a read of runs");
+    loads = registerCounter("loads", "Batched reads of runs for increments and appends");
     replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");
     reads = registerCounter("run.reads", "Reads of run files");
     readBytes = registerCounter("run.read.bytes", "Bytes read from run files");

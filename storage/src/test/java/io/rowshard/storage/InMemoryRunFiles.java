@@ -27,6 +27,7 @@ final class InMemoryRunFiles implements RunFiles {
   int openWriterCount;
   long readCount;
   long readBytes;
+  long pendingReadBytes;
   int maxConcurrentLargeReadCount;
 
   private final EventLoop loop;
@@ -87,6 +88,7 @@ final class InMemoryRunFiles implements RunFiles {
       FileInfo file, long offset, int length, Priority priority) {
     readCount++;
     readBytes += length;
+    pendingReadBytes += length;
     int weight = length >= LARGE_READ_BYTES ? 1 : 0;
     largeReadCount += weight;
     maxConcurrentLargeReadCount = Math.max(maxConcurrentLargeReadCount, largeReadCount);
@@ -95,7 +97,11 @@ final class InMemoryRunFiles implements RunFiles {
                 allocator
                     .buffer(length)
                     .writeBytes(contents.get(file.getFileId()), (int) offset, length))
-        .whenComplete((bytes, failure) -> largeReadCount -= weight);
+        .whenComplete(
+            (bytes, failure) -> {
+              largeReadCount -= weight;
+              pendingReadBytes -= length;
+            });
   }
 
   @Override

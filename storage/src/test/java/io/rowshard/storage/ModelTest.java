@@ -10,6 +10,7 @@ import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -50,6 +52,7 @@ class ModelTest {
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
+    private final List<TestMutation> keyedMutations = new ArrayList<>();
     private long rangeId = 1;
     private int crashCount;
     private String startKey = "";
@@ -62,7 +65,12 @@ class ModelTest {
     Scenario(long seed) {
       random = new Random(seed);
       cacheBytes = choose(0, 20_000, LARGE_CACHE_BYTES);
-      fixture = new StoreFixture(seed, StoreFixture.createSmallConfig(cacheBytes).build());
+      fixture =
+          new StoreFixture(
+              seed,
+              StoreFixture.createSmallConfig(cacheBytes)
+                  .loadBytes(choose(0, 100_000, 1 << 24))
+                  .build());
       int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
       int keyRetentionMillis = choose(2_000, 20_000, 1 << 30);
       fixture.setExpiry(Duration.ofMillis(timeToLiveMillis), Duration.ofMillis(keyRetentionMillis));
@@ -84,6 +92,8 @@ class ModelTest {
         int percentile = random.nextInt(100);
         if (percentile < flushPercent) {
           startFlush();
+        } else if (percentile < flushPercent + 2) {
+          openLoad();
         } else if (percentile < 75) {
           write();
         } else if (percentile < 83) {
@@ -157,8 +167,41 @@ class ModelTest {
       };
     }
 
-    private void write() {
+    /** Returns a new mutation, or repeats an earlier one that has an idempotency key. */
+    private TestMutation chooseMutation() {
+      if (!keyedMutations.isEmpty() && random.nextInt(12) == 0) {
+        return keyedMutations.get(random.nextInt(keyedMutations.size()));
+      }
       TestMutation mutation = generateMutation();
+      if (!mutation.idempotencyKey().isEmpty()) {
+        keyedMutations.add(mutation);
+      }
+      return mutation;
+    }
+
+    private static String describeResult(Result.Applied applied) {
+      return (applied.isDuplicate() ? ReferenceStore.DUPLICATE_PREFIX : "")
+          + toText(applied.values());
+    }
+
+    /**
+     * Keeps a load open while other operations flush, compact and expire what it read. The
+     * mutations are never applied, but later ones that name the same cells use its results.
+     */
+    private void openLoad() {
+      List<MutationView> mutations =
+          Stream.generate(this::chooseMutation)
+              .filter(mutation -> mutation.type().isReadModifyWrite())
+              .limit(choose(1, 40))
+              .map(TestMutation::encode)
+              .toList();
+      RangeStore.Load load = fixture.store.startLoad(TestMutation.createBatch(mutations));
+      fixture.process.schedule(
+          Duration.ofMillis(random.nextInt(choose(3, 300))).toNanos(), load::close);
+    }
+
+    private void write() {
+      TestMutation mutation = chooseMutation();
       MutationView encoded = mutation.encode();
       awaitSuccess(
           () ->
@@ -168,7 +211,7 @@ class ModelTest {
                       result ->
                           assertThat(
                                   result instanceof Result.Applied applied
-                                      ? Optional.of(toText(applied.values()))
+                                      ? Optional.of(describeResult(applied))
                                       : Optional.<String>empty())
                               .as("result of %s", mutation)
                               .isEqualTo(expected.apply(mutation, getNowMillis()))));
@@ -289,6 +332,7 @@ class ModelTest {
           endKey = key;
         }
         rangeId++;
+        keyedMutations.clear();
         expected.retainRows(startKey, endKey);
         crash();
       }

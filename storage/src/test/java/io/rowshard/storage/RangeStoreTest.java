@@ -217,10 +217,8 @@ class RangeStoreTest {
     }
     fixture.flush();
     List<CompletableFuture<?>> scans = new ArrayList<>();
-    List<CompletableFuture<?>> loads = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       scans.add(fixture.scanAsync("row" + index, "", 1, 1 << 20));
-      loads.add(fixture.store.load(append("row" + index, "c", "y").encode()));
     }
     assertThat(fixture.engine.getReadBytes()).isPositive();
     fixture.simulation.runFor(Duration.ofSeconds(10));
@@ -228,7 +226,6 @@ class RangeStoreTest {
         .allMatch(CompletableFuture::isDone)
         .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSizeBetween(1, 8);
-    assertThat(loads).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(38);
     assertThat(fixture.engine.getReadBytes()).isZero();
   }
 

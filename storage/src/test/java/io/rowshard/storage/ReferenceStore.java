@@ -16,7 +16,10 @@ import java.util.TreeMap;
 final class ReferenceStore {
   private record Cell(String value, long timestampMillis) {}
 
-  private record EarlierResult(Map<String, String> counters, long timestampMillis) {}
+  private record EarlierResult(TestMutation mutation, String values, long timestampMillis) {}
+
+  /** Precedes the values of a mutation that its idempotency key suppressed. */
+  static final String DUPLICATE_PREFIX = "duplicate:";
 
   private final TreeMap<String, Map<String, Cell>> rows = new TreeMap<>();
   private final Map<List<String>, EarlierResult> results = new HashMap<>();
@@ -35,12 +38,9 @@ final class ReferenceStore {
     List<String> resultKey = List.of(mutation.rowKey(), mutation.idempotencyKey());
     EarlierResult earlier = results.get(resultKey);
     if (earlier != null && earlier.timestampMillis >= nowMillis - keyRetentionMillis) {
-      StringBuilder values = new StringBuilder();
-      for (String column : isIncrement ? mutation.cells().keySet() : List.<String>of()) {
-        String value = earlier.counters.getOrDefault(column, current.getOrDefault(column, ""));
-        values.append(value.length() == Long.BYTES ? value : encodeLong(0));
-      }
-      return Optional.of(values.toString());
+      return earlier.mutation.equals(mutation)
+          ? Optional.of(DUPLICATE_PREFIX + earlier.values)
+          : Optional.empty();
     }
     Map<String, Cell> row = rows.computeIfAbsent(mutation.rowKey(), key -> new HashMap<>());
     if (mutation.type() == MutationType.DELETE) {
@@ -67,10 +67,11 @@ final class ReferenceStore {
       }
     }
     written.forEach((column, value) -> row.put(column, new Cell(value, nowMillis)));
+    String values = isIncrement ? String.join("", written.values()) : "";
     if (!mutation.idempotencyKey().isEmpty()) {
-      results.put(resultKey, new EarlierResult(isIncrement ? written : Map.of(), nowMillis));
+      results.put(resultKey, new EarlierResult(mutation, values, nowMillis));
     }
-    return Optional.of(isIncrement ? String.join("", written.values()) : "");
+    return Optional.of(values);
   }
 
   Map<String, String> get(String rowKey, long nowMillis) {

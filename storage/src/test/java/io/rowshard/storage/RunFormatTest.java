@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.storage.RangeStore.Result;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads a stored run and redo records of format version 1, intact and damaged. */
 class RunFormatTest {
@@ -76,7 +79,7 @@ class RunFormatTest {
   }
 
   private void assertExpectedContents() {
-    fixture.apply(KEYED_INCREMENT);
+    assertThat(((Result.Applied) fixture.apply(KEYED_INCREMENT)).isDuplicate()).isTrue();
     assertThat(fixture.scanAll()).isEqualTo(EXPECTED_ROWS);
     EXPECTED_ROWS.forEach((key, cells) -> assertThat(fixture.get(key)).isEqualTo(cells));
   }
@@ -88,11 +91,30 @@ class RunFormatTest {
     assertExpectedContents();
   }
 
+  private static List<ByteBuf> readRedoRecords(String name) {
+    return readResource(name).stream().map(Unpooled::wrappedBuffer).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redo-v1.hex", "redo-v2.hex"})
+  void replaysStoredRedoRecords(String resourceName) {
+    fixture.simulation.await(fixture.store.replay(readRedoRecords(resourceName)));
+    assertExpectedContents();
+  }
+
   @Test
-  void replaysStoredRedoRecords() {
-    List<ByteBuf> records =
-        readResource("redo-v1.hex").stream().map(Unpooled::wrappedBuffer).toList();
-    fixture.simulation.await(fixture.store.replay(records));
+  void keyOfFormatVersion1MatchesAnyMutation() {
+    fixture.simulation.await(fixture.store.replay(readRedoRecords("redo-v1.hex")));
+    fixture.flush();
+    TestMutation other = increment("counter", "n", 1).withIdempotencyKey("invoice-1");
+    other.cells().put("a", encodeLong(1));
+
+    Result.Applied result = (Result.Applied) fixture.apply(other);
+
+    assertThat(result.isDuplicate()).isTrue();
+    assertThat(toText(result.values())).isEqualTo(encodeLong(0) + encodeLong(42));
+    assertThat(fixture.apply(append("counter", "log", "x").withIdempotencyKey("invoice-1")))
+        .isInstanceOf(Result.Applied.class);
     assertExpectedContents();
   }
 
@@ -101,9 +123,9 @@ class RunFormatTest {
     summary[0] = 3;
     assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
         .hasMessageContaining("format version 3, expected 1 to 2");
-    List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {2}));
+    List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {3}));
     assertThatThrownBy(() -> fixture.simulation.await(fixture.store.replay(records)))
-        .hasMessageContaining("format version 2, expected 1");
+        .hasMessageContaining("format version 3, expected 1 to 2");
   }
 
   @Test

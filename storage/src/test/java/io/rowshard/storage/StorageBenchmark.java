@@ -122,7 +122,10 @@ final class StorageBenchmark {
   private void write(RangeStore store, MutationView mutation) {
     if (!(store.apply(mutation, redo.clear()) instanceof RangeStore.Result.Applied)) {
       MutationView copy = new MutationView().wrap(mutation.getBuffer().copy(), 0);
-      runtime.getEventLoop().observe(store.load(copy), unused -> write(store, copy));
+      RangeStore.Load load = store.startLoad(TestMutation.createBatch(List.of(copy)));
+      runtime
+          .getEventLoop()
+          .observe(load.getCompletion().thenRun(() -> write(store, copy)), unused -> load.close());
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.ColumnPage;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -111,8 +112,12 @@ final class StoreFixture {
   }
 
   Result tryApply(MutationView mutation) {
+    return tryApply(store, mutation);
+  }
+
+  private Result tryApply(RangeStore target, MutationView mutation) {
     ByteBuf redo = Unpooled.buffer();
-    Result result = store.apply(mutation, redo);
+    Result result = target.apply(mutation, redo);
     if (redo.isReadable()) {
       assertThat(result).isInstanceOf(Result.Applied.class);
       redoRecords.add(redo);
@@ -120,12 +125,33 @@ final class StoreFixture {
     return result;
   }
 
-  /** Applies as the server does: again from the completion of each load. */
   CompletableFuture<Result> applyAsync(MutationView mutation) {
-    Result result = tryApply(mutation);
-    return result instanceof Result.NeedsLoad
-        ? store.load(mutation).thenCompose(unused -> applyAsync(mutation))
-        : CompletableFuture.completedFuture(result);
+    return applyBatch(store, TestMutation.createBatch(List.of(mutation)), new ArrayList<>())
+        .thenApply(results -> results.get(0));
+  }
+
+  /** Applies as the server does: the rest of the batch after each load, while that is open. */
+  CompletableFuture<List<Result>> applyBatch(
+      RangeStore target, WriteBatch batch, List<Result> results) {
+    for (; batch.getRemainingBytes() > 0; batch.advance()) {
+      Result result = tryApply(target, batch.peek(new MutationView()));
+      if (result instanceof Result.NeedsLoad) {
+        RangeStore.Load load = target.startLoad(batch);
+        return load.getCompletion()
+            .thenCompose(
+                unused -> {
+                  try (load) {
+                    return applyBatch(target, batch, results);
+                  }
+                });
+      }
+      results.add(result);
+    }
+    return CompletableFuture.completedFuture(results);
+  }
+
+  long getLoadBytes() {
+    return (long) registry.get("rowshard.storage.load.bytes").gauge().value();
   }
 
   Result apply(TestMutation mutation) {
@@ -213,6 +239,7 @@ final class StoreFixture {
     store.close();
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(engine.getMemtableBytes()).isZero();
+    assertThat(getLoadBytes()).isZero();
     assertThat(process.getLiveBufferCount()).isZero();
     assertThat(files.openWriterCount).isZero();
   }

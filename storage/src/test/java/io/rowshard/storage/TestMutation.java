@@ -8,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,6 +52,13 @@ record TestMutation(
     MutationView.writePrefix(
         buffer, type, 1, 0, toBytes(rowKey), toBytes(idempotencyKey), block.readableBytes());
     return new MutationView().wrap(buffer.writeBytes(block), 0);
+  }
+
+  static WriteBatch createBatch(List<MutationView> mutations) {
+    ByteBuf batch =
+        Unpooled.buffer().writeLong(1).writeInt(1).writeInt(0).writeInt(mutations.size());
+    mutations.forEach(mutation -> batch.writeBytes(mutation.getBuffer(), 0, mutation.getLength()));
+    return new WriteBatch(batch);
   }
 
   static byte[] toBytes(String text) {

@@ -24,7 +24,6 @@ import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.session.RetainedOutcome;
 import io.rowshard.storage.RangeStore;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class WriteProcessor {
   /** How long a run read may hold back the outcomes of other ranges in the same request. */
   private static final long PARK_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
-
-  /** Each load takes heap, so a batch reads ahead for only this much of its encoding. */
-  private static final int MAX_PREFETCHED_BYTES = 256 << 10;
 
   private static final int LOAD_RETRY_MILLIS = 20;
   private static final long MAX_DEADLINE_LEAD_MILLIS = 2 * Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
@@ -108,7 +104,7 @@ public final class WriteProcessor {
           mutation,
           Refusal.retryAfter(LOAD_RETRY_MILLIS, "the server is overloaded: run reads are behind"));
     } else {
-      new ParkedBatch(call, range, batch, acknowledgedBelow).start();
+      new ParkedBatch(call, range, batch, acknowledgedBelow).startLoad();
     }
   }
 
@@ -273,6 +269,7 @@ public final class WriteProcessor {
     private final long acknowledgedBelow;
     private final int sizeBytes;
     private final EventLoop.Timer timeout;
+    private RangeStore.@Nullable Load load;
     private boolean finished;
 
     ParkedBatch(WriteCall call, Range range, WriteBatch batch, long acknowledgedBelow) {
@@ -289,37 +286,21 @@ public final class WriteProcessor {
           context.loop().schedule(PARK_TIMEOUT_NANOS, () -> refuseRemainder("a run read is slow"));
     }
 
-    void start() {
-      loadCurrentRow();
-      prefetchRows();
-    }
-
-    /** Starts the reads of the later mutations, so that a batch waits for about one read. */
-    private void prefetchRows() {
-      if (finished) {
-        return;
-      }
-      WriteBatch later = new WriteBatch(batch);
-      int endRemainingBytes = Math.max(0, later.getRemainingBytes() - MAX_PREFETCHED_BYTES);
-      for (later.advance(); later.getRemainingBytes() > endRemainingBytes; later.advance()) {
-        if (later.peek(mutation).getType().isReadModifyWrite()
-            && mutation.findViolation() == null) {
-          // A failure recurs, and reported, when that mutation's turn comes.
-          context.loop().observe(range.getStore().load(mutation), loaded -> {}, failure -> {});
-        }
-      }
-    }
-
-    private void loadCurrentRow() {
-      CompletableFuture<Void> load = range.getStore().load(batch.peek(mutation));
-      Runnable resume =
-          load.isDone() ? () -> context.loop().execute(this::resumeBatch) : this::resumeBatch;
+    void startLoad() {
+      closeLoad();
+      load = range.getStore().startLoad(batch);
       context
           .loop()
           .observe(
-              load,
-              loaded -> resume.run(),
+              load.getCompletion(),
+              loaded -> resumeBatch(),
               failure -> refuseRemainder("a run read failed: " + failure.getMessage()));
+    }
+
+    private void closeLoad() {
+      if (load != null) {
+        load.close();
+      }
     }
 
     private void resumeBatch() {
@@ -331,7 +312,7 @@ public final class WriteProcessor {
       } else if (processBatch(call, range, batch, acknowledgedBelow)) {
         finishBatch();
       } else {
-        loadCurrentRow();
+        startLoad();
       }
     }
 
@@ -346,6 +327,7 @@ public final class WriteProcessor {
     private void finishBatch() {
       finished = true;
       timeout.cancel();
+      closeLoad();
       parkedBytes -= sizeBytes;
       call.finishPart(closed ? null : groups);
     }

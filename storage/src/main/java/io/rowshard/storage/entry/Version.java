@@ -24,6 +24,9 @@ public final class Version {
   /** An increment or append wrote the row, so it is likely to be read again. */
   public static final int EVALUATED = 4;
 
+  /** The version of an idempotency key identifies its mutation. Format version 1 lacks this. */
+  public static final int HAS_FINGERPRINT = 8;
+
   /** The cell has its own timestamp, which is older than the version's. */
   public static final int CELL_TIMESTAMP = 0x8000;
 
@@ -32,9 +35,6 @@ public final class Version {
 
   /** The value extends the column's previous value, which is in the same memtable. */
   public static final int CELL_SUFFIX = 0x2000;
-
-  /** The value's bytes were left out of a temporary copy. Such a cell is never stored. */
-  public static final int CELL_VALUE_OMITTED = 0x1000;
 
   public static final int CELL_HEADER_BYTES = 6;
   static final int NAME_LENGTH_MASK = 0x0fff;

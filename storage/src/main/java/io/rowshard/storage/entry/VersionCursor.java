@@ -43,7 +43,7 @@ public final class VersionCursor {
       offset += Long.BYTES;
     }
     name.wrap(array, offset, flagsAndNameLength & Version.NAME_LENGTH_MASK);
-    value.wrap(array, name.getEndOffset(), hasFlag(Version.CELL_VALUE_OMITTED) ? 0 : valueLength);
+    value.wrap(array, name.getEndOffset(), valueLength);
     nextOffset = value.getEndOffset();
     return true;
   }
@@ -69,12 +69,10 @@ public final class VersionCursor {
     return name;
   }
 
-  /** Returns the value, which is empty if it was omitted. */
   public Slice getValue() {
     return value;
   }
 
-  /** Returns the value's length, even if it was omitted. */
   public int getValueLength() {
     return valueLength;
   }

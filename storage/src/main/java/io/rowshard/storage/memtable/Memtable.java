@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.SeekableVersion;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionMerger;
@@ -60,11 +61,9 @@ public final class Memtable {
   /** Longer versions stay in their chain, because the event loop would copy too much at once. */
   private static final int MAX_MERGED_VERSION_BYTES = 1 << 20;
 
-  /** Up to this size, copying a whole version is faster than skipping its values. */
-  private static final int MAX_WHOLE_COPY_BYTES = 4 << 10;
-
   private final ChunkPool pool;
   private final Arena arena;
+  private final ArenaVersion visitedVersion;
   private final KeyTable keys = new KeyTable();
 
   /** All indexed by key ID. */
@@ -83,6 +82,7 @@ public final class Memtable {
   public Memtable(ChunkPool pool) {
     this.pool = pool;
     arena = new Arena(pool);
+    visitedVersion = new ArenaVersion(arena);
   }
 
   public long getMemoryBytes() {
@@ -142,6 +142,7 @@ public final class Memtable {
     setMemoryBytes(
         arena.getCapacity()
             + keys.getHeapBytes()
+            + visitedVersion.getHeapBytes()
             + (long) (Long.BYTES + 2 * Integer.BYTES) * headAddresses.elements().length);
   }
 
@@ -198,6 +199,7 @@ public final class Memtable {
         break;
       }
       copyVersion(address, workspace);
+      visitedVersion.dropCellIndex(address + RECORD_HEADER_BYTES);
     }
     if (workspace.versions.size() > 1) {
       Slice merged = workspace.mergeVersions();
@@ -218,44 +220,22 @@ public final class Memtable {
   }
 
   /**
-   * Passes the key's versions, newest first, until {@code visitor} returns true, and returns
-   * whether it did. Values longer than a counter may be omitted, so the cost does not grow with
-   * them.
+   * Passes the key's versions, newest first and without copying them, until {@code visitor} returns
+   * true, and returns whether it did. Only the event loop may call this.
    */
-  public boolean visitVersions(EntryKey key, Workspace workspace, Predicate<Slice> visitor) {
+  public boolean visitVersions(
+      EntryKey key, Workspace workspace, Predicate<SeekableVersion> visitor) {
     int id = keys.find(key.getBytes(), key.getHash());
     long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
-    for (; address != NO_ADDRESS; address = workspace.previousAddress) {
+    long oldIndexBytes = visitedVersion.getHeapBytes();
+    boolean isDone = false;
+    for (; address != NO_ADDRESS && !isDone; address = workspace.previousAddress) {
       readHeader(address, workspace);
-      ByteBuilder copy = workspace.copies.clear();
-      if (workspace.versionLength <= MAX_WHOLE_COPY_BYTES) {
-        arena.copy(address + RECORD_HEADER_BYTES, workspace.versionLength, copy);
-      } else {
-        copyWithoutLongValues(address + RECORD_HEADER_BYTES, workspace.versionLength, copy);
-      }
-      if (visitor.test(copy.slice(0, workspace.view))) {
-        return true;
-      }
+      isDone =
+          visitor.test(visitedVersion.wrap(address + RECORD_HEADER_BYTES, workspace.versionLength));
     }
-    return false;
-  }
-
-  private void copyWithoutLongValues(long address, int versionLength, ByteBuilder target) {
-    long endAddress = address + versionLength;
-    arena.copy(address, Version.HEADER_BYTES, target);
-    for (address += Version.HEADER_BYTES; address < endAddress; ) {
-      int offset = arena.copy(address, Version.CELL_HEADER_BYTES, target);
-      int flagsAndNameLength = Bytes.getUnsignedShort(target.getArray(), offset);
-      int valueLength = Bytes.getInt(target.getArray(), offset + Short.BYTES);
-      int bytesBeforeValue = Version.getBytesBeforeValue(flagsAndNameLength);
-      boolean isOmitted = valueLength > Long.BYTES;
-      if (isOmitted) {
-        Bytes.setShort(target.getArray(), offset, flagsAndNameLength | Version.CELL_VALUE_OMITTED);
-      }
-      address += Version.CELL_HEADER_BYTES;
-      arena.copy(address, bytesBeforeValue + (isOmitted ? 0 : valueLength), target);
-      address += bytesBeforeValue + valueLength;
-    }
+    setMemoryBytes(memoryBytes + visitedVersion.getHeapBytes() - oldIndexBytes);
+    return isDone;
   }
 
   private void readHeader(long address, Workspace workspace) {

@@ -10,6 +10,7 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +34,16 @@ public final class Run {
     /** It has one, which may take many megabytes. */
     LARGE
   }
+
+  /**
+   * Consecutive cells of a version, with its header.
+   *
+   * @param version {@link HeapVersion#NONE} if the run has no entry for the key
+   * @param lastColumn the last column that the part covers, or null if it covers all later ones
+   */
+  public record VersionPart(HeapVersion version, @Nullable Slice lastColumn) {}
+
+  private static final VersionPart NO_VERSION = new VersionPart(HeapVersion.NONE, null);
 
   /** With fewer partitions than this in an interval, their blocks are sampled instead. */
   private static final int MIN_SAMPLED_PARTITIONS = 32;
@@ -69,16 +80,64 @@ public final class Run {
     return reader.readCheckpoint(priority);
   }
 
-  /** Looks {@code key} up in memory only, and returns null if the answer needs a read. */
-  public byte @Nullable [] peek(EntryKey key) {
-    return peekPresence(key) == Presence.ABSENT
-        ? Bytes.EMPTY
-        : cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
+  RunReader getReader() {
+    return reader;
+  }
+
+  /**
+   * Returns the part of the key's version that would hold {@code column}, or null if that needs a
+   * read. An idempotency key's version is always whole.
+   */
+  public @Nullable VersionPart peek(EntryKey key, Slice column) {
+    Presence presence = peekPresence(key);
+    if (presence == Presence.ABSENT) {
+      return NO_VERSION;
+    }
+    HeapVersion whole = peekCached(key, RunCache.WHOLE_VERSION);
+    if (whole != null) {
+      return new VersionPart(whole, null);
+    }
+    return presence == Presence.LARGE && key.getNamespace() == EntryKey.Namespace.ROW
+        ? peekFragment(key, column)
+        : null;
+  }
+
+  private @Nullable VersionPart peekFragment(EntryKey key, Slice column) {
+    SectionIndex directory = requireNonNull(reader.peekDirectory());
+    SectionIndex partition = reader.peekPartition(directory, findPartition(directory, key));
+    SectionIndex fragments =
+        partition == null ? null : reader.peekPartition(partition, partition.find(key.getBytes()));
+    if (fragments == null) {
+      return null;
+    }
+    HeapVersion header = new HeapVersion(new ColumnIndex(fragments).getVersionHeader());
+    int index = fragments.find(ColumnIndex.encodeKey(column));
+    if (index == fragments.getCount()) {
+      return new VersionPart(header, null);
+    }
+    Slice lastColumn = ColumnIndex.sliceColumn(fragments.getLastKey(index));
+    if (fragments.isLarge(index) && lastColumn.compare(column) != 0) {
+      return new VersionPart(header, column);
+    }
+    HeapVersion fragment = peekCached(key, fragments.getOffset(index));
+    return fragment == null ? null : new VersionPart(fragment, lastColumn);
+  }
+
+  @Nullable HeapVersion peekCached(EntryKey key, long offset) {
+    return cache.entries.getIfPresent(new RunCache.EntryId(runId, key, offset));
+  }
+
+  /** See {@link RunCache#putEntry}. Thread-safe. */
+  HeapVersion cacheVersion(EntryKey key, long offset, Slice version) {
+    return cache.putEntry(new RunCache.EntryId(runId, key, offset), version);
   }
 
   /** Returns whether the cache holds this run's entry for {@code key}. Thread-safe. */
   public boolean isCached(EntryKey key) {
-    return cache.entries.asMap().containsKey(new RunCache.EntryId(runId, key));
+    return cache
+        .entries
+        .asMap()
+        .containsKey(new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION));
   }
 
   /**
@@ -125,31 +184,15 @@ public final class Run {
         .thenCompose(partition -> getLargeEntry(requireNonNull(partition), key).openFragments());
   }
 
-  /**
-   * Looks up an entry of any size. Of a large one, it reads and returns only the cells of {@code
-   * columns}, which ascend and must not change until the lookup completes.
-   */
-  public CompletableFuture<byte[]> lookUpColumns(EntryKey key, List<Slice> columns) {
-    return loadPartition(key)
-        .thenCompose(
-            partition ->
-                switch (getPresence(partition, key)) {
-                  case ABSENT -> completedFuture(Bytes.EMPTY);
-                  case POSSIBLE -> lookUp(key);
-                  case LARGE ->
-                      getLargeEntry(requireNonNull(partition), key).selectColumns(columns);
-                });
-  }
-
   private LargeEntry getLargeEntry(SectionIndex partition, EntryKey key) {
     return new LargeEntry(reader, partition, partition.find(key.getBytes()), Priority.FOREGROUND);
   }
 
   /** Looks up a key whose presence is {@link Presence#POSSIBLE}. */
   public CompletableFuture<byte[]> lookUp(EntryKey key) {
-    byte[] cached = cache.entries.getIfPresent(new RunCache.EntryId(runId, key));
+    HeapVersion cached = peekCached(key, RunCache.WHOLE_VERSION);
     if (cached != null) {
-      return completedFuture(cached);
+      return completedFuture(cached.getBytes().getArray());
     }
     return loadPartition(key)
         .thenCompose(
@@ -193,7 +236,9 @@ public final class Run {
       }
     }
     if (cache.isCacheable(version.length)) {
-      cache.entries.put(new RunCache.EntryId(runId, key), version);
+      cache.entries.put(
+          new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION),
+          new HeapVersion(Slice.of(version)));
     }
     return version;
   }

@@ -129,9 +129,8 @@ public final class RunBuilder {
 
   /** Caches an added entry unless it is large, so that the finished run finds it without a read. */
   public void cacheEntry(EntryKey key, Slice version) {
-    if (version.getLength() < layout.largeEntryBytes
-        && context.cache().isCacheable(version.getLength())) {
-      context.cache().entries.put(new RunCache.EntryId(runId, key), version.toByteArray());
+    if (version.getLength() < layout.largeEntryBytes) {
+      context.cache().putEntry(new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION), version);
     }
   }
 

@@ -4,6 +4,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Weigher;
 import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.HeapVersion;
+import io.rowshard.storage.entry.Slice;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -17,7 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class RunCache {
   record SectionId(long runId, long offset) {}
 
-  record EntryId(long runId, EntryKey key) {}
+  /** Names a key's version in a run, or the fragment of it that starts at {@code offset}. */
+  record EntryId(long runId, EntryKey key, long offset) {}
+
+  static final long WHOLE_VERSION = -1;
 
   /** The heap that a cache node, its key and the array headers take. */
   private static final int NODE_OVERHEAD_BYTES = 200;
@@ -25,8 +30,11 @@ public final class RunCache {
   final Cache<SectionId, SectionIndex> partitions;
   final Cache<SectionId, byte[]> blocks;
 
-  /** A key's version in one run; an empty array records a false positive of the Bloom filter. */
-  final Cache<EntryId, byte[]> entries;
+  /**
+   * A key's version in one run; {@link HeapVersion#NONE} records a false positive of the Bloom
+   * filter.
+   */
+  final Cache<EntryId, HeapVersion> entries;
 
   private final long maxValueBytes;
   private final AtomicLong lastRunId = new AtomicLong();
@@ -36,7 +44,8 @@ public final class RunCache {
     blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
     entries =
         createCache(
-            capacityBytes / 8 * 3, (id, version) -> id.key.getBytes().getLength() + version.length);
+            capacityBytes / 8 * 3,
+            (id, version) -> id.key.getBytes().getLength() + version.getMemoryBytes());
     maxValueBytes = capacityBytes / 64;
   }
 
@@ -51,6 +60,17 @@ public final class RunCache {
   /** Returns a run's identity in this cache. Its file ID is unknown while it is being written. */
   long allocateRunId() {
     return lastRunId.incrementAndGet();
+  }
+
+  /** Caches and returns a copy of {@code bytes} if they are small, and otherwise a view of them. */
+  HeapVersion putEntry(EntryId id, Slice bytes) {
+    if (!isCacheable(bytes.getLength())) {
+      return new HeapVersion(bytes);
+    }
+    HeapVersion copy =
+        bytes.isEmpty() ? HeapVersion.NONE : new HeapVersion(Slice.of(bytes.toByteArray()));
+    entries.put(id, copy);
+    return copy;
   }
 
   /** Returns whether a block or version is small enough not to evict much else. */

@@ -81,28 +81,29 @@ final class RunReader {
 
   CompletableFuture<SectionIndex> loadPartition(
       SectionIndex directory, int index, Priority priority) {
-    return loadIndex(directory, index, priority, SectionIndex::parse);
+    return loadIndex(
+        directory.getOffset(index), directory.getLength(index), priority, SectionIndex::parse);
   }
 
-  CompletableFuture<ColumnIndex> loadColumnIndex(
-      SectionIndex partition, int index, Priority priority) {
-    return loadIndex(partition, index, priority, ColumnIndex::parseFragments)
+  CompletableFuture<ColumnIndex> loadColumnIndex(long offset, int length, Priority priority) {
+    return loadIndex(offset, length, priority, ColumnIndex::parseFragments)
         .thenApply(ColumnIndex::new);
   }
 
   private CompletableFuture<SectionIndex> loadIndex(
-      SectionIndex parent, int index, Priority priority, Parser<SectionIndex> parser) {
-    SectionIndex cached = peekPartition(parent, index);
+      long offset, int length, Priority priority, Parser<SectionIndex> parser) {
+    RunCache.SectionId id = new RunCache.SectionId(runId, offset);
+    SectionIndex cached = context.cache().partitions.getIfPresent(id);
     if (cached != null) {
       return completedFuture(cached);
     }
     return readShared(
         indexReads,
-        parent.getOffset(index),
-        parent.getLength(index),
+        offset,
+        length,
         priority,
         parser,
-        loaded -> context.cache().partitions.put(getSectionId(parent, index), loaded));
+        loaded -> context.cache().partitions.put(id, loaded));
   }
 
   /** Reads the value of a block that has one entry. */

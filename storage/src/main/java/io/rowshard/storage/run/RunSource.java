@@ -132,9 +132,7 @@ final class RunSource implements EntrySource {
   private void decodeNextBlock(SectionIndex blocks) throws IOException {
     int length = blocks.getLength(nextBlockIndex);
     try {
-      block.clear().extend(Sections.verifyChecksum(fetched.getArray(), nextBlockOffset, length));
-      Sections.decode(fetched.getArray(), nextBlockOffset, length, block.getArray());
-      EntryCursor.checkBlock(block.getArray(), block.getLength());
+      Sections.decodeBlock(fetched.getArray(), nextBlockOffset, length, block);
     } catch (IOException e) {
       throw reader.describeCorruption(blocks.getOffset(nextBlockIndex), e);
     }

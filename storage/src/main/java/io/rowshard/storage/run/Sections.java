@@ -2,6 +2,7 @@ package io.rowshard.storage.run;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.zip.CRC32C;
@@ -64,7 +65,7 @@ final class Sections {
   }
 
   /** Verifies a section, and returns the length of its contents. */
-  static int verifyChecksum(byte[] array, int offset, int length) throws IOException {
+  private static int verifyChecksum(byte[] array, int offset, int length) throws IOException {
     if (length < HEADER_BYTES
         || Bytes.getInt(array, offset) != computeChecksum(array, offset, length)) {
       throw new IOException("section of " + length + " bytes has a wrong checksum");
@@ -92,7 +93,8 @@ final class Sections {
   }
 
   /** Writes the contents of a verified section to the start of {@code target}. */
-  static void decode(byte[] array, int offset, int length, byte[] target) throws IOException {
+  private static void decode(byte[] array, int offset, int length, byte[] target)
+      throws IOException {
     int rawLength = Bytes.getInt(array, offset + RAW_LENGTH_OFFSET);
     if (array[offset + CODEC_OFFSET] == CODEC_NONE) {
       System.arraycopy(array, offset + HEADER_BYTES, target, 0, rawLength);
@@ -108,6 +110,14 @@ final class Sections {
     } catch (LZ4Exception e) {
       throw new IOException("section is not valid LZ4", e);
     }
+  }
+
+  /** Replaces the contents of {@code target} with a data block whose framing has been checked. */
+  static void decodeBlock(byte[] array, int offset, int length, ByteBuilder target)
+      throws IOException {
+    target.clear().extend(verifyChecksum(array, offset, length));
+    decode(array, offset, length, target.getArray());
+    EntryCursor.checkBlock(target.getArray(), target.getLength());
   }
 
   /** Verifies a section and returns its contents. */

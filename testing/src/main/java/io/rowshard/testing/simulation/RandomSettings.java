@@ -94,6 +94,7 @@ final class RandomSettings {
         .compactionBytesPerSecond(choices.chooseLong(128 << 10, 16 << 20))
         .repairBytesPerSecond(choices.chooseLong(128 << 10, 16 << 20))
         .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
+        .loadBytes(choices.chooseLong(1 << 10, 4 << 20))
         .build();
   }
 }

@@ -1,0 +1,125 @@
+package io.rowshard.storage;
+
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.CellId;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.StoredCell;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what an increment or append depends on without any I/O: in one range's memtables, in the
+ * results of its open loads, and in the cache.
+ */
+final class CellResolver {
+  private final RangeState state;
+  private final List<LoadRound> pinnedRounds = new ArrayList<>();
+
+  CellResolver(RangeState state) {
+    this.state = state;
+  }
+
+  void pinRound(LoadRound round) {
+    pinnedRounds.add(round);
+  }
+
+  void unpinRound(LoadRound round) {
+    pinnedRounds.remove(round);
+  }
+
+  /** Offers {@code lookup} the row's versions in memtables, and returns whether they suffice. */
+  boolean resolveInMemtables(EntryKey key, ColumnLookup lookup) {
+    Memtable.Workspace workspace = state.engine.workspace();
+    return state.active.visitVersions(key, workspace, lookup::offerActive)
+        || (state.frozen != null
+            && state.frozen.visitVersions(key, workspace, lookup::offerFrozen));
+  }
+
+  /** Offers {@code lookup} all cells that it needs. Returns false if one needs a load. */
+  boolean resolveColumns(EntryKey key, Cutoffs cutoffs, ColumnLookup lookup) {
+    if (resolveInMemtables(key, lookup)) {
+      return true;
+    }
+    for (Run run : state.getRuns().reverse()) {
+      offerLoadedCells(run, key, lookup);
+      if (lookup.isComplete()) {
+        break;
+      }
+      if (run.getSummary().hasLiveEntries(key.getNamespace(), cutoffs)
+          && !offerCachedCells(run, key, lookup)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void offerLoadedCells(Run run, EntryKey key, ColumnLookup lookup) {
+    if (pinnedRounds.isEmpty()) {
+      return;
+    }
+    for (int index = lookup.findUnresolved(0);
+        index < lookup.getColumnCount();
+        index = lookup.findUnresolved(index + 1)) {
+      StoredCell cell = findLoadedCell(run, new CellId(key, lookup.getColumn(index).name));
+      if (cell != null) {
+        lookup.offerLoaded(index, cell);
+      }
+    }
+  }
+
+  private static boolean offerCachedCells(Run run, EntryKey key, ColumnLookup lookup) {
+    for (int index = lookup.findUnresolved(0); index < lookup.getColumnCount(); ) {
+      Run.VersionPart part = run.peek(key, lookup.getColumn(index).name);
+      if (part == null) {
+        return false;
+      }
+      index = lookup.offerStored(part.version(), index, part.lastColumn());
+    }
+    return true;
+  }
+
+  /** Returns the newest version of an idempotency key, or null if that needs a load. */
+  @Nullable StoredCell findIdempotencyRecord(EntryKey key, Cutoffs cutoffs) {
+    for (Memtable memtable : state.getMemtables()) {
+      byte[] version = memtable.read(key, state.engine.workspace());
+      if (version != null) {
+        return StoredCell.ofVersion(Slice.of(version), version);
+      }
+    }
+    CellId id = CellId.forWholeVersion(key);
+    for (Run run : state.getRuns().reverse()) {
+      StoredCell loaded = findLoadedCell(run, id);
+      if (loaded != null && loaded.hasValue()) {
+        return loaded;
+      }
+      if (run.getSummary().hasLiveEntries(key.getNamespace(), cutoffs)) {
+        Run.VersionPart part = run.peek(key, id.column());
+        if (part == null) {
+          return null;
+        }
+        Slice version = part.version().getBytes();
+        if (!version.isEmpty()) {
+          return StoredCell.ofVersion(version, version.toByteArray());
+        }
+      }
+    }
+    return StoredCell.ABSENT;
+  }
+
+  /** Returns what a load found in {@code run} and all older runs, with its value if any has it. */
+  private @Nullable StoredCell findLoadedCell(Run run, CellId id) {
+    StoredCell best = null;
+    for (int index = pinnedRounds.size() - 1; index >= 0; index--) {
+      StoredCell cell = pinnedRounds.get(index).findCell(run, id);
+      if (cell != null && cell.hasValue()) {
+        return cell;
+      }
+      best = cell == null ? best : cell;
+    }
+    return best;
+  }
+}

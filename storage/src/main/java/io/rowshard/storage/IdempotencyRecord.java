@@ -1,0 +1,57 @@
+package io.rowshard.storage;
+
+import com.google.protobuf.TextFormat;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.storage.RangeStore.Result;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
+
+/**
+ * The version that is stored under one mutation's idempotency key. It has one cell, whose name is
+ * the mutation's fingerprint and whose value is its result. Reusable.
+ */
+final class IdempotencyRecord {
+  private final ByteBuilder bytes = new ByteBuilder();
+  private final Slice fingerprint = new Slice();
+  private final VersionCursor cell = new VersionCursor();
+
+  /** Starts the entry for {@code mutation} in {@code record}, and appends its cell. */
+  void beginEntry(RedoRecord record, MutationView mutation, byte[] result, long nowMillis) {
+    int flags = Version.HIDES_OLDER | Version.HAS_FINGERPRINT;
+    record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, flags, nowMillis);
+    record
+        .beginCell(0, computeFingerprint(mutation), result.length)
+        .append(result, 0, result.length);
+  }
+
+  /** Returns the result of {@code mutation}, whose key already has {@code storedVersion}. */
+  Result answerRepetition(MutationView mutation, Slice storedVersion) {
+    if (cell.wrap(storedVersion).next()
+        && cell.getName().compare(computeFingerprint(mutation)) == 0) {
+      return new Result.Applied(cell.getValue().toByteArray(), true);
+    }
+    byte[] key =
+        ByteBufUtil.getBytes(
+            mutation.getBuffer(),
+            mutation.getIdempotencyKeyOffset(),
+            mutation.getIdempotencyKeyLength());
+    return new Result.Rejected(
+        "idempotency key \"%s\" was already used in this row by a mutation with a different type, columns or operands"
+            .formatted(TextFormat.escapeBytes(key)));
+  }
+
+  /**
+   * Hashes the type and the cells, which are sorted by column. The input states the length of the
+   * cells, so a field can follow them without changing the fingerprints of mutations that lack it.
+   */
+  private Slice computeFingerprint(MutationView mutation) {
+    bytes.clear().appendByte(mutation.getType().getId()).appendInt(mutation.getCellsLength());
+    bytes.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
+    long hash = bytes.slice(0, fingerprint).computeHash();
+    return bytes.clear().appendLong(hash).slice(0, fingerprint);
+  }
+}

@@ -1,0 +1,114 @@
+package io.rowshard.storage;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.run.BatchLookup;
+import io.rowshard.storage.run.LookupQueue;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Owns the memory of an engine's loads, and starts the rounds of waiting ranges in order, one in
+ * each event loop task. A round's memory is reserved before it starts, and is returned when its
+ * reads have ended and its last load is closed. Confined to the event loop.
+ *
+ * <p>A round takes at most a quarter of the free memory. Rounds therefore shrink as more ranges
+ * load, and a range with a small load does not wait behind the large ones. A mutation that needs
+ * more than such a share gets an <em>exclusive</em> round, of which one runs at a time.
+ */
+final class LoadScheduler {
+  private final EventLoop loop;
+  private final BatchLookup.Context lookupContext;
+  private final long capacityBytes;
+  private final Set<RangeLoader> sharedQueue = new LinkedHashSet<>();
+  private final Set<RangeLoader> exclusiveQueue = new LinkedHashSet<>();
+  private long sharedBytes;
+  private long exclusiveBytes;
+  private boolean isPollScheduled;
+
+  LoadScheduler(StorageConfig config, EventLoop loop, MeterRegistry registry) {
+    this.loop = loop;
+    long readBufferBytes = config.loadBytes() / 4;
+    capacityBytes = config.loadBytes() - readBufferBytes;
+    lookupContext =
+        new BatchLookup.Context(loop, new LookupQueue(loop, readBufferBytes), config.blockBytes());
+    Gauge.builder("rowshard.storage.load.bytes", () -> sharedBytes + exclusiveBytes)
+        .description("Memory reserved for the cells that increments and appends read from runs")
+        .register(registry);
+  }
+
+  /** Queues a range that has waiting loads and no running round. */
+  void enqueue(RangeLoader range) {
+    if (!exclusiveQueue.contains(range)) {
+      sharedQueue.add(range);
+      schedulePoll();
+    }
+  }
+
+  /** Removes a range whose loads have all been closed. */
+  void remove(RangeLoader range) {
+    sharedQueue.remove(range);
+    exclusiveQueue.remove(range);
+    schedulePoll();
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && !(sharedQueue.isEmpty() && exclusiveQueue.isEmpty())) {
+      isPollScheduled = true;
+      loop.execute(this::pollQueues);
+    }
+  }
+
+  private void pollQueues() {
+    isPollScheduled = false;
+    if (advanceExclusiveQueue() || advanceSharedQueue()) {
+      schedulePoll();
+    }
+  }
+
+  private boolean advanceExclusiveQueue() {
+    if (exclusiveBytes > 0 || exclusiveQueue.isEmpty()) {
+      return false;
+    }
+    RangeLoader range = exclusiveQueue.iterator().next();
+    exclusiveQueue.remove(range);
+    LoadRound round = range.planExclusiveRound();
+    exclusiveBytes = round.getMemoryBytes();
+    startRound(range, round, () -> exclusiveBytes = 0);
+    return true;
+  }
+
+  private boolean advanceSharedQueue() {
+    if (sharedQueue.isEmpty()) {
+      return false;
+    }
+    RangeLoader range = sharedQueue.iterator().next();
+    long requiredBytes = range.getRequiredBytes();
+    long shareBytes = (capacityBytes - sharedBytes) / 4;
+    boolean isExclusive = requiredBytes > capacityBytes / 16;
+    if (!isExclusive && requiredBytes > shareBytes) {
+      return false;
+    }
+    sharedQueue.remove(range);
+    if (isExclusive) {
+      exclusiveQueue.add(range);
+    } else {
+      LoadRound round = range.planSharedRound(shareBytes);
+      long byteCount = round.getMemoryBytes();
+      sharedBytes += byteCount;
+      startRound(range, round, () -> sharedBytes -= byteCount);
+    }
+    return true;
+  }
+
+  private void startRound(RangeLoader range, LoadRound round, Runnable releaseMemory) {
+    range.startRound(
+        round,
+        lookupContext,
+        () -> {
+          releaseMemory.run();
+          schedulePoll();
+        });
+  }
+}

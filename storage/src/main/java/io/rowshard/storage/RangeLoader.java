@@ -1,0 +1,275 @@
+package io.rowshard.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
+import io.rowshard.storage.run.BatchLookup;
+import io.rowshard.storage.run.CellRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one range's loads in rounds, one round at a time. A round reads for the current mutation
+ * of each waiting batch, and divides the rest of its memory among them for read-ahead. A load that
+ * waits holds nothing but a cursor. Confined to the event loop.
+ */
+final class RangeLoader {
+  /** About 8,000 cells, which take a few milliseconds of the event loop to collect and sort. */
+  private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+
+  private static final long MIN_READ_AHEAD_BYTES = 256;
+
+  /** The cost of passing over a mutation that needs no cell, so that this work is bounded too. */
+  private static final long SKIPPED_MUTATION_BYTES = 32;
+
+  private final RangeState state;
+  private final CellResolver resolver;
+  private final LoadScheduler scheduler;
+  private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
+  private @Nullable Subscription running;
+  private boolean isClosed;
+
+  /** Falls when a round had to discard what it read ahead, and rises when it did not. */
+  private long readAheadBytes = MAX_READ_AHEAD_BYTES;
+
+  RangeLoader(RangeState state, CellResolver resolver, LoadScheduler scheduler) {
+    this.state = state;
+    this.resolver = resolver;
+    this.scheduler = scheduler;
+  }
+
+  RangeStore.Load startLoad(WriteBatch batch) {
+    BatchLoad load = new BatchLoad(new WriteBatch(batch));
+    // A retry of an abandoned batch joins the round that it started, so that slow reads still
+    // count.
+    List<CellRequest> requests =
+        running == null ? null : running.round.findRequests(load.peekMutation());
+    if (running != null && requests != null) {
+      running.addLoad(load, requests);
+    } else {
+      waitingLoads.add(load);
+      updateQueue();
+    }
+    return load;
+  }
+
+  private void updateQueue() {
+    if (waitingLoads.isEmpty()) {
+      scheduler.remove(this);
+    } else if (running == null) {
+      scheduler.enqueue(this);
+    }
+  }
+
+  /** Returns the least memory for a shared round. A load must be waiting. */
+  long getRequiredBytes() {
+    BatchLoad first = waitingLoads.iterator().next();
+    return first.needsExclusiveRound ? Long.MAX_VALUE : first.costBytes;
+  }
+
+  /** Returns a round for the current mutation of the first waiting load. */
+  LoadRound planExclusiveRound() {
+    running = new Subscription(LoadRound.createExclusive(state, resolver), true);
+    moveFirstLoad(running, new ColumnLookup());
+    return running.round;
+  }
+
+  /** Returns a round of at most {@code limitBytes}, which is at least {@link #getRequiredBytes}. */
+  LoadRound planSharedRound(long limitBytes) {
+    Subscription next = new Subscription(new LoadRound(state, resolver, limitBytes), false);
+    running = next;
+    ColumnLookup lookup = new ColumnLookup();
+    // The last quarter is left for the cells that appends extend.
+    long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, limitBytes - limitBytes / 4);
+    do {
+      remainingBytes -= getRequiredBytes();
+      moveFirstLoad(next, lookup);
+    } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
+    long bytesPerLoad = Math.min(remainingBytes, readAheadBytes) / next.loads.size();
+    for (BatchLoad load : next.loads) {
+      addLaterMutations(next.round, new WriteBatch(load.batch), bytesPerLoad, lookup);
+    }
+    return next.round;
+  }
+
+  private void moveFirstLoad(Subscription target, ColumnLookup lookup) {
+    BatchLoad load = waitingLoads.iterator().next();
+    waitingLoads.remove(load);
+    target.addLoad(load, target.round.addMutation(load.peekMutation(), load.costBytes, lookup));
+  }
+
+  private void addLaterMutations(
+      LoadRound round, WriteBatch batch, long limitBytes, ColumnLookup lookup) {
+    MutationView mutation = new MutationView();
+    long remainingBytes = limitBytes;
+    for (batch.advance(); batch.getRemainingBytes() > 0 && remainingBytes > 0; batch.advance()) {
+      if (!batch.peek(mutation).getType().isReadModifyWrite() || mutation.findViolation() != null) {
+        remainingBytes -= SKIPPED_MUTATION_BYTES;
+        continue;
+      }
+      long costBytes = LoadRound.computeCostBytes(state, mutation);
+      remainingBytes -= costBytes;
+      if (remainingBytes >= 0) {
+        round.addMutation(mutation, costBytes, lookup);
+      }
+    }
+  }
+
+  /** Starts the round that was just planned. {@code onRelease} runs when its memory is free. */
+  void startRound(LoadRound round, BatchLookup.Context context, Runnable onRelease) {
+    Subscription started = requireNonNull(running);
+    state.engine.metrics().loads.increment();
+    state
+        .engine
+        .loop()
+        .observe(
+            round.readCells(context),
+            unused -> {
+              running = null;
+              if (!started.isExclusive) {
+                readAheadBytes =
+                    round.isTruncated()
+                        ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
+                        : Math.min(MAX_READ_AHEAD_BYTES, readAheadBytes * 3 / 2);
+              }
+              started.finishLoads(onRelease);
+              updateQueue();
+            });
+  }
+
+  /** Fails the waiting loads. Those of a running round fail when its reads have ended. */
+  void close() {
+    isClosed = true;
+    List<BatchLoad> loads = new ArrayList<>(waitingLoads);
+    waitingLoads.clear();
+    updateQueue();
+    if (!loads.isEmpty()) {
+      state.engine.loop().execute(() -> loads.forEach(load -> load.fail(describeClosure())));
+    }
+  }
+
+  private IOException describeClosure() {
+    return new IOException("range " + state.rangeId + " is closed");
+  }
+
+  /** A round and the open loads that use it. */
+  private final class Subscription {
+    final LoadRound round;
+    final boolean isExclusive;
+    final Set<BatchLoad> loads = new LinkedHashSet<>();
+
+    /** Set from the end of the round's reads until its release. */
+    private @Nullable Runnable onRelease;
+
+    Subscription(LoadRound round, boolean isExclusive) {
+      this.round = round;
+      this.isExclusive = isExclusive;
+    }
+
+    void addLoad(BatchLoad load, List<CellRequest> requests) {
+      requests.forEach(CellRequest::markRequired);
+      loads.add(load);
+      load.subscription = this;
+      load.requests = requests;
+    }
+
+    void removeLoad(BatchLoad load) {
+      loads.remove(load);
+      load.subscription = null;
+      load.requests = List.of();
+      releaseIfUnused();
+    }
+
+    void finishLoads(Runnable onRelease) {
+      this.onRelease = onRelease;
+      resolver.pinRound(round);
+      for (BatchLoad load : new ArrayList<>(loads)) {
+        if (loads.contains(load)) { // The completion of one load may close another.
+          finishLoad(load);
+        }
+      }
+      releaseIfUnused();
+    }
+
+    private void finishLoad(BatchLoad load) {
+      IOException failure = isClosed ? describeClosure() : load.findFailure();
+      if (failure != null) {
+        load.fail(failure);
+      } else if (!isExclusive && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
+        removeLoad(load);
+        load.needsExclusiveRound = true;
+        waitingLoads.add(load);
+      } else {
+        load.completion.complete(null);
+      }
+    }
+
+    private void releaseIfUnused() {
+      if (loads.isEmpty() && onRelease != null) {
+        Runnable release = onRelease;
+        onRelease = null;
+        resolver.unpinRound(round);
+        release.run();
+      }
+    }
+  }
+
+  private final class BatchLoad implements RangeStore.Load {
+    final WriteBatch batch;
+    final long costBytes;
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+    boolean needsExclusiveRound;
+    @Nullable Subscription subscription;
+
+    /** What the current mutation needs from the subscription's round. */
+    List<CellRequest> requests = List.of();
+
+    private boolean isOpen = true;
+
+    BatchLoad(WriteBatch batch) {
+      this.batch = batch;
+      costBytes = LoadRound.computeCostBytes(state, peekMutation());
+    }
+
+    MutationView peekMutation() {
+      return batch.peek(new MutationView());
+    }
+
+    @Nullable IOException findFailure() {
+      for (CellRequest request : requests) {
+        if (request.getFailure() != null) {
+          return request.getFailure();
+        }
+      }
+      return null;
+    }
+
+    void fail(IOException failure) {
+      if (isOpen) {
+        close();
+        completion.completeExceptionally(failure);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> getCompletion() {
+      return completion;
+    }
+
+    @Override
+    public void close() {
+      isOpen = false;
+      if (subscription != null) {
+        subscription.removeLoad(this);
+      } else if (waitingLoads.remove(this)) {
+        updateQueue();
+      }
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package io.rowshard.storage.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.HeapVersion;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.run.LookupQueue.Read;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Finds the newest cell for each of many sorted requests in a range's runs. It first consults the
+ * indexes of all runs at once. It then reads from the newest run to the oldest, each block at most
+ * once, adjacent ones together, and only for the requests that no newer run has answered. Blocks
+ * are decoded on background threads; all else is confined to the event loop.
+ */
+public final class BatchLookup {
+  /**
+   * What the lookups of a server share.
+   *
+   * @param blockBytes the usual size of a block before compression
+   */
+  public record Context(EventLoop loop, LookupQueue queue, int blockBytes) {}
+
+  private static final int MAX_SECTIONS_PER_READ = 16;
+
+  /** Read-ahead ends after about this much decoding, which bounds the wait of required requests. */
+  private static final long MAX_WORK_BYTES = 128 << 20;
+
+  private static final long LARGE_SECTION_WORK_BYTES = 4 << 20;
+
+  private final Context context;
+  private final ValueBudget budget;
+  private long workBytes;
+
+  private BatchLookup(Context context, ValueBudget budget) {
+    this.context = context;
+    this.budget = budget;
+  }
+
+  /**
+   * Returns a future that completes when every request has its outcome. It never fails, because a
+   * failed read concerns only the requests that needed it.
+   *
+   * @param runs newest first
+   * @param requests in ascending order
+   */
+  public static CompletableFuture<Void> findCells(
+      Context context, List<Run> runs, List<CellRequest> requests, ValueBudget budget) {
+    BatchLookup lookup = new BatchLookup(context, budget);
+    List<RunSearch> searches = runs.stream().map(run -> lookup.new RunSearch(run)).toList();
+    CompletableFuture<Void> chain =
+        CompletableFuture.allOf(
+            searches.stream()
+                .map(search -> search.findBlocks(requests))
+                .toArray(CompletableFuture<?>[]::new));
+    for (RunSearch search : searches) {
+      chain = chain.thenCompose(unused -> search.readCells());
+    }
+    return chain;
+  }
+
+  /** Returns a read of {@code length} file bytes, whose failure fails {@code requests}. */
+  private Read createRead(
+      long length, Iterable<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
+    // The bytes arrive in a network buffer, are copied to the heap, and are decoded block by block.
+    return new Read(
+        2 * (length + context.blockBytes),
+        () -> {
+          CompletableFuture<Void> ended = new CompletableFuture<>();
+          context.loop.observe(
+              action.get(),
+              ended::complete,
+              failure -> {
+                requests.forEach(request -> request.fail(failure));
+                ended.complete(null);
+              });
+          return ended;
+        });
+  }
+
+  /** The part of the lookup that concerns one run. */
+  private final class RunSearch {
+    private final Run run;
+    private final RunReader reader;
+    private final List<LookupTarget> blocks = new ArrayList<>();
+    private final List<Read> largeReads = new ArrayList<>();
+
+    RunSearch(Run run) {
+      this.run = run;
+      reader = run.getReader();
+    }
+
+    /** Fills {@link #blocks} with those that the Bloom filters do not rule out. */
+    CompletableFuture<Void> findBlocks(List<CellRequest> requests) {
+      List<Read> partitionReads = new ArrayList<>();
+      SectionIndex cached = reader.peekDirectory();
+      if (cached != null) {
+        searchDirectory(cached, requests, partitionReads);
+        return context.queue.runAll(partitionReads);
+      }
+      Read directoryRead =
+          createRead(
+              0, // The directory stays in memory, so it is not part of a load's budget.
+              requests,
+              () ->
+                  reader
+                      .loadDirectory(Priority.FOREGROUND)
+                      .thenAccept(loaded -> searchDirectory(loaded, requests, partitionReads)));
+      return context
+          .queue
+          .runAll(List.of(directoryRead))
+          .thenCompose(unused -> context.queue.runAll(partitionReads));
+    }
+
+    private void searchDirectory(
+        SectionIndex directory, List<CellRequest> requests, List<Read> partitionReads) {
+      int firstIndex =
+          Iterables.indexOf(
+              requests, request -> request.id.key().getBytes().compare(directory.getHeader()) >= 0);
+      LookupTarget.groupBySection(
+          directory,
+          firstIndex < 0 ? List.of() : requests.subList(firstIndex, requests.size()),
+          id -> id.key().getBytes(),
+          (group, index) -> {
+            SectionIndex cached = reader.peekPartition(directory, index);
+            if (cached != null) {
+              searchPartition(cached, group);
+              return;
+            }
+            partitionReads.add(
+                createRead(
+                    directory.getLength(index),
+                    group,
+                    () ->
+                        reader
+                            .loadPartition(directory, index, Priority.FOREGROUND)
+                            .thenAccept(partition -> searchPartition(partition, group))));
+          });
+    }
+
+    private void searchPartition(SectionIndex partition, List<CellRequest> requests) {
+      requests.removeIf(
+          request -> !BloomFilter.mightContain(partition.getHeader(), request.id.key().getHash()));
+      LookupTarget.groupBySection(
+          partition,
+          requests,
+          id -> id.key().getBytes(),
+          (group, index) -> blocks.add(LookupTarget.of(partition, index, false, group)));
+    }
+
+    CompletableFuture<Void> readCells() {
+      CellExtractor extractor = new CellExtractor(run, budget);
+      blocks.removeIf(extractor::answerFromCache);
+      List<LookupTarget> targets = new ArrayList<>();
+      List<Read> columnIndexReads = new ArrayList<>();
+      for (LookupTarget block : blocks) {
+        if (block.kind() == SectionIndex.Kind.COLUMN_INDEX) {
+          columnIndexReads.add(
+              createRead(
+                  block.length(),
+                  block.requests(),
+                  () ->
+                      reader
+                          .loadColumnIndex(block.offset(), block.length(), Priority.FOREGROUND)
+                          .thenAccept(
+                              index -> searchColumnIndex(index, block.requests(), targets))));
+        } else {
+          targets.add(block);
+        }
+      }
+      return context.queue.runAll(columnIndexReads).thenCompose(unused -> readTargets(targets));
+    }
+
+    /** Adds to {@code targets} the fragments for {@code requests}, which all have one key. */
+    private void searchColumnIndex(
+        ColumnIndex columnIndex, List<CellRequest> requests, List<LookupTarget> targets) {
+      if (requests.get(0).id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
+        largeReads.add(
+            createRead(0, requests, () -> readWholeVersion(columnIndex, requests.get(0))));
+        return;
+      }
+      CellExtractor extractor = new CellExtractor(run, budget);
+      List<CellRequest> absent =
+          LookupTarget.groupBySection(
+              columnIndex.fragments(),
+              requests,
+              id -> ColumnIndex.encodeKey(id.column()),
+              (group, index) -> {
+                LookupTarget fragment =
+                    LookupTarget.of(columnIndex.fragments(), index, true, group);
+                if (!extractor.answerFromCache(fragment)) {
+                  targets.add(fragment);
+                }
+              });
+      HeapVersion header = new HeapVersion(columnIndex.getVersionHeader());
+      absent.forEach(request -> extractor.answerRequest(request, header));
+    }
+
+    private CompletableFuture<Void> readWholeVersion(ColumnIndex columnIndex, CellRequest request) {
+      ByteBuilder version = new ByteBuilder().append(columnIndex.getVersionHeader());
+      SectionIndex fragments = columnIndex.fragments();
+      CompletableFuture<Void> chain = completedFuture(null);
+      for (int index = 0; index < fragments.getCount(); index++) {
+        int fragmentIndex = index;
+        chain =
+            chain
+                .thenCompose(
+                    unused -> reader.loadOnlyValue(fragments, fragmentIndex, Priority.FOREGROUND))
+                .thenAccept(
+                    fragment ->
+                        version.append(
+                            fragment.getArray(),
+                            fragment.getOffset() + Version.HEADER_BYTES,
+                            fragment.getLength() - Version.HEADER_BYTES));
+      }
+      return chain.thenRun(
+          () ->
+              new CellExtractor(run, budget)
+                  .answerRequest(request, new HeapVersion(version.slice(0, new Slice()))));
+    }
+
+    private CompletableFuture<Void> readTargets(List<LookupTarget> targets) {
+      targets.sort(Comparator.comparingLong(LookupTarget::offset));
+      List<Read> reads = new ArrayList<>();
+      for (int start = 0, end; start < targets.size(); start = end) {
+        end = findSpanEnd(targets, start);
+        List<Read> queue = targets.get(start).isLarge() ? largeReads : reads;
+        queue.add(createSpanRead(targets.subList(start, end)));
+      }
+      CompletableFuture<Void> chain = context.queue.runAll(reads);
+      for (Read read : largeReads) {
+        chain = chain.thenCompose(unused -> runLargeRead(read));
+      }
+      return chain;
+    }
+
+    /**
+     * The decoded size of a large block is not known in advance, so a server reads one at a time.
+     */
+    private CompletableFuture<Void> runLargeRead(Read read) {
+      ReadQueue.Reservation reservation =
+          reader.getContext().unindexedReads().reserve(LargeEntry.MAX_UNINDEXED_BYTES);
+      return reservation
+          .awaitGrant()
+          .thenCompose(unused -> read.starter().get())
+          .whenComplete((unused, failure) -> reservation.release());
+    }
+
+    /** Returns the end of the adjacent targets that one read covers from {@code start}. */
+    private int findSpanEnd(List<LookupTarget> targets, int start) {
+      long maxEndOffset =
+          targets.get(start).offset() + (long) MAX_SECTIONS_PER_READ * context.blockBytes / 2;
+      int maxEnd = Math.min(targets.size(), start + MAX_SECTIONS_PER_READ);
+      int end = start + 1;
+      while (end < maxEnd
+          && !targets.get(start).isLarge()
+          && !targets.get(end).isLarge()
+          && targets.get(end).offset() == targets.get(end - 1).getEndOffset()
+          && targets.get(end).getEndOffset() <= maxEndOffset) {
+        end++;
+      }
+      return end;
+    }
+
+    private Read createSpanRead(List<LookupTarget> span) {
+      List<CellRequest> requests = new ArrayList<>();
+      span.forEach(target -> requests.addAll(target.requests()));
+      long length = span.get(span.size() - 1).getEndOffset() - span.get(0).offset();
+      return createRead(length, requests, () -> readSpan(span, length, requests));
+    }
+
+    private CompletableFuture<Void> readSpan(
+        List<LookupTarget> span, long length, List<CellRequest> requests) {
+      if ((workBytes > MAX_WORK_BYTES || budget.isExhausted())
+          && requests.stream().noneMatch(request -> request.isRequired)) {
+        requests.forEach(CellRequest::skip);
+        return completedFuture(null);
+      }
+      long expectedRawBytes =
+          span.get(0).isLarge()
+              ? LARGE_SECTION_WORK_BYTES
+              : (long) span.size() * context.blockBytes;
+      workBytes += Math.max(length, expectedRawBytes);
+      ByteBuilder bytes = new ByteBuilder();
+      return reader
+          .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
+          .thenCompose(
+              unused ->
+                  context.loop.submit(
+                      EventLoop.Pool.READ, () -> decodeSpan(span, bytes.getArray())))
+          .thenAccept(sectionCount -> {});
+    }
+
+    /** Runs on a background thread. Returns the number of sections. */
+    private int decodeSpan(List<LookupTarget> span, byte[] bytes) throws IOException {
+      CellExtractor extractor = new CellExtractor(run, budget);
+      for (LookupTarget target : span) {
+        try {
+          extractor.answerFromBlock(target, bytes, (int) (target.offset() - span.get(0).offset()));
+        } catch (IOException e) {
+          throw reader.describeCorruption(target.offset(), e);
+        }
+      }
+      return span.size();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.rowshard.storage.run;
+
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.CellSeeker;
+import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.HeapVersion;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import java.io.IOException;
+
+/**
+ * Answers {@link CellRequest}s from the blocks of one run, and caches the versions that they name.
+ * It does no I/O, and is used by one thread at a time.
+ */
+final class CellExtractor {
+  private final Run run;
+  private final ValueBudget budget;
+  private final CellSeeker cell = new CellSeeker();
+  private final ByteBuilder decoded = new ByteBuilder();
+
+  CellExtractor(Run run, ValueBudget budget) {
+    this.run = run;
+    this.budget = budget;
+  }
+
+  /** Removes the requests that are finished or that the cache answers. Returns whether all are. */
+  boolean answerFromCache(LookupTarget target) {
+    target
+        .requests()
+        .removeIf(
+            request -> {
+              if (request.isFinished()) {
+                return true;
+              }
+              HeapVersion version = run.peekCached(request.id.key(), target.getCacheOffset());
+              if (version != null) {
+                answerRequest(request, version);
+              }
+              return version != null;
+            });
+    return target.requests().isEmpty();
+  }
+
+  /**
+   * Decodes {@code target}, which is at {@code offset} of {@code array}, and answers its requests.
+   */
+  void answerFromBlock(LookupTarget target, byte[] array, int offset) throws IOException {
+    Sections.decodeBlock(array, offset, target.length(), decoded);
+    EntryCursor entry = new EntryCursor().wrap(decoded.getArray(), 0, decoded.getLength());
+    boolean hasEntry = entry.next();
+    if (!hasEntry) {
+      throw new IOException("block is empty");
+    }
+    EntryKey key = null;
+    HeapVersion version = HeapVersion.NONE;
+    for (CellRequest request : target.requests()) {
+      if (!request.id.key().equals(key)) {
+        key = request.id.key();
+        while (!target.isFragment() && hasEntry && entry.getKey().compare(key.getBytes()) < 0) {
+          hasEntry = entry.next();
+        }
+        boolean isFound = target.isFragment() || entry.getKey().compare(key.getBytes()) == 0;
+        Slice bytes = isFound ? entry.getValue() : HeapVersion.NONE.getBytes();
+        version = run.cacheVersion(key, target.getCacheOffset(), bytes);
+      }
+      answerRequest(request, version);
+    }
+  }
+
+  /** Completes {@code request}, unless {@code version} leaves the answer to older runs. */
+  void answerRequest(CellRequest request, HeapVersion version) {
+    if (version.getLength() == 0) {
+      return;
+    }
+    if (request.id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
+      Slice bytes = version.getBytes();
+      boolean isKept = budget.tryAcquire(Namespace.IDEMPOTENCY_KEY, bytes.getLength());
+      request.complete(StoredCell.ofVersion(bytes, isKept ? bytes.toByteArray() : Bytes.EMPTY));
+    } else if (cell.wrap(version).seek(request.id.column())) {
+      request.complete(
+          cell.hasFlag(Version.CELL_TOMBSTONE) ? StoredCell.ABSENT : copyCell(request));
+    } else if (cell.hidesOlderVersions()) {
+      request.complete(StoredCell.ABSENT);
+    }
+  }
+
+  private StoredCell copyCell(CellRequest request) {
+    int length = cell.getValueLength();
+    boolean isKept =
+        length <= Long.BYTES
+            || (request.needsLongValue && budget.tryAcquire(Namespace.ROW, length));
+    return new StoredCell(
+        cell.readTimestampMillis(), length, isKept ? cell.readValue() : Bytes.EMPTY);
+  }
+}

@@ -1,0 +1,20 @@
+package io.rowshard.storage.run;
+
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.Slice;
+
+/** Names one column of a row, or the whole version of an idempotency key. Ordered as in a run. */
+public record CellId(EntryKey key, Slice column) implements Comparable<CellId> {
+  private static final Slice NO_COLUMN = Slice.of(Bytes.EMPTY);
+
+  public static CellId forWholeVersion(EntryKey idempotencyKey) {
+    return new CellId(idempotencyKey, NO_COLUMN);
+  }
+
+  @Override
+  public int compareTo(CellId other) {
+    int order = key.getBytes().compare(other.key.getBytes());
+    return order != 0 ? order : column.compare(other.column);
+  }
+}

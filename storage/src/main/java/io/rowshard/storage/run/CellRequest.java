@@ -1,0 +1,68 @@
+package io.rowshard.storage.run;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cell that a {@link BatchLookup} searches for. A background thread may set the outcome, so it
+ * may be read only after the lookup has completed.
+ */
+public final class CellRequest {
+  final CellId id;
+
+  /** Whether a batch waits for this cell. Other requests are read-ahead, and may be skipped. */
+  boolean isRequired;
+
+  /** Whether a value that is longer than a counter is needed, and not only its length. */
+  boolean needsLongValue;
+
+  private boolean isFinished;
+  private @Nullable StoredCell cell = StoredCell.ABSENT;
+  private @Nullable IOException failure;
+
+  public CellRequest(CellId id) {
+    this.id = id;
+  }
+
+  public void markRequired() {
+    isRequired = true;
+  }
+
+  public void requestLongValue() {
+    needsLongValue = true;
+  }
+
+  /** Returns the cell, or null if the request failed or was skipped. */
+  public @Nullable StoredCell getCell() {
+    return cell;
+  }
+
+  public @Nullable IOException getFailure() {
+    return failure;
+  }
+
+  /** Returns whether the lookup's limits left out the cell or its needed value. */
+  public boolean isTruncated() {
+    return cell == null ? failure == null : needsLongValue && !cell.hasValue();
+  }
+
+  /** Returns whether older runs must not be searched. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  void complete(StoredCell result) {
+    isFinished = true;
+    cell = result;
+  }
+
+  void skip() {
+    isFinished = true;
+    cell = null;
+  }
+
+  void fail(IOException cause) {
+    skip();
+    failure = cause;
+  }
+}
