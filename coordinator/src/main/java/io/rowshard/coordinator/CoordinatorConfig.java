@@ -69,7 +69,9 @@ public record CoordinatorConfig(
         .startupGraceNanos(SECONDS.toNanos(10))
         .slowTimeoutNanos(SECONDS.toNanos(10))
         .quarantineNanos(SECONDS.toNanos(10))
-        .openTimeoutNanos(SECONDS.toNanos(5))
+        // An attempt that times out takes 5 s, and heartbeats report it with jitter. With an equal
+        // timeout, chance would decide whether the second or the third failure moves the range.
+        .openTimeoutNanos(SECONDS.toNanos(4))
         .balanceIntervalNanos(SECONDS.toNanos(2))
         .commitIntervalNanos(MILLISECONDS.toNanos(20))
         .adminWaitNanos(SECONDS.toNanos(5))

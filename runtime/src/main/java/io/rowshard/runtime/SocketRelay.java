@@ -6,8 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -29,17 +27,11 @@ final class SocketRelay {
   private static final double MIN_DEFERRABLE_SHARE = 0.9;
   private static final double SHARE_SMOOTHING = 1.0 / 256;
 
-  /** Smaller frames are copied, which keeps the read buffer in the CPU's cache, and may be held. */
-  private static final int SMALL_FRAME_BYTES = 16 << 10;
-
-  private static final int MAX_HELD_FRAME_COUNT = 512;
-
   /** Above this many undelivered bytes, polling pauses and TCP pushes back on the senders. */
   private static final long MAX_INBOUND_BYTES = 16 << 20;
 
   private static final int FRAME_OVERHEAD_BYTES = 256;
   private static final long FULL_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long NEVER = Long.MAX_VALUE;
 
   private final NettyEventLoop relayLoop;
   private final TaskBatcher toOwner;
@@ -47,11 +39,8 @@ final class SocketRelay {
   private final AtomicLong inboundBytes = new AtomicLong();
 
   // Confined to the relay's thread.
-  private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private final DeliveryBatcher deliveries;
   private final KeepAliveSender keepAlives;
-  private long releaseCount;
-  private long releaseNanos = NEVER;
-  private EventLoop.@Nullable Timer releaseTimer;
   private double deferrableShare;
   private long nextPollNanos;
 
@@ -60,6 +49,7 @@ final class SocketRelay {
     keepAlives = new KeepAliveSender(relayLoop);
     toOwner = new TaskBatcher(relayLoop, owner);
     toRelay = new TaskBatcher(owner, relayLoop);
+    deliveries = new DeliveryBatcher(relayLoop, toOwner::add);
     relayLoop.execute(() -> relayLoop.getIoLoop().setPollDelay(this::computePollDelayNanos));
   }
 
@@ -76,9 +66,8 @@ final class SocketRelay {
       Function<Connection, Connection.Handler> acceptor) {
     RelayedConnection connection = new RelayedConnection(socket);
     toOwner.add(() -> connection.open(acceptor));
+    DeliveryBatcher.Source source = deliveries.createSource();
     return new Connection.Handler() {
-      /** Equals {@link #releaseCount} while a frame of this connection is held. */
-      private long heldReleaseCount = -1;
 
       @Override
       public void onFrame(ByteBuf frame) {
@@ -87,7 +76,8 @@ final class SocketRelay {
           socket.sendKeepAlive();
           return;
         }
-        boolean small = frame.readableBytes() <= SMALL_FRAME_BYTES;
+        // A small frame is copied, which keeps the read buffer in the CPU's cache.
+        boolean small = frame.readableBytes() <= DeliveryBatcher.MAX_FRAME_BYTES;
         long delayNanos = small ? maxDelayNanos.applyAsLong(frame) : 0;
         Runnable delivery =
             createDelivery(
@@ -95,25 +85,17 @@ final class SocketRelay {
                 small ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)) : frame.retain());
         deferrableShare += (Long.signum(delayNanos) - deferrableShare) * SHARE_SMOOTHING;
         if (delayNanos > 0) {
-          heldReleaseCount = releaseCount;
-          holdDelivery(delivery, delayNanos);
+          holdDelivery(source, delivery, delayNanos);
         } else {
           keepAlives.addReceiver(socket);
-          forwardInOrder(delivery);
+          source.deliverNow(delivery);
         }
       }
 
       @Override
       public void onClose(IOException cause) {
         keepAlives.removeReceiver(socket);
-        forwardInOrder(() -> connection.reportClose(cause));
-      }
-
-      private void forwardInOrder(Runnable event) {
-        if (heldReleaseCount == releaseCount) {
-          releaseHeldDeliveries();
-        }
-        toOwner.add(event);
+        source.deliverNow(() -> connection.reportClose(cause));
       }
     };
   }
@@ -131,35 +113,12 @@ final class SocketRelay {
     };
   }
 
-  private void holdDelivery(Runnable delivery, long delayNanos) {
-    heldDeliveries.add(delivery);
+  private void holdDelivery(DeliveryBatcher.Source source, Runnable delivery, long delayNanos) {
     long nowNanos = relayLoop.getMonotonicNanos();
     if (nextPollNanos <= nowNanos) {
       nextPollNanos = nowNanos + Math.min(MAX_POLL_INTERVAL_NANOS, delayNanos / 2);
     }
-    long dueNanos = (nowNanos / delayNanos + 1) * delayNanos;
-    if (heldDeliveries.size() >= MAX_HELD_FRAME_COUNT) {
-      releaseHeldDeliveries();
-    } else if (dueNanos < releaseNanos) {
-      cancelReleaseTimer();
-      releaseNanos = dueNanos;
-      releaseTimer = relayLoop.schedule(dueNanos - nowNanos, this::releaseHeldDeliveries);
-    }
-  }
-
-  private void releaseHeldDeliveries() {
-    cancelReleaseTimer();
-    releaseNanos = NEVER;
-    releaseCount++;
-    heldDeliveries.forEach(toOwner::add);
-    heldDeliveries.clear();
-  }
-
-  private void cancelReleaseTimer() {
-    if (releaseTimer != null) {
-      releaseTimer.cancel();
-      releaseTimer = null;
-    }
+    source.deliverWithin(delayNanos, nowNanos, delivery);
   }
 
   private long computePollDelayNanos() {
@@ -169,7 +128,7 @@ final class SocketRelay {
     }
     return deferrableShare < MIN_DEFERRABLE_SHARE
         ? 0
-        : Math.min(nextPollNanos, releaseNanos) - relayLoop.getMonotonicNanos();
+        : Math.min(nextPollNanos, deliveries.getReleaseNanos()) - relayLoop.getMonotonicNanos();
   }
 
   /** The owner's view of a socket on the relay. Confined to the owner's thread. */

@@ -63,8 +63,7 @@ final class Endpoint implements Connection {
       return;
     }
     PoisoningAllocator.excludeFromCount(frame);
-    undeliveredBytes += frameBytes;
-    process.getMachine().getTraffic().recordSent(frameBytes);
+    recordSend(frame);
     if (earlyFrames != null) {
       earlyFrames.add(frame);
     } else {
@@ -186,7 +185,27 @@ final class Endpoint implements Connection {
   }
 
   private void transmit(ByteBuf frame) {
-    requireNonNull(output).add(frame, () -> deliverFrame(frame));
+    requireNonNull(output).add(process.getNowNanos(), frame, () -> deliverFrame(frame));
+  }
+
+  /** Answers as the relay's thread does, however busy the loop is. */
+  private void answerKeepAlive(byte[] content) {
+    recordReceipt(content);
+    if (!isClosed && getPendingBytes() == 0) {
+      ByteBuf frame = Unpooled.buffer().writeInt(content.length).writeBytes(content);
+      recordSend(frame);
+      requireNonNull(output).add(frame, () -> deliverFrame(frame));
+    }
+  }
+
+  private void recordSend(ByteBuf frame) {
+    undeliveredBytes += frame.readableBytes();
+    process.getMachine().getTraffic().recordSent(frame.readableBytes());
+  }
+
+  private void recordReceipt(byte[] content) {
+    requireNonNull(peer).undeliveredBytes -= content.length + LENGTH_BYTES;
+    process.getMachine().getTraffic().recordReceived(content.length + LENGTH_BYTES);
   }
 
   /** Copies as late as possible, to expose a sender that modifies a buffer after sending it. */
@@ -207,7 +226,7 @@ final class Endpoint implements Connection {
     }
     switch (verdict) {
       case HOLD -> stream.hold(frame, () -> deliverFrame(frame));
-      case DELIVER -> receiver.runOnLoop(() -> receiver.receive(content));
+      case DELIVER -> receiver.dispatchFrame(content);
       case DISCARD_REST -> stream.discardRest();
       case RESET -> reset();
     }
@@ -220,18 +239,32 @@ final class Endpoint implements Connection {
     }
   }
 
+  private void dispatchFrame(byte[] content) {
+    if (acceptingPort != null
+        && acceptingPort.hasRelay()
+        && Connection.isKeepAlive(Unpooled.wrappedBuffer(content))) {
+      process.runOffLoop(() -> answerKeepAlive(content));
+    } else {
+      runOnLoop(() -> receive(content));
+    }
+  }
+
   private void receive(byte[] content) {
-    requireNonNull(peer).undeliveredBytes -= content.length + LENGTH_BYTES;
+    recordReceipt(content);
     int maxBytes = acceptingPort == null ? Network.MAX_FRAME_BYTES : acceptingPort.maxFrameBytes();
     if (content.length > maxBytes) {
       fail(new IOException("frame of " + content.length + " bytes exceeds " + maxBytes));
     } else if (handler != null) {
-      process.getMachine().getTraffic().recordReceived(content.length + LENGTH_BYTES);
-      ByteBuf frame = Unpooled.wrappedBuffer(content);
-      handler.onFrame(frame);
-      frame.release();
-      Arrays.fill(content, PoisoningAllocator.POISON);
+      passFrame(handler, content);
     }
+  }
+
+  /** Overwrites {@code content} afterwards, to expose a handler that keeps the buffer. */
+  static void passFrame(Handler handler, byte[] content) {
+    ByteBuf frame = Unpooled.wrappedBuffer(content);
+    handler.onFrame(frame);
+    frame.release();
+    Arrays.fill(content, PoisoningAllocator.POISON);
   }
 
   private void runOnLoop(Runnable task) {

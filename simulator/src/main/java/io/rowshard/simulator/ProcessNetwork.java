@@ -1,7 +1,9 @@
 package io.rowshard.simulator;
 
+import io.netty.buffer.ByteBuf;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.DeliveryBatcher;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
 import java.net.BindException;
@@ -12,12 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The ports and connections of one process. */
 final class ProcessNetwork implements Network {
   /** An open port. */
-  record Port(int maxFrameBytes, Function<Connection, Connection.Handler> acceptor) {}
+  record Port(
+      int maxFrameBytes, boolean hasRelay, Function<Connection, Connection.Handler> acceptor) {}
 
   private final SimulatedProcess process;
   private final SimulatedNetwork network;
@@ -47,7 +51,28 @@ final class ProcessNetwork implements Network {
   public Listener listen(
       Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
       throws IOException {
-    Port port = new Port(maxFrameBytes, acceptor);
+    return openPort(address, new Port(maxFrameBytes, /* hasRelay= */ false, acceptor));
+  }
+
+  @Override
+  public Listener listenForClients(
+      Address address,
+      int maxFrameBytes,
+      ToLongFunction<ByteBuf> maxDelayNanos,
+      Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
+    DeliveryBatcher batcher = new DeliveryBatcher(process, process);
+    return openPort(
+        address,
+        new Port(
+            maxFrameBytes,
+            /* hasRelay= */ true,
+            connection ->
+                new RelayedConnection(
+                    process, connection, batcher.createSource(), maxDelayNanos, acceptor)));
+  }
+
+  private Listener openPort(Address address, Port port) throws BindException {
     if (ports.putIfAbsent(address.port(), port) != null) {
       throw new BindException("address " + address + " is already in use");
     }

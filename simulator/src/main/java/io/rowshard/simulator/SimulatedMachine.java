@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with one disk, a wall clock and at most one running process. */
 public final class SimulatedMachine {
+  /** About the cost of a call or loop iteration on a current CPU, with its library calls. */
+  public static final int DEFAULT_NANOS_PER_WORK_UNIT = 5;
+
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
   final Simulation simulation;
@@ -22,6 +25,8 @@ public final class SimulatedMachine {
   private boolean isDroppingConnectRequests;
   private long wallClockOffsetMillis;
   private long sendDelayNanos;
+  private int nanosPerWorkUnit = DEFAULT_NANOS_PER_WORK_UNIT;
+  private long maxStepWorkCount;
 
   SimulatedMachine(Simulation simulation, String host, int index, SplittableRandom random) {
     this.simulation = simulation;
@@ -91,6 +96,16 @@ public final class SimulatedMachine {
     sendDelayNanos = delay.toNanos();
   }
 
+  /** Sets the speed of the CPU. It matters only in a simulation that counts work. */
+  public void setNanosPerWorkUnit(int nanos) {
+    nanosPerWorkUnit = nanos;
+  }
+
+  /** Returns the longest step of any event loop on this machine, at the default CPU speed. */
+  public Duration getLongestStep() {
+    return Duration.ofNanos(maxStepWorkCount * DEFAULT_NANOS_PER_WORK_UNIT);
+  }
+
   /** Silently drops requests for new connections, as a full backlog does. Open ones still work. */
   public void setDroppingConnectRequests(boolean isDropping) {
     isDroppingConnectRequests = isDropping;
@@ -100,12 +115,20 @@ public final class SimulatedMachine {
     return isDroppingConnectRequests;
   }
 
+  long toCpuNanos(long workCount) {
+    return workCount * nanosPerWorkUnit;
+  }
+
+  void recordStep(long workCount) {
+    maxStepWorkCount = Math.max(maxStepWorkCount, workCount);
+  }
+
   long getSendDelayNanos() {
     return sendDelayNanos;
   }
 
-  long getWallClockMillis() {
-    return START_EPOCH_MILLIS + simulation.getNowNanos() / 1_000_000 + wallClockOffsetMillis;
+  long getWallClockMillis(long nowNanos) {
+    return START_EPOCH_MILLIS + nowNanos / 1_000_000 + wallClockOffsetMillis;
   }
 
   @Override

@@ -5,8 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,7 @@ import java.util.random.RandomGenerator;
  * ends, none of its tasks, timers or handlers run and none of its futures complete.
  *
  * <p>A background task runs without interleaving, after a random delay, so it must not wait for
- * another task. Its future completes once the latency of its disk operations has passed.
+ * another task. Its future completes after the time of its work and its disk operations.
  */
 public final class SimulatedProcess implements EventLoop {
   private static final long MAX_EXECUTE_DELAY_NANOS = 20_000;
@@ -31,7 +30,7 @@ public final class SimulatedProcess implements EventLoop {
   private final long monotonicOriginNanos;
   private final ProcessNetwork network;
   private final ProcessDisk disk;
-  private final Queue<Event> deferredEvents = new ArrayDeque<>(0);
+  private final StepScheduler steps;
   private Consumer<Throwable> abortHandler;
   private long lastExecuteNanos;
   private boolean isAlive = true;
@@ -46,6 +45,7 @@ public final class SimulatedProcess implements EventLoop {
     this.programRandom = random.split();
     this.monotonicOriginNanos = random.nextLong(1, 1L << 50);
     this.abortHandler = cause -> simulation.fail(machine + " aborted: " + cause, cause);
+    this.steps = new StepScheduler(this, machine);
     this.network = new ProcessNetwork(this, simulation.getNetwork());
     this.disk = new ProcessDisk(this, machine.getDisk());
   }
@@ -88,7 +88,7 @@ public final class SimulatedProcess implements EventLoop {
   public void kill() {
     if (isAlive) {
       isAlive = false;
-      deferredEvents.clear();
+      steps.discardEvents();
       simulation.removeEvents(this);
       network.closeAll();
     }
@@ -101,19 +101,17 @@ public final class SimulatedProcess implements EventLoop {
 
   public void resume() {
     isPaused = false;
-    if (!deferredEvents.isEmpty()) {
-      simulation.scheduleAt(simulation.getNowNanos(), this, () -> {});
-    }
+    steps.scheduleWakeUp();
   }
 
   @Override
   public long getMonotonicNanos() {
-    return monotonicOriginNanos + simulation.getNowNanos();
+    return monotonicOriginNanos + getNowNanos();
   }
 
   @Override
   public long getWallClockMillis() {
-    return machine.getWallClockMillis();
+    return machine.getWallClockMillis(getNowNanos());
   }
 
   @Override
@@ -124,7 +122,7 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    long nowNanos = simulation.getNowNanos();
+    long nowNanos = getNowNanos();
     if (lastExecuteNanos <= nowNanos) {
       lastExecuteNanos = nowNanos + schedulingRandom.nextLong(MAX_EXECUTE_DELAY_NANOS);
     }
@@ -134,7 +132,7 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     checkOnLoop();
-    return scheduleAfter(Math.min(delayNanos, MAX_DELAY_NANOS), task);
+    return simulation.scheduleAt(getNowNanos() + Math.min(delayNanos, MAX_DELAY_NANOS), this, task);
   }
 
   @Override
@@ -142,7 +140,8 @@ public final class SimulatedProcess implements EventLoop {
     checkOnLoop();
     CompletableFuture<T> future = new CompletableFuture<>();
     long delayNanos = drawQueueDelayNanos(pool) + machine.getDisk().drawStallNanos();
-    scheduleAfter(delayNanos, () -> runBackgroundTask(task, future));
+    simulation.scheduleAt(
+        getNowNanos() + delayNanos, null, () -> runOffLoop(() -> runBackgroundTask(task, future)));
     return future;
   }
 
@@ -164,29 +163,34 @@ public final class SimulatedProcess implements EventLoop {
         "a background task called a method that is confined to the loop");
   }
 
-  /** Runs {@code event} after those that a pause deferred, or defers it too. */
+  /** Returns the simulation's time as the loop sees it, which includes the loop's own work. */
+  long getNowNanos() {
+    return steps.getNowNanos();
+  }
+
   void dispatch(Event event) {
-    if (!isAlive) {
-      return;
-    }
-    deferredEvents.add(event);
-    simulation.traceHost(machine.getHost());
-    while (!isPaused && !deferredEvents.isEmpty()) {
-      try {
-        deferredEvents.remove().run();
-      } catch (RuntimeException | Error e) {
-        abort(e);
-      }
+    if (isAlive) {
+      steps.addEvent(event);
     }
   }
 
-  private Event scheduleAfter(long delayNanos, Runnable task) {
-    return simulation.scheduleAt(simulation.getNowNanos() + delayNanos, this, task);
+  /** Runs {@code task} as another thread would: a pause delays it, but a busy loop does not. */
+  void runOffLoop(Runnable task) {
+    if (!isAlive) {
+      return;
+    }
+    if (isPaused) {
+      execute(() -> simulation.schedule(Duration.ZERO, () -> runOffLoop(task)));
+    } else {
+      simulation.traceHost(machine.getHost());
+      task.run();
+    }
   }
 
   private <T> void runBackgroundTask(Callable<T> task, CompletableFuture<T> future) {
     Runnable completion;
     disk.takeElapsedNanos();
+    long startWorkCount = simulation.getWorkCount();
     isInBackgroundTask = true;
     try {
       T result = task.call();
@@ -196,7 +200,11 @@ public final class SimulatedProcess implements EventLoop {
     } finally {
       isInBackgroundTask = false;
     }
-    scheduleAfter(disk.takeElapsedNanos() + schedulingRandom.nextLong(50_000), completion);
+    long elapsedNanos =
+        machine.toCpuNanos(simulation.getWorkCount() - startWorkCount)
+            + disk.takeElapsedNanos()
+            + schedulingRandom.nextLong(50_000);
+    simulation.scheduleAt(simulation.getNowNanos() + elapsedNanos, this, completion);
   }
 
   /** Draws from a long-tailed distribution, so that tasks overtake each other. */

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Simulation {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final SimulatedNetwork network;
+  private final LongSupplier workCounter;
   private long nowNanos;
   private long nextEventSequence;
   private long eventCount;
@@ -49,7 +51,19 @@ public final class Simulation {
   private long traceHash;
   private @Nullable SimulationFailure failure;
 
+  /** Creates a simulation in which processing takes no time. */
   public Simulation(long seed) {
+    this(seed, () -> 0);
+  }
+
+  /**
+   * Creates a simulation in which each step takes time in proportion to its work.
+   *
+   * @param workCounter returns the units of work so far; its differences must be deterministic
+   * @see SimulatedMachine#setNanosPerWorkUnit
+   */
+  public Simulation(long seed, LongSupplier workCounter) {
+    this.workCounter = workCounter;
     this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.network = new SimulatedNetwork(this, random.split());
@@ -168,6 +182,10 @@ public final class Simulation {
   /** Drops the events of a process that has ended, which would keep its state on the heap. */
   void removeEvents(SimulatedProcess process) {
     events.removeIf(event -> event.process == process);
+  }
+
+  long getWorkCount() {
+    return workCounter.getAsLong();
   }
 
   void addToTrace(long value) {

@@ -40,7 +40,12 @@ final class Stream {
 
   /** Queues a packet. The stream releases {@code frame} only if it drops the packet. */
   void add(@Nullable ByteBuf frame, Runnable onArrival) {
-    long arrivalNanos = network.simulation.getNowNanos() + network.drawLatencyNanos(source, target);
+    add(network.simulation.getNowNanos(), frame, onArrival);
+  }
+
+  /** Queues a packet that leaves at {@code departureNanos}, after the packets before it. */
+  void add(long departureNanos, @Nullable ByteBuf frame, Runnable onArrival) {
+    long arrivalNanos = departureNanos + network.drawLatencyNanos(source, target);
     Packet packet = new Packet(arrivalNanos, frame, onArrival);
     if (isDiscarding) {
       releasePackets(packet);

@@ -3,6 +3,7 @@ package io.rowshard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.io.IOException;
@@ -148,6 +149,25 @@ final class SimulatedNetworkTest {
     assertThat(serverHandler.values).isEmpty();
     assertThat(serverHandler.closeCause).isNotNull();
     assertThat(clientHandler.closeCause).isNotNull();
+  }
+
+  @Test
+  void clientPortHoldsDeferrableFramesUntilAnUrgentOneFollows() throws IOException {
+    Address address = server.getMachine().getAddress(2);
+    server
+        .getNetwork()
+        .listenForClients(
+            address,
+            100,
+            frame -> frame.getInt(frame.readerIndex()) == 1 ? Duration.ofDays(1).toNanos() : 0,
+            accepted -> serverHandler);
+    connection = client.getNetwork().connect(address, clientHandler);
+    sendValue(1);
+    runOneSecond();
+    assertThat(serverHandler.values).isEmpty();
+    sendValue(2);
+    runOneSecond();
+    assertThat(serverHandler.values).containsExactly(1, 2);
   }
 
   private void sendValue(int value) {

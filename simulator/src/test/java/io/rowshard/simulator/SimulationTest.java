@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
@@ -25,6 +27,34 @@ final class SimulationTest {
     }
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(order).hasSize(100).isSorted();
+  }
+
+  @Test
+  void workDelaysLaterStepsOfItsOwnLoopOnly() {
+    AtomicLong workCount = new AtomicLong();
+    Simulation metered = new Simulation(1, workCount::get);
+    SimulatedProcess busy = metered.addMachine("busy").startProcess();
+    SimulatedProcess idle = metered.addMachine("idle").startProcess();
+    long unitsPerSecond = 1_000_000_000 / SimulatedMachine.DEFAULT_NANOS_PER_WORK_UNIT;
+    List<String> events = new ArrayList<>();
+    Consumer<String> recorder =
+        name -> events.add(name + "@" + metered.getNowNanos() / 1_000_000_000);
+
+    busy.observe(
+        busy.submit(EventLoop.Pool.READ, () -> workCount.addAndGet(5 * unitsPerSecond)),
+        count -> recorder.accept("task"));
+    busy.schedule(
+        1,
+        () -> {
+          workCount.addAndGet(2 * unitsPerSecond);
+          busy.schedule(1_000_000_000, () -> recorder.accept("later"));
+        });
+    busy.schedule(2, () -> recorder.accept("delayed"));
+    idle.schedule(3, () -> recorder.accept("idle"));
+    metered.runFor(Duration.ofSeconds(10));
+
+    assertThat(events).containsExactly("idle@0", "delayed@2", "later@3", "task@5");
+    assertThat(busy.getMachine().getLongestStep()).hasSeconds(2);
   }
 
   @Test

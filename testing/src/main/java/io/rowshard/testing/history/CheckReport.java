@@ -37,10 +37,10 @@ public record CheckReport(List<Violation> violations, Statistics statistics) {
     return violations.isEmpty();
   }
 
-  /** Throws an {@link AssertionError} that describes the first violations, if there are any. */
+  /** Throws a {@link ViolationError} that describes the first violations, if there are any. */
   public void assertValid() {
     if (!isValid()) {
-      throw new AssertionError(toString());
+      throw new ViolationError(violations.stream().map(Violation::kind).toList(), toString());
     }
   }
 

@@ -2,7 +2,9 @@ package io.rowshard.testing.history;
 
 /** Evidence that a promise was broken. {@code description} lists the operations involved. */
 public record Violation(Kind kind, String description) {
-  /** What went wrong, with the promise of {@code docs/guarantees.md} that forbids it. */
+  /**
+   * What went wrong, with the promise or invariant of {@code docs/guarantees.md} that forbids it.
+   */
   public enum Kind {
     /** A saved write is missing from a read that started later. */
     LOST_WRITE("P1"),
@@ -27,7 +29,15 @@ public record Violation(Kind kind, String description) {
     /** Two writes of one client to one row were applied in the opposite order. */
     CLIENT_ORDER("P4"),
     /** A write's outcome arrived after its delivery timeout. */
-    LATE_OUTCOME("P5");
+    LATE_OUTCOME("P5"),
+    /** A server, range or client did not recover after the faults had ended. */
+    NO_RECOVERY("P5"),
+    /** Committed metadata breaks a rule of epochs, logs or replica sets. */
+    INVALID_METADATA("I11"),
+    /** A file was deleted although metadata references it, then or later. */
+    LIVE_FILE_DELETED("I12"),
+    /** One step of an event loop did too much work. */
+    LONG_STEP("I17");
 
     private final String promise;
 

@@ -1,9 +1,12 @@
 package io.rowshard.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.bytecode.MeteredThread;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Workload;
@@ -52,7 +55,7 @@ public final class ClusterSimulation {
   private final List<SimulatedClient> clients = new ArrayList<>();
 
   private ClusterSimulation(long seed) {
-    simulation = new Simulation(seed);
+    simulation = new Simulation(seed, MeteredThread::getWorkCount);
     choices = new Choices(simulation.getRandom());
     cluster = new SimulatedCluster(simulation, RandomSettings.chooseClusterSettings(choices));
     recorder = new HistoryRecorder(simulation::getNowNanos);
@@ -60,7 +63,8 @@ public final class ClusterSimulation {
   }
 
   /**
-   * Runs one seed on the calling thread, with faults of some of {@code faultTypes}.
+   * Runs one seed with faults of some of {@code faultTypes}. Call it through {@link
+   * SeedRunner#create}, or steps take no time.
    *
    * @throws AssertionError if a check fails or a node aborts
    */
@@ -95,6 +99,7 @@ public final class ClusterSimulation {
     repeatUntilSuccessful(
         "a get", clients.subList(0, 1), client -> overflowWorkload.verifyRow(client.getCore()));
     verifyHistory();
+    cluster.verifyStepsAreBounded();
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
     return new Result(simulation.getTraceHash(), cluster.collectCounts().asMap());
@@ -213,10 +218,8 @@ public final class ClusterSimulation {
   private void verifyHistory() {
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
-    if (!report.isValid() || statistics.unverifiedWriteCount() > 0) {
-      throw new AssertionError(
-          "seed=" + simulation.getSeed() + ": the history violates a promise: " + report);
-    }
+    report.assertValid();
+    checkState(statistics.unverifiedWriteCount() == 0, "the final scan missed writes: %s", report);
     Counts counts = cluster.getCounts();
     counts.add("history.writes.saved", statistics.savedWriteCount());
     counts.add("history.writes.not_applied", statistics.notAppliedWriteCount());

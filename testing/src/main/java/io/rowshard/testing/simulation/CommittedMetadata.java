@@ -1,6 +1,6 @@
 package io.rowshard.testing.simulation;
 
-import static com.google.common.base.Verify.verify;
+import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -21,6 +21,7 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableRecord;
 import io.rowshard.runtime.Address;
+import io.rowshard.testing.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -81,7 +82,11 @@ final class CommittedMetadata {
   }
 
   void recordDeletion(Replica replica) {
-    verify(!references.contains(replica), "%s was deleted while metadata references it", replica);
+    checkInvariant(
+        !references.contains(replica),
+        Kind.LIVE_FILE_DELETED,
+        "%s was deleted while metadata references it",
+        replica);
     deletedReplicas.add(replica);
   }
 
@@ -129,11 +134,12 @@ final class CommittedMetadata {
     if (previous == null || range == null) {
       return true;
     }
-    verify(
+    checkInvariant(
         range.getEpoch() > previous.getEpoch()
             || (range.getEpoch() == previous.getEpoch()
                 && (range.getOwnerLogId() == previous.getOwnerLogId()
                     || range.getOwnerLogId() == 0)),
+        Kind.INVALID_METADATA,
         "range %s changed its owner without a higher epoch",
         id);
     return range.getEpoch() != previous.getEpoch()
@@ -146,14 +152,19 @@ final class CommittedMetadata {
       listReplicas(previous).forEach(references::remove);
     }
     if (log == null) {
-      verify(!dataLogIds.contains(id), "log %s was deleted while a range needs it", id);
+      checkInvariant(
+          !dataLogIds.contains(id),
+          Kind.INVALID_METADATA,
+          "log %s was deleted while a range needs it",
+          id);
       return;
     }
     listReplicas(log).forEach(this::addReference);
-    verify(
+    checkInvariant(
         previous == null
             || !previous.getClosed()
             || (log.getClosed() && log.getManifest().equals(previous.getManifest())),
+        Kind.INVALID_METADATA,
         "log %s changed after it was closed",
         id);
   }
@@ -161,8 +172,9 @@ final class CommittedMetadata {
   private void verifyDataLog(RangeRecord range) {
     if (range.getDataLogId() != 0) {
       LogRecord log = logs.get((long) range.getDataLogId());
-      verify(
+      checkInvariant(
           log != null && (log.getClosed() || range.getDataLogId() == range.getOwnerLogId()),
+          Kind.INVALID_METADATA,
           "range %s depends on log %s, which is missing or open on another server",
           range.getRangeId(),
           range.getDataLogId());
@@ -170,7 +182,11 @@ final class CommittedMetadata {
   }
 
   private void addReference(Replica replica) {
-    verify(!deletedReplicas.contains(replica), "%s is referenced after its deletion", replica);
+    checkInvariant(
+        !deletedReplicas.contains(replica),
+        Kind.LIVE_FILE_DELETED,
+        "%s is referenced after its deletion",
+        replica);
     references.add(replica);
   }
 
@@ -198,7 +214,11 @@ final class CommittedMetadata {
   private List<Replica> listReplicas(long fileId, List<Integer> serverIds) {
     List<Replica> replicas =
         serverIds.stream().distinct().map(id -> new Replica(fileId, getHost(id))).toList();
-    verify(replicas.size() == 3, "a file has the replicas %s, expected 3", replicas);
+    checkInvariant(
+        replicas.size() == 3,
+        Kind.INVALID_METADATA,
+        "a file has the replicas %s, expected 3",
+        replicas);
     return replicas;
   }
 

@@ -1,8 +1,10 @@
 package io.rowshard.testing.simulation;
 
-import static io.rowshard.testing.simulation.Rewrite.prependCode;
-import static io.rowshard.testing.simulation.Rewrite.replaceBody;
-import static io.rowshard.testing.simulation.Rewrite.replaceUses;
+import static io.rowshard.testing.bytecode.Rewrite.prependCode;
+import static io.rowshard.testing.bytecode.Rewrite.replaceBody;
+import static io.rowshard.testing.bytecode.Rewrite.replaceUses;
+
+import io.rowshard.testing.bytecode.Rewrite;
 
 /** Deliberate defects, each of which some seed must fail on. They prove that the checks work. */
 enum InjectedBug {

@@ -1,6 +1,6 @@
 package io.rowshard.testing.simulation;
 
-import static com.google.common.base.Verify.verify;
+import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.ErrorCode;
@@ -9,6 +9,7 @@ import io.rowshard.client.Row;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.testing.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -95,9 +96,12 @@ final class OverflowWorkload {
     for (int index = 0; index < writes.size(); index++) {
       Write write = writes.get(index);
       long appliedCount = getLong(row, getColumn(index));
-      verify(
+      checkInvariant(
           (appliedCount == 0 && !savedBeforeRead.contains(write))
               || (appliedCount == 1 && write.status != WriteStatus.NOT_APPLIED),
+          appliedCount == 0
+              ? Kind.LOST_WRITE
+              : appliedCount == 1 ? Kind.NOT_APPLIED_VISIBLE : Kind.DUPLICATE_EFFECT,
           "increment %s of table %s is %s, but was applied %s times",
           index,
           TABLE,
@@ -105,10 +109,21 @@ final class OverflowWorkload {
           appliedCount);
       unitCount += appliedCount * Long.signum(write.delta);
     }
-    verify(unitCount >= -2 && unitCount <= 1, "table %s overflowed to %s * 2^62", TABLE, unitCount);
+    checkInvariant(
+        unitCount >= -2 && unitCount <= 1,
+        Kind.WRONG_RESULT,
+        "table %s overflowed to %s * 2^62",
+        TABLE,
+        unitCount);
     long expectedValue = unitCount << 62;
     long value = getLong(row, COUNTER);
-    verify(value == expectedValue, "table %s has %s, expected %s", TABLE, value, expectedValue);
+    checkInvariant(
+        value == expectedValue,
+        Kind.WRONG_RESULT,
+        "table %s has %s, expected %s",
+        TABLE,
+        value,
+        expectedValue);
   }
 
   private static long getLong(Row row, String column) {

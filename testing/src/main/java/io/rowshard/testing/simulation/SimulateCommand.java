@@ -5,10 +5,14 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.rowshard.testing.history.Violation;
+import io.rowshard.testing.history.ViolationError;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -95,7 +99,7 @@ public final class SimulateCommand implements Callable<Integer> {
           "--count=%d and --threads=%d must be at least 1".formatted(seedCount, threadCount));
     }
     configureLogging(isTracing);
-    SeedRunner runner = bug == null ? ClusterSimulation::runSeed : BugClassLoader.createRunner(bug);
+    SeedRunner runner = SeedRunner.create(bug == null ? List.of() : List.of(bug.createRewrite()));
     long startNanos = System.nanoTime();
     ExecutorService pool =
         Executors.newFixedThreadPool(
@@ -142,10 +146,13 @@ public final class SimulateCommand implements Callable<Integer> {
       running.result.get(SEED_TIMEOUT_MINUTES, MINUTES).counts().forEach(this::addCount);
     } catch (ExecutionException e) {
       failedCount++;
-      String details = Throwables.getStackTraceAsString(requireNonNull(e.getCause()));
+      Throwable failure = requireNonNull(e.getCause());
+      Set<Violation.Kind> kinds = ViolationError.findKinds(failure);
+      kinds.forEach(kind -> addCount("violation." + kind.name().toLowerCase(Locale.ROOT), 1));
+      String details = Throwables.getStackTraceAsString(failure);
       out.printf(
-          "FAILED seed=%d %s%n",
-          running.seed, seedCount == 1 ? details : details.lines().findFirst().orElse(""));
+          "FAILED seed=%d %s %s%n",
+          running.seed, kinds, seedCount == 1 ? details : details.lines().findFirst().orElse(""));
     } catch (TimeoutException e) {
       failedCount++;
       out.printf("FAILED seed=%d no result after %d minutes%n", running.seed, SEED_TIMEOUT_MINUTES);

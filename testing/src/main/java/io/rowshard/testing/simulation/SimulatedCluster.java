@@ -1,9 +1,8 @@
 package io.rowshard.testing.simulation;
 
-import static com.google.common.base.Verify.verify;
+import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.VerifyException;
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.internal.CallbackDispatcher;
@@ -20,6 +19,8 @@ import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.history.ViolationError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedCluster {
   private static final int COORDINATOR_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A loop that is blocked for longer delays heartbeats and the requests of other clients. */
+  private static final Duration MAX_STEP = Duration.ofMillis(50);
+
   private static final int CLIENT_PORT = 7400;
   private static final int PEER_PORT = 7401;
   private static final int COORDINATOR_PORT = 7500;
@@ -184,9 +189,23 @@ final class SimulatedCluster {
     long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
     for (String problem = problemFinder.get(); problem != null; problem = problemFinder.get()) {
       if (simulation.getNowNanos() > deadlineNanos) {
-        simulation.fail("no liveness within timeout=" + timeout + ": " + problem, null);
+        String message = "no liveness within timeout=" + timeout + ": " + problem;
+        simulation.fail(message, new ViolationError(Kind.NO_RECOVERY, message));
       }
       simulation.runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Verifies that no step of any event loop so far, in a node or a client, was too long. */
+  void verifyStepsAreBounded() {
+    for (SimulatedMachine machine : simulation.getMachines()) {
+      checkInvariant(
+          machine.getLongestStep().compareTo(MAX_STEP) <= 0,
+          Kind.LONG_STEP,
+          "a step on %s took %s, expected at most %s",
+          machine,
+          machine.getLongestStep(),
+          MAX_STEP);
     }
   }
 
@@ -228,8 +247,9 @@ final class SimulatedCluster {
 
   private void inspectCommit(List<Write> writes) {
     metadata.applyCommit(writes);
-    verify(
+    checkInvariant(
         invalidCommitCounters.stream().allMatch(counter -> counter.count() == 0),
+        Kind.INVALID_METADATA,
         "a coordinator refused a commit as a defect of its server");
   }
 
@@ -239,7 +259,7 @@ final class SimulatedCluster {
         && ReplicaFiles.isReplica(fileName)) {
       try {
         metadata.recordDeletion(ReplicaFiles.parseReplica(machine, fileName));
-      } catch (VerifyException e) {
+      } catch (ViolationError e) {
         simulation.fail(String.valueOf(e.getMessage()), e);
       }
     }

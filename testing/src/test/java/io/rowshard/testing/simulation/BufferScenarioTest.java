@@ -14,11 +14,17 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A client that several servers have stopped answering. */
+@ForEachSeed
 class BufferScenarioTest {
   private static final long DEFAULT_BUFFER_BYTES = 32 << 20;
 
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  BufferScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
 
   @Test
   void unreachableServersTogetherHoldHalfOfBuffer() {

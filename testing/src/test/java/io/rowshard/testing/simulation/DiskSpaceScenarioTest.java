@@ -16,14 +16,20 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Disks that fill up with one table, which is then dropped. */
+@ForEachSeed
 class DiskSpaceScenarioTest {
   private static final String LARGE_TABLE = "large";
   private static final long DISK_BYTES = 16 << 20;
   private static final int ROW_BYTES = 8 << 10;
 
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
+  private final Scenario scenario;
+  private final Simulation simulation;
   private final Random random = new Random(1);
+
+  DiskSpaceScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
 
   @Test
   void fullClusterRefusesWritesServesReadsAndRecovers() {

@@ -13,42 +13,74 @@ import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.base.Throwables;
+import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.history.ViolationError;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The simulation can fail: it catches each deliberate bug, on a seed that passes without it. */
+/** The simulation reports the expected violation for each bug, on a seed that passes without it. */
 final class InjectedBugTest {
-  private static final int MAX_SEED_COUNT = 2_000;
+  private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
+  private static final int MAX_SEED_COUNT = 1_000;
   private static final Set<InjectedBug> RARE_BUGS =
       EnumSet.of(InjectedBug.READ_OF_OPEN_GROUP, InjectedBug.FLUSH_REPORTED_EARLY);
 
   @ParameterizedTest
   @EnumSource
   void simulationCatchesBug(InjectedBug bug) {
-    SeedRunner runner = BugClassLoader.createRunner(bug);
+    SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
     assumeTrue(
         !RARE_BUGS.contains(bug) || Boolean.getBoolean("rowshard.test.rareBugs"),
         "needs about 100 seeds; run with -Drowshard.test.rareBugs=true");
     List<FaultType> faults = getExposingFaults(bug);
+    Set<Kind> expectedKinds = getExpectedViolations(bug);
 
     for (long seed = 1; seed <= MAX_SEED_COUNT; seed++) {
       try {
         runner.runSeed(seed, faults);
       } catch (AssertionError caught) {
-        // A rewrite that does not link would fail any seed, and prove nothing.
-        assertThat(Throwables.getCausalChain(caught)).noneMatch(LinkageError.class::isInstance);
-        ClusterSimulation.runSeed(seed, faults);
-        return;
+        // Neither a node's abort nor a rewrite that does not link shows that a check works.
+        if (!Collections.disjoint(ViolationError.findKinds(caught), expectedKinds)) {
+          CORRECT_RUNNER.runSeed(seed, faults);
+
+          return;
+        }
       }
     }
-    throw new AssertionError("none of " + MAX_SEED_COUNT + " seeds fails with bug=" + bug);
+    throw new AssertionError(
+        "none of %d seeds reports one of %s with bug=%s"
+            .formatted(MAX_SEED_COUNT, expectedKinds, bug));
+  }
+
+  private static Set<Kind> getExpectedViolations(InjectedBug bug) {
+    return switch (bug) {
+      case NO_LOG_SYNC,
+          COMMIT_AFTER_TWO_REPLICAS,
+          REPLY_BEFORE_COMMIT,
+          NO_FENCE,
+          RESTARTED_REPLICA_TRUSTED,
+          RELEASE_WITHOUT_FLUSH,
+          FLUSH_REPORTED_EARLY,
+          LOG_RELEASED_EARLY ->
+          Set.of(Kind.LOST_WRITE);
+      case NO_READ_BARRIER, READ_OF_OPEN_GROUP -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
+      case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, NEW_NONCE_ON_RETRY ->
+          Set.of(Kind.DUPLICATE_EFFECT);
+      case NO_PREFIX_RULE -> Set.of(Kind.LOST_WRITE, Kind.CLIENT_ORDER);
+      case UNKNOWN_REPORTED_AS_NOT_APPLIED -> Set.of(Kind.NOT_APPLIED_VISIBLE);
+
+      case NO_RUN_SYNC, NO_DIRECTORY_SYNC, FLUSHED_RECORDS_REPLAYED -> Set.of(Kind.NO_RECOVERY);
+      // A flipped bit mostly breaks the decoding of a block, so that its rows stay unreadable.
+      case NO_RUN_CHECKSUM -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
+      case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
+          Set.of(Kind.LIVE_FILE_DELETED, Kind.INVALID_METADATA);
+    };
   }
 
   /** Seeds with all faults find each bug too, but these need fewer. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Power losses at every step of a flush, a move, a split and a recovery. */
+@ForEachSeed
 class InterruptionScenarioTest {
   private static final byte[] LOWER_KEY = toBytes("a");
 
@@ -35,6 +36,12 @@ class InterruptionScenarioTest {
     COORDINATOR
   }
 
+  private final long seed;
+
+  InterruptionScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
   /** A step is one disk operation of the target, or one frame that it sends or receives. */
   @ParameterizedTest
   @CsvSource({
@@ -49,7 +56,7 @@ class InterruptionScenarioTest {
   })
   void survivesPowerLossAtEachStep(Procedure procedure, Target target) {
     // Runs are deterministic, so one without a fault tells the target and its number of steps.
-    Run probe = new Run();
+    Run probe = new Run(seed);
     Node owner = probe.scenario.getOwner();
     probe.runProcedure(procedure);
     String host =
@@ -63,7 +70,7 @@ class InterruptionScenarioTest {
 
     int stepIndex = 0;
     for (boolean interrupted = true; interrupted; stepIndex++) {
-      Run run = new Run();
+      Run run = new Run(seed);
       run.cutPowerAtStep(host, stepIndex);
       run.runProcedure(procedure);
       interrupted = run.disarm();
@@ -75,7 +82,7 @@ class InterruptionScenarioTest {
   /** The flush never completes, while later log segments fill and commits go on. */
   @Test
   void failedFlushReleasesNoLogRecord() {
-    Run run = new Run();
+    Run run = new Run(seed);
     Scenario scenario = run.scenario;
     setRunWritesFailing(scenario, true);
     CompletableFuture<Void> flush = scenario.getAdmin().flushTable(TABLE);
@@ -114,12 +121,14 @@ class InterruptionScenarioTest {
 
   /** A range with rows in a run and in the log, and an increment whose reply was lost. */
   private static final class Run {
-    final Scenario scenario = new Scenario();
-    private final Simulation simulation = scenario.simulation;
+    final Scenario scenario;
+    private final Simulation simulation;
     private final CompletableFuture<WriteResult> increment;
     private int remainingStepCount = -1;
 
-    Run() {
+    Run(long seed) {
+      scenario = new Scenario(seed);
+      simulation = scenario.simulation;
       scenario.save(createAppend("flushed,"));
       scenario.save(new Put(TABLE, LOWER_KEY).add("flushed", LOWER_KEY));
       scenario.flushTable();

@@ -27,11 +27,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A row that takes several responses is read as one snapshot. */
+@ForEachSeed
 final class LargeRowScenarioTest {
   private static final int COLUMN_COUNT = 8;
   private static final int VALUE_BYTES = 8 << 20;
 
-  private final Scenario scenario = new Scenario(Collections.nCopies(4, ""), 1L << 30);
+  private final Scenario scenario;
+
+  LargeRowScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(4, ""), 1L << 30);
+  }
 
   /** Leaves the columns 1 to 7, with newer changes in the memtable than in the runs. */
   @BeforeEach

@@ -15,12 +15,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A page that a server built ahead answers only the request that it was built for. */
+@ForEachSeed
 final class LongScanScenarioTest {
   private static final long SCAN_ID = 7;
   private static final int ROW_LIMIT = 100;
 
-  private final Scenario scenario = new Scenario(Collections.nCopies(4, ""), 1L << 30);
+  private final Scenario scenario;
   private byte[] nextStartKey = {};
+
+  LongScanScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(4, ""), 1L << 30);
+  }
 
   /** Leaves a prefetched page with the old value of row "b". A page has one row. */
   @BeforeEach

@@ -33,6 +33,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Random requests stop no node: an unexpected exception would fail the simulation. */
+@ForEachSeed
 final class MalformedInputScenarioTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final List<Long> NUMBERS =
@@ -51,8 +52,12 @@ final class MalformedInputScenarioTest {
   private static final List<String> TEXTS =
       List.of("", "a", "m", "row", TABLE, "server-1:7400", "x".repeat(5_000));
 
-  private final Scenario scenario = new Scenario();
+  private final Scenario scenario;
   private final Random random = new Random(1);
+
+  MalformedInputScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
 
   @Test
   void corruptedWritesLeaveTheRangeRecoverable() {

@@ -17,8 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Servers that are healthy, but cannot recover a range. Durations are virtual. */
+@ForEachSeed
 class OpenFailureScenarioTest {
-  private final Scenario scenario = new Scenario(Collections.nCopies(6, ""));
+  private final Scenario scenario;
+
+  OpenFailureScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(6, ""));
+  }
 
   @Test
   void rangeMovesOffAnOwnerThatCannotOpenIt() {
@@ -44,7 +49,7 @@ class OpenFailureScenarioTest {
     failFences(machine -> true);
     killOwner();
 
-    // The owners have 5, 10, 20, 40, 80 and 160 s.
+    // The owners have 4, 8, 16, 32, 64 and 128 s, each rounded up to whole attempts.
     scenario.simulation.runFor(Duration.ofSeconds(250));
     assertThat(scenario.getCount("coordinator.moves.unopened")).isEqualTo(5);
 

@@ -28,10 +28,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Input that would take far more memory than its size is delayed or refused. */
+@ForEachSeed
 final class OversizedInputScenarioTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-  private final Scenario scenario = new Scenario();
+  private final Scenario scenario;
+
+  OversizedInputScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
 
   @Test
   void concurrentGetsHoldOneLargeRowAtATime() {

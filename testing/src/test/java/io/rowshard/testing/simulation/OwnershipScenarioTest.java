@@ -21,9 +21,15 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Ranges that change their owner, and the locations and files that follow them. */
+@ForEachSeed
 class OwnershipScenarioTest {
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  OwnershipScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
 
   @Test
   void replaySkipsEarlierEpochOfSameLog() {

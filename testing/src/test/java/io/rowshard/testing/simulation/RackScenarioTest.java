@@ -10,12 +10,19 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Rack labels, from the servers' settings to the files on their disks. */
+@ForEachSeed
 class RackScenarioTest {
   private static final List<String> RACKS = List.of("a", "a", "a", "b", "b", "b", "c", "c");
 
+  private final long seed;
+
+  RackScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
   @Test
   void everyRunHasOneReplicaInEachRack() {
-    Scenario scenario = new Scenario(RACKS);
+    Scenario scenario = new Scenario(seed, RACKS);
     for (Node server : scenario.cluster.getServers()) {
       scenario.simulation.await(scenario.startMove(server));
       scenario.save(createAppend("a"));

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Reads beyond a server's capacity wait in their clients, and all succeed in the end. */
+@ForEachSeed
 final class ReadOverloadScenarioTest {
   private List<CompletableFuture<Optional<Row>>> gets = List.of();
 
@@ -26,9 +27,15 @@ final class ReadOverloadScenarioTest {
     assertThat(gets.stream().map(scenario.simulation::await)).allMatch(Optional::isPresent);
   }
 
+  private final long seed;
+
+  ReadOverloadScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
   @Test
   void burstOfOneClientCausesNoRefusal() {
-    Scenario scenario = new Scenario(Collections.nCopies(4, ""), 256 << 20);
+    Scenario scenario = new Scenario(seed, Collections.nCopies(4, ""), 256 << 20);
     startGets(scenario.client, 5_000);
 
     assertGetsSucceed(scenario);
@@ -38,7 +45,7 @@ final class ReadOverloadScenarioTest {
   /** This server's memory holds about 16 reads in progress. */
   @Test
   void clientSendsNoReadUntilTheTimeThatARefusalNames() {
-    Scenario scenario = new Scenario();
+    Scenario scenario = new Scenario(seed);
     startGets(scenario.client, 500);
     scenario.simulation.runUntil(() -> scenario.getCount("server.read.refusals") > 0);
     scenario.simulation.runFor(Duration.ofMillis(20));
@@ -53,7 +60,7 @@ final class ReadOverloadScenarioTest {
 
   @Test
   void queuedReadsFollowTheirRangeAfterACrash() {
-    Scenario scenario = new Scenario(Collections.nCopies(5, ""), 256 << 20);
+    Scenario scenario = new Scenario(seed, Collections.nCopies(5, ""), 256 << 20);
     Node owner = scenario.getOwner();
     owner.getMachine().cutPower();
     startGets(scenario.client, 1_000);

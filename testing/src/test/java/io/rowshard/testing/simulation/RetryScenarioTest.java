@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Retries and delayed requests that meet a range whose session state has moved or expired. */
 @SuppressWarnings("FutureReturnValueIgnored") // The tests read the effects of these writes.
+@ForEachSeed
 class RetryScenarioTest {
   private static final Duration ROUND_TRIP_TIME = Duration.ofMillis(100);
 
@@ -39,8 +40,13 @@ class RetryScenarioTest {
     CLUSTER_POWER_LOSS
   }
 
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  RetryScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -29,6 +29,7 @@ import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.bytecode.MeteredThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /** Five simulated servers and a table of one range, with the steps that scripted tests share. */
 final class Scenario {
@@ -47,8 +49,8 @@ final class Scenario {
   /** A frame starts with its version, its method and a call ID of 4 bytes. */
   private static final int FRAME_HEADER_BYTES = 6;
 
-  final Simulation simulation = new Simulation(1);
-  final SimulatedNetwork network = simulation.getNetwork();
+  final Simulation simulation;
+  final SimulatedNetwork network;
   final SimulatedCluster cluster;
 
   /** The machine of {@link #client}, which faults may cut off. */
@@ -62,15 +64,29 @@ final class Scenario {
   private final SimulatedProcess observerProcess;
 
   Scenario() {
-    this(Collections.nCopies(5, ""));
+    this(1);
   }
 
-  /** Starts one server for each element of {@code racks}. */
   Scenario(List<String> racks) {
-    this(racks, 8 << 20);
+    this(1, racks);
   }
 
   Scenario(List<String> racks, long memoryBytes) {
+    this(1, racks, memoryBytes);
+  }
+
+  Scenario(long seed) {
+    this(seed, Collections.nCopies(5, ""));
+  }
+
+  /** Starts one server for each element of {@code racks}. */
+  Scenario(long seed, List<String> racks) {
+    this(seed, racks, 8 << 20);
+  }
+
+  Scenario(long seed, List<String> racks, long memoryBytes) {
+    simulation = new Simulation(seed, MeteredThread::getWorkCount);
+    network = simulation.getNetwork();
     cluster =
         new SimulatedCluster(
             simulation,
@@ -94,6 +110,11 @@ final class Scenario {
     save(createPut("first"));
     // A new coordinator evicts no server, and each log registers its spare segments.
     simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Returns three seeds, or as many as the property {@code rowshard.test.seedCount} says. */
+  static LongStream getSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("rowshard.test.seedCount", 3));
   }
 
   static byte[] toBytes(String text) {

@@ -21,11 +21,17 @@ import org.junit.jupiter.api.Test;
 
 /** No reply reveals state that is not committed, or that its server may no longer own. */
 @SuppressWarnings("FutureReturnValueIgnored") // These writes only provide uncommitted state.
+@ForEachSeed
 class VisibilityScenarioTest {
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  VisibilityScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
 
   @Test
   void everyReplyWaitsUntilEarlierGroupsCommit() {

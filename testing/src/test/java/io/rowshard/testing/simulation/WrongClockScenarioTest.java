@@ -11,10 +11,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One wrong clock expires neither cells nor idempotency keys early. */
+@ForEachSeed
 final class WrongClockScenarioTest {
   private static final Duration ONE_YEAR = Duration.ofDays(365);
 
-  private final Scenario scenario = new Scenario();
+  private final Scenario scenario;
+
+  WrongClockScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
 
   @BeforeEach
   void writeExpiringData() {

@@ -1,4 +1,4 @@
-package io.rowshard.testing.simulation;
+package io.rowshard.testing.bytecode;
 
 import javassist.CannotCompileException;
 import javassist.CtBehavior;
@@ -13,7 +13,7 @@ import javassist.expr.MethodCall;
  * receiver, {@code $1} the first argument, {@code $_} the result, and {@code $proceed($$)} the
  * replaced call. Class names are relative to {@code io.rowshard}.
  */
-final class Rewrite {
+public final class Rewrite {
   private interface Edit {
     void apply(CtClass target) throws NotFoundException, CannotCompileException;
   }
@@ -26,17 +26,18 @@ final class Rewrite {
     this.edit = edit;
   }
 
-  static Rewrite replaceBody(String className, String methodName, String code) {
+  public static Rewrite replaceBody(String className, String methodName, String code) {
     return new Rewrite(className, target -> target.getDeclaredMethod(methodName).setBody(code));
   }
 
-  static Rewrite prependCode(String className, String methodName, String code) {
+  public static Rewrite prependCode(String className, String methodName, String code) {
     return new Rewrite(
         className, target -> target.getDeclaredMethod(methodName).insertBefore(code));
   }
 
   /** Replaces each call or field read of {@code memberName} in a method and in its lambdas. */
-  static Rewrite replaceUses(String className, String methodName, String memberName, String code) {
+  public static Rewrite replaceUses(
+      String className, String methodName, String memberName, String code) {
     return new Rewrite(
         className,
         target -> {
