@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import java.nio.channels.AsynchronousFileChannel;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -164,6 +165,12 @@ final class DurableSnapLog extends FileTxnSnapLog {
     super.rollLog();
   }
 
+  /** Waits for a snapshot in progress, whose failure would end the process. */
+  @Override
+  public synchronized void close() throws IOException {
+    super.close();
+  }
+
   private void checkUsable() throws IOException {
     IOException firstFailure = failure;
     if (firstFailure != null) {
@@ -189,8 +196,9 @@ final class DurableSnapLog extends FileTxnSnapLog {
     syncDirectory(getDataLogDir());
   }
 
+  /** A FileChannel would fail on the interrupt that stops a member, and ZooKeeper would exit. */
   static void syncDirectory(File directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory.toPath())) {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(directory.toPath())) {
       channel.force(true);
     }
   }

@@ -35,6 +35,7 @@ final class ElectionTransport extends QuorumCnxManager {
   private final Supplier<MemberSummary> summarySupplier;
   private final Map<Long, MemberSummary> peerSummaries;
   private final Consumer<IOException> failureHandler;
+  private boolean failed;
 
   /**
    * Stores each other member's latest summary in {@code peerSummaries}. Calls {@code
@@ -122,30 +123,23 @@ final class ElectionTransport extends QuorumCnxManager {
       toSend(senderId, ByteBuffer.allocate(0));
     }
     if (previous == null || !previous.getClusterId().equals(sender.getClusterId())) {
-      reportMismatch(senderId, sender.getClusterId(), own.getClusterId());
+      LOG.error(
+          "Ignoring the coordinator with index={}: its directory has cluster_id={}, but this"
+              + " coordinator's has cluster_id={}",
+          senderId - 1,
+          sender.getClusterId(),
+          own.getClusterId());
     }
-    return false;
-  }
-
-  private void reportMismatch(long senderId, String senderClusterId, String ownClusterId) {
-    LOG.error(
-        "Ignoring the coordinator with index={}: its directory has cluster_id={}, but this"
-            + " coordinator's has cluster_id={}",
-        senderId - 1,
-        senderClusterId,
-        ownClusterId);
-    long memberCount =
-        peerSummaries.values().stream()
-            .filter(member -> member.getClusterId().equals(senderClusterId))
-            .count();
-    if (memberCount > peer.getView().size() / 2) {
+    if (sender.getLeadingEpoch() > 0 && !failed) {
+      failed = true;
       failureHandler.accept(
           new IOException(
               "the directory %s belongs to cluster_id=%s, but the other coordinators have cluster_id=%s; start this coordinator on its own directory or on an empty one"
                   .formatted(
                       peer.getTxnFactory().getSnapDir().getParent(),
-                      ownClusterId,
-                      senderClusterId)));
+                      own.getClusterId(),
+                      sender.getClusterId())));
     }
+    return false;
   }
 }

@@ -55,8 +55,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           Map.entry("zookeeper.4lw.commands.whitelist", ""),
           // A vote is evaluated again only when a notification arrives, so they stay frequent.
           Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
-          // A candidate whose voter rejects the result gives up after this many milliseconds.
-          Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "1500"),
           Map.entry("zookeeper.cnxTimeout", "1000"),
           // A snapshot follows at most this much log beyond the allowance of DurableSnapLog.
           Map.entry("zookeeper.snapSizeLimitInKb", "2048"),

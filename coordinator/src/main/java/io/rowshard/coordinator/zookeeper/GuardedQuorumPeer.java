@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final String NO_QUORUM = "too few coordinators are reachable";
 
   private final VerifiedDatabase database;
   private final EventLoop loop;
@@ -168,8 +169,14 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(Math.max(epoch, readAcceptedEpoch()));
-    DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
+    // The thread that serves a follower can get here after its leader has shut down.
+    synchronized (database.getFiles()) {
+      if (!isRunning()) {
+        throw new IOException("cannot accept epoch=%d, because this member has stopped".formatted(epoch));
+      }
+      super.setAcceptedEpoch(Math.max(epoch, readAcceptedEpoch()));
+      DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
+    }
   }
 
   private long readAcceptedEpoch() {
@@ -191,7 +198,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-    return new UniqueEpochLeader(this, new LeaderZooKeeperServer(files, this, database));
+    return new GuardedLeader(this, new LeaderZooKeeperServer(files, this, database));
   }
 
   @Override
@@ -207,7 +214,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
     private ServerSurvey survey = createSurvey();
-    private long lastWarningNanos;
+    private volatile String delayReason = NO_QUORUM;
 
     GuardedElection(ElectionTransport transport) {
       super(GuardedQuorumPeer.this, transport);
@@ -217,7 +224,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     public @Nullable Vote lookForLeader() throws InterruptedException {
       requestsSnapshot = false;
       maxReportedEpoch = Long.MAX_VALUE;
-      lastWarningNanos = System.nanoTime();
+      delayReason = NO_QUORUM;
       try {
         if (database.reloadUnlessValid()) {
           setCurrentEpoch(ZxidUtils.getEpochFromZxid(getLastLoggedZxid()));
@@ -232,12 +239,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
         if (!database.isSynchronized()) {
           current.start();
         }
+        loop.execute(() -> scheduleWarning(current));
         Vote result = super.lookForLeader();
         if (result != null && result.getId() != getMyId()) {
           prepareToFollow(result.getId());
         }
         return result;
       }
+    }
+
+    private void scheduleWarning(ServerSurvey electionSurvey) {
+      loop.schedule(
+          WARNING_INTERVAL_NANOS,
+          () -> {
+            if (!electionSurvey.isClosed()) {
+              LOG.warn("Waiting for a quorum: {}", delayReason);
+              scheduleWarning(electionSurvey);
+            }
+          });
     }
 
     private ServerSurvey createSurvey() {
@@ -281,13 +300,11 @@ final class GuardedQuorumPeer extends QuorumPeer {
           database.isSynchronized()
               ? null
               : createRules().findObjection(candidate, othersFormQuorum);
-      if (objection != null && System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
-        lastWarningNanos = System.nanoTime();
-        LOG.warn(
-            "Waiting for a quorum. Not electing the coordinator with index={}, because {}.",
-            candidate.getId() - 1,
-            objection);
-      }
+      delayReason =
+          objection == null
+              ? NO_QUORUM
+              : "the coordinator with index=%d cannot be elected, because %s"
+                  .formatted(candidate.getId() - 1, objection);
       return super.getVoteTracker(objection == null ? votes : Map.of(), candidate);
     }
   }

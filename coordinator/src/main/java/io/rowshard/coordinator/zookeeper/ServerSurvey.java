@@ -83,6 +83,10 @@ final class ServerSurvey implements AutoCloseable {
     versions.put(server, version);
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Of ZooKeeper's four ways to synchronize a follower, two remain: the transactions cached in the
  * leader's memory, and a snapshot. The leader's log can have gaps (ZOOKEEPER-2846). A truncation
- * keeps snapshots that contain the discarded transactions, and does not log the ones that follow it
- * (ZOOKEEPER-5094).
+ * keeps snapshots that contain the discarded transactions, and if it is interrupted, the memory
+ * stays ahead of the log (ZOOKEEPER-5094).
  */
 final class VerifiedDatabase extends ZKDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(VerifiedDatabase.class);

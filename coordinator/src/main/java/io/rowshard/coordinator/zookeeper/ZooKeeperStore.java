@@ -49,7 +49,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     this.peer =
         new GuardedQuorumPeer(
             database, loop, network, this::onPeerStateChanged, this::onFatalFailure);
-    peer.setUncaughtExceptionHandler((thread, failure) -> loop.abort(failure));
+    peer.setUncaughtExceptionHandler((thread, failure) -> onFatalFailure(failure));
     this.zooKeeper = new EmbeddedZooKeeper(peer, config, secure);
   }
 
@@ -79,8 +79,8 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     return peer.isInQuorum();
   }
 
-  private void onFatalFailure(IOException failure) {
-    if (!closed) { // Closing interrupts ZooKeeper's thread, which fails a sync in progress.
+  private void onFatalFailure(Throwable failure) {
+    if (!closed) { // ZooKeeper closes its log while its threads may still use it.
       loop.abort(failure);
     }
   }

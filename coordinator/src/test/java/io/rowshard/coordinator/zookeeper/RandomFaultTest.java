@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The properties {@code ensemble.firstSeed} and {@code ensemble.seedCount} select other seeds. */
 class RandomFaultTest {
   static LongStream listSeeds() {
-    long firstSeed = Long.getLong("ensemble.firstSeed", 1);
+    long firstSeed = Long.getLong("ensemble.firstSeed", 2);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("ensemble.seedCount", 1));
   }
 

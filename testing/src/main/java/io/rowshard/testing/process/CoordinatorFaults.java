@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Scenarios in which coordinators crash, pause or lose their disks. */
 final class CoordinatorFaults {
-  /** Longer than an election, and than the wait for servers that do not report their version. */
+  /** Longer than an election and its queries of the servers. */
   private static final Duration ELECTION_OBSERVATION_TIME = Duration.ofSeconds(10);
 
   private CoordinatorFaults() {}
@@ -68,15 +68,52 @@ final class CoordinatorFaults {
    * A failover and a restart then handle far more metadata than one ZooKeeper transaction holds.
    */
   static void restartWithManyRanges(FaultRun run) {
+    IntStream.range(0, 6).forEach(index -> createLargeTable(run, "large-" + index));
+    ServerFaults.killServer(run);
+    ServerFaults.killCluster(run);
+    run.waitUntilAllRangesOpen(60_000);
+  }
+
+  /**
+   * A restored coordinator synchronizes with a leader that has itself received a table in a
+   * snapshot, and then succeeds it. Among equal candidates, the highest index wins.
+   */
+  static void restoreDiskAfterSnapshot(FaultRun run) {
+    TestCluster cluster = run.getCluster();
+    List<LocalNode> coordinators = cluster.getCoordinators();
+    LocalNode restored = coordinators.get(1);
+    LocalNode leader = coordinators.get(2);
+    createLargeTable(run, "before");
+    run.waitUntilAllRangesOpen(10_000);
+    Path copy = cluster.copyDisk(restored);
+    Maintenance.splitAndMove(run, 4);
+
+    // The restart begins a new log. ZooKeeper sends a snapshot if the logs after the first are large.
+    cluster.kill(coordinators);
+    cluster.start(coordinators.subList(0, 2));
+    createLargeTable(run, "gap");
+    run.waitUntilAllRangesOpen(20_000);
+    cluster.start(leader);
+    Maintenance.splitAndMove(run, 4);
+    cluster.kill(coordinators);
+    cluster.start(List.of(coordinators.get(0), leader));
+    cluster.restoreDisk(restored, copy);
+    cluster.start(restored);
+    run.flushTables();
+
+    cluster.kill(leader);
+    run.waitUntilAllRangesOpen(20_000);
+    run.getAdmin().dropTable("gap");
+    cluster.start(leader);
+  }
+
+  /** Commits about 6 MB of metadata. */
+  private static void createLargeTable(FaultRun run, String table) {
     List<byte[]> splitKeys =
         WorkloadConfig.createSplitKeys(10_000).stream()
             .map(key -> Arrays.copyOf(key, 256))
             .toList();
-    List<String> tables = IntStream.range(0, 6).mapToObj(index -> "large-" + index).toList();
-    tables.forEach(table -> run.getAdmin().createTable(table, splitKeys));
-    ServerFaults.killServer(run);
-    ServerFaults.killCluster(run);
-    run.waitUntilAllRangesOpen(60_000);
+    run.getAdmin().createTable(table, splitKeys);
   }
 
   /** The simulation replaces ZooKeeper, so only this scenario mixes faults of the real ensemble. */

@@ -35,6 +35,7 @@ enum FaultScenario {
   KILL_ALL_COORDINATORS(DIRECT, CoordinatorFaults::killAllCoordinators),
   EMPTY_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithEmptyDisk),
   OLD_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithOldDisk),
+  OLD_COORDINATOR_DISK_AFTER_SNAPSHOT(DIRECT, CoordinatorFaults::restoreDiskAfterSnapshot),
   RANDOM_COORDINATOR_FAULTS(DIRECT, CoordinatorFaults::injectRandomFaults),
   RESTART_WITH_60000_RANGES(DIRECT, CoordinatorFaults::restartWithManyRanges),
 
