@@ -1,9 +1,8 @@
 package io.rowshard.coordinator.zookeeper;
 
-import java.nio.channels.AsynchronousFileChannel;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +44,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
 
   private final Consumer<IOException> failureHandler;
   private volatile long snapshotBytes;
+  private volatile long syncedLogBytes;
   private volatile @Nullable IOException failure;
 
   /** {@code failureHandler} receives the log's first failure, on a thread of ZooKeeper. */
@@ -64,7 +64,13 @@ final class DurableSnapLog extends FileTxnSnapLog {
    */
   @Override
   public long getTotalLogSize() {
-    return Math.max(0, super.getTotalLogSize() - LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
+    return Math.max(0, syncedLogBytes - LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
+  }
+
+  @Override
+  public void setTotalLogSize(long sizeBytes) {
+    super.setTotalLogSize(sizeBytes);
+    syncedLogBytes = sizeBytes;
   }
 
   /**
@@ -152,6 +158,8 @@ final class DurableSnapLog extends FileTxnSnapLog {
     checkUsable();
     try {
       super.commit();
+      // Without preallocation, ZooKeeper knows the size only until the next append.
+      syncedLogBytes = super.getTotalLogSize();
       syncDirectory(getSnapDir());
     } catch (IOException e) {
       throw recordFailure(e);

@@ -58,8 +58,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           Map.entry("zookeeper.cnxTimeout", "1000"),
           // A snapshot follows at most this much log beyond the allowance of DurableSnapLog.
           Map.entry("zookeeper.snapSizeLimitInKb", "2048"),
-          // Preallocated bytes count as log.
-          Map.entry("zookeeper.preAllocSize", "256"),
+          // Preallocation ignores unsynced transactions, and can write a zero into one of them.
+          Map.entry("zookeeper.preAllocSize", "0"),
           Map.entry("zookeeper.digest.enabled", "false"),
           // There is one client, with one request outstanding.
           Map.entry("zookeeper.nio.numSelectorThreads", "1"),

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
@@ -72,11 +73,10 @@ final class GuardedLeader extends Leader {
   }
 
   /**
-   * Ends a wait for followers that are not connected, once a member asks for an election. ZooKeeper
-   * would block that member for as long as it allows for the transfer of a snapshot.
+   * Ends a wait for followers that are not connected. ZooKeeper would keep this member out of
+   * elections for as long as it allows for the transfer of a snapshot. Called periodically.
    */
-  @Override
-  public void reportLookingSid(long memberId) {
+  void endWaitWithoutQuorum() {
     boolean quorumConnected = getLearners().size() + 1 > peer.getView().size() / 2;
     synchronized (waitLock) {
       if (waiting

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Maps;
@@ -172,7 +173,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
     // The thread that serves a follower can get here after its leader has shut down.
     synchronized (database.getFiles()) {
       if (!isRunning()) {
-        throw new IOException("cannot accept epoch=%d, because this member has stopped".formatted(epoch));
+        throw new IOException(
+            "cannot accept epoch=%d, because this member has stopped".formatted(epoch));
       }
       super.setAcceptedEpoch(Math.max(epoch, readAcceptedEpoch()));
       DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
@@ -199,6 +201,21 @@ final class GuardedQuorumPeer extends QuorumPeer {
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
     return new GuardedLeader(this, new LeaderZooKeeperServer(files, this, database));
+  }
+
+  @Override
+  protected synchronized void setLeader(@Nullable Leader newLeader) {
+    super.setLeader(newLeader);
+    if (newLeader instanceof GuardedLeader candidate) {
+      loop.execute(() -> monitorCandidate(candidate));
+    }
+  }
+
+  private void monitorCandidate(GuardedLeader candidate) {
+    if (candidate.equals(leader) && !isInQuorum()) {
+      candidate.endWaitWithoutQuorum();
+      loop.schedule(MILLISECONDS.toNanos(getTickTime()), () -> monitorCandidate(candidate));
+    }
   }
 
   @Override

@@ -10,11 +10,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
+import org.apache.zookeeper.txn.SetDataTxn;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A sync fails here because the directory that it opens has been renamed. */
+/** Where a sync fails here, the directory that it opens has been renamed. */
 class DurableSnapLogTest {
   @TempDir Path directory;
 
@@ -34,6 +40,30 @@ class DurableSnapLogTest {
     assertThatIOException().isThrownBy(log::rollLog);
     assertThat(failures).singleElement().asString().contains(files.toString());
     log.close();
+  }
+
+  /** With 256 KiB of preallocation, the third append writes a zero into the second transaction. */
+  @Test
+  void transactionsThatShareASyncStayIntact() throws IOException {
+    EmbeddedZooKeeper.configureLibrary(null);
+    DurableSnapLog log = new DurableSnapLog(directory, failure -> {});
+    log.append(createRequest(1, (512 << 10) - 2000));
+    log.commit();
+    log.append(createRequest(2, 600_000));
+    log.append(createRequest(3, 1));
+    log.commit();
+
+    try (TxnIterator transactions = log.readTxnLog(3)) {
+      assertThat(transactions.getHeader().getZxid()).isEqualTo(3);
+    }
+    log.close();
+  }
+
+  private static Request createRequest(long zxid, int dataBytes) {
+    byte[] data = new byte[dataBytes];
+    Arrays.fill(data, (byte) 1);
+    return new Request(
+        new TxnHeader(1, 1, zxid, 0, OpCode.setData), new SetDataTxn("/node", data, 1), null);
   }
 
   @Test

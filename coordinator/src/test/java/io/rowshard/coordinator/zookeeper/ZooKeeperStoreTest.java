@@ -3,12 +3,14 @@ package io.rowshard.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,20 @@ class ZooKeeperStoreTest {
     ensemble.stop((leaderIndex + 1) % 3, (leaderIndex + 2) % 3);
     Ensemble.waitUntil(() -> activation.term().getEndFuture().isDone());
     assertThat(ensemble.hasQuorum()).isFalse();
+  }
+
+  @Test
+  void winnerWithoutFollowersDoesNotWaitForTheSynchronizationTimeout() throws Exception {
+    ensemble.stop(0, 1, 2);
+    ensemble.start(0);
+    GuardedQuorumPeer peer = ensemble.getPeer(0);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+
+    peer.setPeerState(ServerState.LEADING);
+    Ensemble.waitUntil(() -> peer.getPeerState() == ServerState.LOOKING);
+
+    assertThat(stopwatch.elapsed())
+        .isLessThan(Duration.ofMillis((long) peer.getInitLimit() * peer.getTickTime()));
   }
 
   @Test

@@ -88,7 +88,8 @@ final class CoordinatorFaults {
     Path copy = cluster.copyDisk(restored);
     Maintenance.splitAndMove(run, 4);
 
-    // The restart begins a new log. ZooKeeper sends a snapshot if the logs after the first are large.
+    // The restart begins a new log. ZooKeeper sends a snapshot if the logs after the first are
+    // large.
     cluster.kill(coordinators);
     cluster.start(coordinators.subList(0, 2));
     createLargeTable(run, "gap");
