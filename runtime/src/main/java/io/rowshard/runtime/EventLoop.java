@@ -21,9 +21,13 @@ public interface EventLoop extends Executor {
     LOG,
     /** Disk reads and decoding that a client waits for. */
     READ,
-    /** Flushes, recovery and other file operations. */
+    /** Other blocking I/O on replicas: run writes and syncs, background reads and scrubbing. */
+    REPLICA,
+    /** File deletions, which can block for seconds and which nothing waits for. */
+    DELETE,
+    /** The computation of flushes and recoveries. It never blocks. */
     FLUSH,
-    /** Compaction, repair and scrubbing. */
+    /** The computation of compactions and repairs. It never blocks. */
     COMPACTION
   }
 

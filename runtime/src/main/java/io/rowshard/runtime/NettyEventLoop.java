@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The production {@link EventLoop}: one Netty thread, the system clocks and four thread pools. */
+/** The production {@link EventLoop}: one Netty thread, the system clocks and the thread pools. */
 final class NettyEventLoop implements EventLoop {
   /** Shared by all loops, so their readings compare. A time of zero lies well in the past. */
   private static final long ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
@@ -54,16 +54,18 @@ final class NettyEventLoop implements EventLoop {
     return switch (pool) {
       case LOG -> 32; // Blocked on the device; one write in flight for each replicated log.
       case READ -> 16;
+      case REPLICA -> 48; // Blocked on the device; each flush and merge writes three replicas.
+      case DELETE -> 4;
       case FLUSH -> 8;
       case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
     };
   }
 
-  /** Requests wait for the log and for reads, so other pools yield the CPU to them. */
+  /** Requests and peers wait for the disk, so other pools yield the CPU to its threads. */
   private static int getThreadPriority(Pool pool) {
     return switch (pool) {
-      case LOG, READ -> Thread.NORM_PRIORITY;
-      case FLUSH, COMPACTION -> Thread.MIN_PRIORITY;
+      case LOG, READ, REPLICA -> Thread.NORM_PRIORITY;
+      case DELETE, FLUSH, COMPACTION -> Thread.MIN_PRIORITY;
     };
   }
 

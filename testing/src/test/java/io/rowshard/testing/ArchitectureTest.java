@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.rowshard.runtime.EventLoop;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -93,6 +94,19 @@ final class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.rowshard.segment.replica")
+        .check(CLASSES);
+  }
+
+  /** A sync or a delete would otherwise hold a thread that flushes need, and stall writes. */
+  @Test
+  void blockingReplicaIoUsesNoComputationPool() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.rowshard.segment.replica")
+        .should()
+        .accessField(EventLoop.Pool.class, EventLoop.Pool.FLUSH.name())
+        .orShould()
+        .accessField(EventLoop.Pool.class, EventLoop.Pool.COMPACTION.name())
         .check(CLASSES);
   }
 

@@ -85,7 +85,7 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            submit(Pool.FLUSH, () -> files.delete(name.toString())),
+            submit(Pool.DELETE, () -> files.delete(name.toString())),
             deleted -> {},
             failure -> {
               LOG.warn("Cannot delete {}: {}", name, failure.toString());

@@ -108,7 +108,7 @@ public final class RunReplicaStore {
           Code.INVALID_ARGUMENT,
           "%s cannot be read at offset=%d with length=%d".formatted(name, offset, length));
     }
-    Pool pool = request.getForeground() ? Pool.READ : Pool.FLUSH;
+    Pool pool = request.getForeground() ? Pool.READ : Pool.REPLICA;
     return recordCorruption(
         name, context.loop().submit(pool, () -> readContent(name, offset, length)));
   }
@@ -116,7 +116,7 @@ public final class RunReplicaStore {
   /** Verifies the checksums of some blocks, and remembers a mismatch for {@link #findDamaged}. */
   CompletableFuture<Void> verifyBlocks(ReplicaName name, long firstBlockIndex, int blockCount) {
     LocalDisk.Task task = () -> disk.buffers.release(readBlocks(name, firstBlockIndex, blockCount));
-    return recordCorruption(name, disk.submit(Pool.COMPACTION, task));
+    return recordCorruption(name, disk.submit(Pool.REPLICA, task));
   }
 
   void markCorrupt(ReplicaName name, Throwable cause) {

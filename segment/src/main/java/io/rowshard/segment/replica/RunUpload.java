@@ -66,7 +66,7 @@ final class RunUpload {
         };
     lastOperation =
         lastOperation
-            .thenCompose(previous -> disk.submit(Pool.FLUSH, task))
+            .thenCompose(previous -> disk.submit(Pool.REPLICA, task))
             .whenComplete((written, failure) -> disk.buffers.release(blocks));
     return lastOperation;
   }
@@ -81,7 +81,7 @@ final class RunUpload {
             previous -> {
               disk.deleteFile(partialName);
               disk.deleteFile(getFinalName());
-              return disk.submit(Pool.FLUSH, this::closeFile);
+              return disk.submit(Pool.REPLICA, this::closeFile);
             });
   }
 

@@ -47,7 +47,7 @@ final class SegmentCache {
       context
           .loop()
           .observe(
-              context.loop().submit(Pool.FLUSH, () -> readContent(name)),
+              context.loop().submit(Pool.REPLICA, () -> readContent(name)),
               content -> onLoaded(name.fileId(), content),
               failure ->
                   loads.remove(name.fileId()).forEach(each -> each.completeExceptionally(failure)));
