@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,10 +87,31 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void alterNeedsConfirmationOnlyIfItDeletesData() {
+    assertFailure(
+        run("table", "alter", table, "--time-to-live", "1s"),
+        2,
+        "every cell, counters included, that is older than 1s");
+    assertFailure(
+        run("table", "alter", table, "--idempotency-key-retention", "1h"),
+        2,
+        "every idempotency key that is older than 1h");
+    assertThat(runSuccessfully("table", "list")).containsPattern(table + " +forever +1d");
+
+    runSuccessfully("table", "alter", table, "--time-to-live", "7d", "--yes");
+    assertFailure(run("table", "alter", table, "--time-to-live", "6d"), 2, "confirm with --yes");
+    for (String timeToLive : List.of("7d", "8d", "0")) {
+      runSuccessfully("table", "alter", table, "--time-to-live", timeToLive);
+    }
+    runSuccessfully("table", "alter", table, "--idempotency-key-retention", "2d");
+    assertThat(runSuccessfully("table", "list")).containsPattern(table + " +forever +2d");
+  }
+
+  @Test
   void tablesAndRangesAreAdministered() {
     String server = cluster.getServers().get(3).getAddress().toString();
     runSuccessfully("put", table, "x", "c=v");
-    runSuccessfully("table", "alter", table, "--time-to-live", "30d");
+    runSuccessfully("table", "alter", table, "--time-to-live", "30d", "--yes");
     runSuccessfully("table", "grant", table, "worker", "read", "write");
     runSuccessfully("table", "revoke", table, "worker", "read");
     runSuccessfully("table", "flush", table);

@@ -99,7 +99,7 @@ public final class TableCommand {
       rows.add(
           List.of(
               table.name(),
-              timeToLive.isZero() ? "forever" : DurationConverter.format(timeToLive),
+              formatTimeToLive(timeToLive),
               DurationConverter.format(retention),
               table.grants().entrySet().stream()
                   .map(String::valueOf)
@@ -123,6 +123,10 @@ public final class TableCommand {
   void alterTable(
       @Parameters(paramLabel = "TABLE") String table,
       @Mixin OptionFlags flags,
+      @Option(
+              names = "--yes",
+              description = "Confirms a shorter time to live or retention, which deletes data.")
+          boolean isConfirmed,
       @Mixin AdminOptions options) {
     checkArgument(
         flags.timeToLive != null || flags.retention != null,
@@ -138,9 +142,43 @@ public final class TableCommand {
                           new RowshardException(
                               ErrorCode.TABLE_NOT_FOUND, "table '" + table + "' does not exist"))
                   .options();
-          admin.alterTable(table, flags.overrideOptions(current));
+          TableOptions requested = flags.overrideOptions(current);
+          List<String> deletions = describeDeletions(current, requested);
+          checkArgument(
+              isConfirmed || deletions.isEmpty(),
+              "altering table %s permanently deletes %s; confirm with --yes",
+              table,
+              String.join(", and ", deletions));
+          // The check holds only for the options that it saw.
+          admin.alterTable(table, current, requested);
         },
         "altered table " + table);
+  }
+
+  /** Lists what the {@code current} options keep and the {@code requested} ones do not. */
+  private static List<String> describeDeletions(TableOptions current, TableOptions requested) {
+    List<String> deletions = new ArrayList<>();
+    Duration timeToLive = requested.timeToLive();
+    if (!timeToLive.isZero()
+        && (current.timeToLive().isZero() || timeToLive.compareTo(current.timeToLive()) < 0)) {
+      deletions.add(
+          "every cell, counters included, that is older than %s (the time to live is %s now)"
+              .formatted(
+                  DurationConverter.format(timeToLive), formatTimeToLive(current.timeToLive())));
+    }
+    Duration retention = requested.idempotencyKeyRetention();
+    if (retention.compareTo(current.idempotencyKeyRetention()) < 0) {
+      deletions.add(
+          "every idempotency key that is older than %s, so that its replay is applied again (the retention is %s now)"
+              .formatted(
+                  DurationConverter.format(retention),
+                  DurationConverter.format(current.idempotencyKeyRetention())));
+    }
+    return deletions;
+  }
+
+  private static String formatTimeToLive(Duration timeToLive) {
+    return timeToLive.isZero() ? "forever" : DurationConverter.format(timeToLive);
   }
 
   @Command(name = "drop", description = "Deletes a table and all its data.")
