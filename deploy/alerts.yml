@@ -38,6 +38,20 @@ groups:
         annotations:
           summary: "{{ $value }} servers are far slower than their peers"
 
+      - alert: RowshardClockSkew
+        expr: rowshard_coordinator_clocks_skewed > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clocks of {{ $value }} nodes differ from the cluster time by more than 2 s"
+
+      - alert: RowshardNoClockMajority
+        expr: rowshard_coordinator_clocks_majority_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No majority of the machines agrees on the time
+
       - alert: RowshardFrequentEvictions
         expr: sum(increase(rowshard_coordinator_evictions_total[15m])) > 3
         labels: {severity: warning}

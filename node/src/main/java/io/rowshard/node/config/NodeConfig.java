@@ -1,5 +1,8 @@
 package io.rowshard.node.config;
 
+import static io.rowshard.node.config.NodeRole.COORDINATOR;
+import static io.rowshard.node.config.NodeRole.SERVER;
+
 import com.google.common.net.InetAddresses;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.zookeeper.CoordinatorProcess;
@@ -177,15 +180,15 @@ public final class NodeConfig {
   }
 
   public CoordinatorConfig createCoordinatorConfig() {
-    CoordinatorConfig config =
+    CoordinatorConfig.Builder builder =
         CoordinatorConfig.builder(values.get(Settings.INDEX), values.get(Settings.COORDINATORS))
             .listenHost(getListenHost())
             .evictionEnabled(values.get(Settings.EVICTION))
             .balancingEnabled(values.get(Settings.BALANCING))
             .silenceTimeoutNanos(values.get(Settings.SILENCE_TIMEOUT))
-            .slowTimeoutNanos(values.get(Settings.SLOW_TIMEOUT))
-            .build();
-    return Tuning.applyAssignments(CoordinatorConfig.class, config, getTuning());
+            .slowTimeoutNanos(values.get(Settings.SLOW_TIMEOUT));
+    values.find(Settings.MACHINE).ifPresent(builder::machine);
+    return Tuning.applyAssignments(CoordinatorConfig.class, builder.build(), getTuning());
   }
 
   private List<String> getTuning() {

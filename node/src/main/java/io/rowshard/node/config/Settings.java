@@ -118,10 +118,10 @@ public final class Settings {
   static final Setting<String> MACHINE =
       new Setting<>(
           "machine",
-          SERVER,
+          null,
           ValueType.TEXT,
           null,
-          "Servers with the same machine never hold two replicas of a file. Defaults to the host.");
+          "Nodes with the same machine never hold two replicas of a file, and share one vote on the time. Defaults to the host.");
   static final Setting<String> RACK =
       new Setting<>(
           "rack", SERVER, ValueType.TEXT, null, "Replicas go to different racks where possible.");
@@ -194,6 +194,7 @@ public final class Settings {
       ImmutableList.of(
           COORDINATORS,
           DATA_DIR,
+          MACHINE,
           LISTEN_HOST,
           HTTP_PORT,
           TLS_DIR,
@@ -205,7 +206,6 @@ public final class Settings {
           HOST,
           PORT,
           PEER_PORT,
-          MACHINE,
           RACK,
           GROUP_INTERVAL,
           MAX_LOG_SIZE,

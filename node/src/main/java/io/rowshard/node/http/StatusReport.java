@@ -168,6 +168,7 @@ public record StatusReport(
     status
         .getMissingCoordinatorAddressesList()
         .forEach(address -> problems.add("coordinator " + address + " down"));
+    problems.addAll(ClockProblems.listProblems(status.getClocks()));
     return problems;
   }
 }

@@ -2,6 +2,7 @@ package io.rowshard.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
@@ -29,6 +30,26 @@ final class StatusReportTest {
                 createServer("c").setLive(false),
                 createServer("d").setState(ServerInfo.State.DECOMMISSIONED)))
         .containsExactly("writes need 3 machines, but 2 are up", "1 of 3 servers down");
+  }
+
+  @Test
+  void wrongClocksAreProblems() {
+    ClockStatus.Builder clocks =
+        ClockStatus.newBuilder()
+            .setMajorityMissing(true)
+            .setMachineCount(7)
+            .setRespondingMachineCount(4);
+    clocks
+        .addSkewsBuilder()
+        .setAddress("node3:7400")
+        .setMachine("node3")
+        .setSkewMillis(-10_799_998);
+
+    assertThat(StatusReport.create(ClusterStatus.newBuilder().setClocks(clocks).build()).problems())
+        .contains("the clock of node3:7400 on machine node3 is 3h behind")
+        .anyMatch(
+            problem ->
+                problem.startsWith("no majority of the 7 machines agrees on the time (4 respond)"));
   }
 
   private static ServerInfo.Builder createServer(String machine) {
