@@ -20,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,11 @@ public final class LocalNode {
    * @return whether a process was started
    */
   public boolean start() throws IOException {
+    return start(Map.of());
+  }
+
+  /** Like {@link #start()}, and adds {@code environment} to the process's environment variables. */
+  public boolean start(Map<String, String> environment) throws IOException {
     Files.createDirectories(getLogFile().getParent());
     Files.createDirectories(getPidFile().getParent());
     synchronized (LocalNode.class) { // A file lock excludes only other processes.
@@ -135,8 +141,10 @@ public final class LocalNode {
         if (findProcess().isPresent()) {
           return false;
         }
+        ProcessBuilder builder = new ProcessBuilder(createCommand());
+        builder.environment().putAll(environment);
         Process process =
-            new ProcessBuilder(createCommand())
+            builder
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile().toFile()))

@@ -39,6 +39,12 @@ enum FaultScenario {
   RANDOM_COORDINATOR_FAULTS(DIRECT, CoordinatorFaults::injectRandomFaults),
   RESTART_WITH_60000_RANGES(DIRECT, CoordinatorFaults::restartWithManyRanges),
 
+  CHANGE_TABLES_OF_CUT_OFF_OWNER(PROXIED, TableChangeFaults::changeTablesOfCutOffOwner),
+  CHANGE_TABLES_OF_PAUSED_OWNER(DIRECT, TableChangeFaults::changeTablesOfPausedOwner),
+  RECREATE_TABLE_OF_IDLE_CLIENT(DIRECT, TableChangeFaults::recreateTableOfIdleClient),
+  CLOCKS_AHEAD_IN_PARTITION(PROXIED, ClockFaults::partitionWithClocksAhead),
+  CLOCK_BRIEFLY_AHEAD(DIRECT, ClockFaults::advanceClockBriefly),
+  CLOCK_BEHIND(DIRECT, ClockFaults::setClockBehind),
   ROLLING_RESTART(DIRECT, Maintenance::restartEveryNode),
   GROW_AND_DECOMMISSION(DIRECT, Maintenance::growAndDecommission),
   SPLIT_AND_MOVE(DIRECT, Maintenance::splitAndMove),

@@ -40,6 +40,7 @@ public final class TestCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final @Nullable FaultProxy proxy;
   private final Map<LocalNode, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final Map<LocalNode, Map<String, String>> environments = new HashMap<>();
   private final Thread shutdownHook = new Thread(this::killAllProcesses);
 
   private TestCluster(LocalCluster cluster, Routing routing) {
@@ -133,10 +134,18 @@ public final class TestCluster implements AutoCloseable {
     waitUntilReady(nodes);
   }
 
+  /** Adds environment variables to each later process of {@code node}. */
+  void setEnvironment(LocalNode node, Map<String, String> environment) {
+    environments.put(node, environment);
+  }
+
   /** Starts {@code nodes} without waiting for them. */
   public void launch(List<LocalNode> nodes) {
     for (LocalNode node : nodes) {
-      checkState(callUnchecked(node::start), "%s is already running", node);
+      checkState(
+          callUnchecked(() -> node.start(environments.getOrDefault(node, Map.of()))),
+          "%s is already running",
+          node);
       processes.put(node, callUnchecked(node::findProcess).orElseThrow());
     }
   }

@@ -47,7 +47,7 @@ final class Scenario {
   static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
 
   /** A frame starts with its version, its method and a call ID of 4 bytes. */
-  private static final int FRAME_HEADER_BYTES = 6;
+  static final int FRAME_HEADER_BYTES = 6;
 
   final Simulation simulation;
   final SimulatedNetwork network;

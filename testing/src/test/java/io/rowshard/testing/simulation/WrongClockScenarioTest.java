@@ -1,16 +1,25 @@
 package io.rowshard.testing.simulation;
 
+import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.ClientConfig;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One wrong clock expires neither cells nor idempotency keys early. */
+/** A minority's wrong clocks expire nothing early, refuse no write and leave no effect (I15). */
 @ForEachSeed
 final class WrongClockScenarioTest {
   private static final Duration ONE_YEAR = Duration.ofDays(365);
@@ -36,17 +45,10 @@ final class WrongClockScenarioTest {
 
   @Test
   void serverStartsWithClockAhead() {
-    Node server = scenario.findOtherServer();
-    server.getMachine().cutPower();
-    server.getMachine().jumpWallClock(ONE_YEAR);
-    server.start();
-    scenario.simulation.runUntil(() -> scenario.cluster.isReady(server));
-    scenario.simulation.await(scenario.startMove(server));
+    restartOwnerWithClockOffset(ONE_YEAR);
     scenario.simulation.runFor(Duration.ofSeconds(5));
 
-    scenario.save(createIncrement(5).idempotencyKey(toBytes("invoice")));
-    assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
-    assertThat(scenario.readText("value")).isEqualTo("first");
+    assertNothingExpired();
   }
 
   @Test
@@ -54,6 +56,147 @@ final class WrongClockScenarioTest {
     scenario.cluster.getCoordinators().forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR));
     setTimeToLive(Duration.ofDays(30));
     assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  private Node restartOwnerWithClockOffset(Duration offset) {
+    Node server = scenario.findOtherServer();
+    server.getMachine().cutPower();
+    server.getMachine().jumpWallClock(offset);
+    server.start();
+    scenario.simulation.runUntil(() -> scenario.cluster.isReady(server));
+    scenario.simulation.await(scenario.startMove(server));
+    return server;
+  }
+
+  private boolean isRowVisible() {
+    return scenario.simulation.await(scenario.observer.get(TABLE, KEY)).isPresent();
+  }
+
+  private void assertNothingExpired() {
+    scenario.save(createIncrement(5).idempotencyKey(toBytes("invoice")));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  private void assertNewCellExpiresOnTime() {
+    setTimeToLive(Duration.ofSeconds(60));
+    scenario.save(Scenario.createPut("second"));
+    scenario.simulation.runFor(Duration.ofSeconds(59));
+    assertThat(isRowVisible()).isTrue();
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(isRowVisible()).isFalse();
+  }
+
+  @Test
+  void onlyMachinesWithClocksAheadRespond() {
+    Node owner = restartOwnerWithClockOffset(Duration.ofDays(40));
+    Node coordinator = requireNonNull(scenario.cluster.findActiveCoordinator());
+    coordinator.getMachine().jumpWallClock(Duration.ofDays(40));
+    for (Node server : scenario.cluster.getServers()) {
+      if (server != owner) {
+        scenario.network.block(server.getMachine(), coordinator.getMachine());
+      }
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+    scenario.network.heal();
+
+    assertNothingExpired();
+  }
+
+  @Test
+  void ownerClockIsAheadDuringOneGet() {
+    scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR);
+    assertThat(isRowVisible()).isTrue();
+    scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR.negated());
+
+    assertNewCellExpiresOnTime();
+  }
+
+  @Test
+  void ownerWithClockBehindSavesWrites() {
+    restartOwnerWithClockOffset(Duration.ofHours(-3));
+
+    assertNewCellExpiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredCellStaysExpiredOnOwnerWithClockBehind(boolean isCrash) {
+    setTimeToLive(Duration.ofSeconds(20));
+    Node target = scenario.findOtherServer();
+    target.getMachine().jumpWallClock(Duration.ofMinutes(-10));
+    while (isRowVisible()) {
+      scenario.simulation.runFor(Duration.ofMillis(20));
+      assertThat(scenario.simulation.getNowNanos()).isLessThan(Duration.ofMinutes(1).toNanos());
+    }
+    if (isCrash) {
+      scenario.crashOwner();
+      assertThat(isRowVisible()).isFalse();
+    }
+    scenario.simulation.await(scenario.startMove(target));
+
+    assertThat(isRowVisible()).isFalse();
+  }
+
+  /** At first, the three wrong clocks are most of those that respond. */
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 365})
+  void clusterRestartsWithWrongMinorityFirst(int offsetDays) {
+    List<Node> wrongServers = scenario.cluster.getServers().subList(0, 3);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    wrongServers.forEach(server -> server.getMachine().jumpWallClock(Duration.ofDays(offsetDays)));
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    wrongServers.forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(40));
+    scenario.cluster.getServers().forEach(Node::start);
+
+    assertNothingExpired();
+    wrongServers.forEach(server -> server.getMachine().jumpWallClock(Duration.ofDays(-offsetDays)));
+    assertNewCellExpiresOnTime();
+  }
+
+  @Test
+  void writesContinueAndSessionsExpireWithoutCoordinators() {
+    scenario.save(Scenario.createPut("acknowledges the increment"));
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR.negated());
+    scenario.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(scenario.getCount("server.session.expirations")).isEqualTo(1);
+    assertThat(scenario.save(createIncrement(1)).getLong("count")).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 365})
+  void clientWithWrongClockReachesOnlyTheOwner(int offsetDays) {
+    scenario.save(Scenario.createPut("acknowledges the increment"));
+    scenario.simulation.runFor(Duration.ofMinutes(1)); // The range now refuses old deadlines.
+    SimulatedMachine machine = scenario.simulation.addMachine("wrong-client");
+    machine.jumpWallClock(Duration.ofDays(offsetDays));
+    Node owner = scenario.getOwner();
+    scenario.cluster.getServers().stream()
+        .filter(server -> server != owner)
+        .forEach(server -> scenario.network.block(machine, server.getMachine()));
+    ClientCore client =
+        SimulatedCluster.createClient(
+            machine.startProcess(),
+            List.of(owner),
+            ClientConfig.builder(),
+            ClientTuning.defaults());
+
+    assertThat(scenario.simulation.await(client.write(createIncrement(1))).getLong("count"))
+        .isEqualTo(6);
+  }
+
+  @Test
+  void expiryFollowsJumpOfAllClocksAtTwiceRealTime() {
+    setTimeToLive(Duration.ofMinutes(10));
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR));
+    scenario.simulation.runFor(Duration.ofMinutes(4));
+    assertNothingExpired();
+
+    scenario.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(isRowVisible()).isFalse();
   }
 
   @Test

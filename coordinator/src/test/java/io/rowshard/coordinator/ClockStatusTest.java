@@ -1,0 +1,60 @@
+package io.rowshard.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.ClockStatus;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.simulator.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ClockStatusTest {
+  private final ControlPlane cluster = new ControlPlane(7, 7);
+
+  @Test
+  void skewedServerAndStandbyAreReportedUntilCorrected() {
+    List<SimulatedMachine> machines =
+        List.of(cluster.coordinatorMachines.get(2), cluster.serverMachines.get(1));
+    machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(-3)));
+    cluster.runForSeconds(3);
+
+    List<ClockStatus.Skew> skews = cluster.getStatus().getClocks().getSkewsList();
+    assertThat(skews)
+        .extracting(ClockStatus.Skew::getAddress)
+        .containsExactly("coordinator-2:7000", "server-1:7000");
+    assertThat(skews)
+        .allSatisfy(skew -> assertThat(skew.getSkewMillis()).isBetween(-10_800_010L, -10_799_990L));
+
+    machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(3)));
+    cluster.runForSeconds(3);
+    assertThat(cluster.getStatus().getClocks().getSkewsList()).isEmpty();
+  }
+
+  @Test
+  void expiryStopsWithoutMajorityUntilLostServerIsDecommissioned() {
+    cluster.serverMachines.subList(0, 4).forEach(SimulatedMachine::cutPower);
+    cluster.coordinatorMachines.get(2).cutPower();
+    cluster.runForSeconds(10);
+    long expiryTimeMillis = cluster.readCluster().getExpiryTimeMillis();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getStatus().getClocks())
+        .isEqualTo(
+            ClockStatus.newBuilder()
+                .setMachineCount(10)
+                .setRespondingMachineCount(5)
+                .setMajorityMissing(true)
+                .build());
+    assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
+
+    cluster.runCommand(
+        AdminRequests.setServerState(
+            cluster.servers.get(0).getAddress(), ServerInfo.State.DECOMMISSIONED));
+    cluster.runForSeconds(1);
+    assertThat(
+            cluster.getActiveCoordinator().getWallClockMillis()
+                - cluster.readCluster().getExpiryTimeMillis())
+        .isBetween(0L, 700L);
+  }
+}

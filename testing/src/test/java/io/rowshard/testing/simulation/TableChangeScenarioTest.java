@@ -1,0 +1,287 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Permission;
+import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Once a change of a table has returned, no server answers according to the old state (I14). */
+final class TableChangeScenarioTest {
+  private static final TableOptions SHORT_OPTIONS =
+      new TableOptions(Duration.ofSeconds(2), Duration.ofSeconds(2));
+  private static final TableOptions LONG_OPTIONS =
+      new TableOptions(Duration.ofDays(30), Duration.ofDays(30));
+
+  /** What keeps a change from the owner. */
+  enum Fault {
+    /** The coordinators' responses take a second. */
+    DELAY,
+    /** The owner reaches its followers and clients, but no coordinator. */
+    PARTITION,
+    /** Likewise, and the active coordinator is killed every few seconds. */
+    PARTITION_AND_FAILOVERS,
+    /** Likewise, and the owner is evicted during a pause, which ends when the command returns. */
+    PARTITION_AND_PAUSE
+  }
+
+  private final Scenario scenario = new Scenario();
+  private final Simulation simulation = scenario.simulation;
+  private final Node owner = scenario.getOwner();
+  private final AsyncAdmin admin = connectAdmin();
+
+  private AsyncAdmin connectAdmin() {
+    SimulatedProcess process = simulation.addMachine("admin").startProcess();
+    ClientConfig.Builder config = ClientConfig.builder().deliveryTimeout(Duration.ofSeconds(110));
+    return SimulatedCluster.createClient(
+            process, scenario.cluster.getServers(), config, ClientTuning.defaults())
+        .getAdmin();
+  }
+
+  private void injectFault(Fault fault) {
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      if (fault == Fault.DELAY) {
+        scenario.network.setLinkDelay(
+            coordinator.getMachine(), owner.getMachine(), Duration.ofSeconds(1));
+      } else {
+        scenario.network.block(coordinator.getMachine(), owner.getMachine());
+        scenario.network.block(owner.getMachine(), coordinator.getMachine());
+      }
+    }
+    if (fault == Fault.PARTITION_AND_FAILOVERS) {
+      simulation.schedule(Duration.ofSeconds(1), this::restartActiveCoordinator);
+      simulation.schedule(Duration.ofSeconds(7), this::restartActiveCoordinator);
+    } else if (fault == Fault.PARTITION_AND_PAUSE) {
+      getProcess(owner).pause();
+    }
+  }
+
+  private static SimulatedProcess getProcess(Node node) {
+    return requireNonNull(node.getMachine().findProcess());
+  }
+
+  private void restartActiveCoordinator() {
+    Node active = requireNonNull(scenario.cluster.findActiveCoordinator());
+    active.kill();
+    active.start();
+  }
+
+  private void awaitCommand(CompletableFuture<Void> command) {
+    simulation.await(command);
+    getProcess(owner).resume();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void getReturnsNoDroppedRow(Fault fault) {
+    injectFault(fault);
+    awaitCommand(admin.dropTable(TABLE));
+
+    assertThatThrownBy(() -> simulation.await(scenario.client.get(TABLE, KEY)))
+        .hasMessageContaining("does not exist");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void putAfterRecreationIsNotSavedInDroppedTable(Fault fault) {
+    injectFault(fault);
+    awaitCommand(admin.dropTable(TABLE).thenCompose(unused -> admin.createTable(TABLE, List.of())));
+
+    assertSavedPutIsInNewTable();
+  }
+
+  @Test
+  void recreationByAnotherClientWaitsForTheDrop() {
+    injectFault(Fault.PARTITION);
+    CompletableFuture<Void> drop = admin.dropTable(TABLE);
+    simulation.runUntil(() -> scenario.cluster.getMetadata().getRanges().isEmpty());
+    simulation.await(scenario.getAdmin().createTable(TABLE, List.of()));
+
+    assertSavedPutIsInNewTable();
+    simulation.await(drop);
+  }
+
+  /** A put that reaches a fenced owner may fail, but must not succeed without effect. */
+  private void assertSavedPutIsInNewTable() {
+    boolean isSaved =
+        simulation.await(
+            scenario
+                .client
+                .write(createPut("second"))
+                .handle((result, failure) -> failure == null));
+    if (!isSaved) {
+      scenario.save(createPut("second"));
+    }
+    scenario.network.heal();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(scenario.readText("value")).isEqualTo("second");
+  }
+
+  @Test
+  void newCoordinatorFencesLogThatWasClosedBeforeTheDrop() {
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            Scenario.getMethodId(frame) == Methods.FENCE.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+    injectFault(Fault.PARTITION);
+    simulation.runUntil(() -> scenario.getOwner() != owner);
+    CompletableFuture<Void> drop = admin.dropTable(TABLE);
+    simulation.runUntil(() -> scenario.cluster.getMetadata().getRanges().isEmpty());
+    restartActiveCoordinator();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(drop).isNotDone();
+
+    scenario.network.setFrameFilter(null);
+    simulation.await(drop);
+    assertThatThrownBy(() -> simulation.await(scenario.client.get(TABLE, KEY)))
+        .hasMessageContaining("does not exist");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void longerRetentionHoldsWhenAlterReturns(Fault fault) {
+    simulation.await(
+        admin.alterTable(
+            TABLE, TableOptions.DEFAULT.withIdempotencyKeyRetention(Duration.ofMillis(100))));
+    simulation.runFor(Duration.ofSeconds(1));
+    injectFault(fault);
+    awaitCommand(admin.alterTable(TABLE, LONG_OPTIONS));
+
+    assertThat(incrementWithKey()).isEqualTo(7);
+    simulation.runFor(Duration.ofMillis(700));
+    assertThat(incrementWithKey()).isEqualTo(7);
+  }
+
+  @Test
+  void ownerWithOldOptionsExpiresNothingThatNewOptionsKeep() {
+    simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
+    simulation.runFor(Duration.ofSeconds(1));
+    incrementWithKey();
+    injectFault(Fault.PARTITION);
+    CompletableFuture<Void> alter = admin.alterTable(TABLE, LONG_OPTIONS);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isPresent();
+    simulation.await(alter);
+    assertThat(incrementWithKey()).isEqualTo(7);
+  }
+
+  @Test
+  void longerOptionsReviveNeitherCellsNorKeys() {
+    simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
+    incrementWithKey();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isEmpty();
+    simulation.await(admin.alterTable(TABLE, LONG_OPTIONS));
+    scenario.crashOwner();
+
+    assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isEmpty();
+    incrementWithKey();
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(7);
+  }
+
+  private long incrementWithKey() {
+    return scenario.save(createIncrement(7).idempotencyKey(toBytes("invoice"))).getLong("count");
+  }
+
+  /** Simulated clients have no certificates, so this checks that the old grants answer nothing. */
+  @ParameterizedTest
+  @EnumSource(names = "DELAY", mode = EnumSource.Mode.EXCLUDE)
+  void ownerWithOldGrantsServesNoReadWhenRevokeReturns(Fault fault) {
+    simulation.await(admin.grant(TABLE, "worker", Set.of(Permission.READ)));
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setRangeId(scenario.getRange().getRangeId())
+            .setEpoch(scenario.getRange().getEpoch())
+            .setRowKey(ByteString.copyFrom(KEY))
+            .build();
+    Supplier<Object> read =
+        () ->
+            simulation.await(
+                scenario.openChannel(owner).call(Methods.GET, request, SECONDS.toNanos(5)));
+    assertThat(read.get()).isNotNull();
+    injectFault(fault);
+    awaitCommand(admin.revoke(TABLE, "worker", Set.of(Permission.READ)));
+
+    assertThatThrownBy(read::get).hasCauseInstanceOf(RpcException.class);
+  }
+
+  @Test
+  void delayedCopiesOfCommandsOverrideNoLaterChange() {
+    List<AdminRequest> requests = new ArrayList<>();
+    scenario.network.setFrameFilter(
+        (source, target, frame) -> {
+          if (source.getHost().equals("admin")
+              && Scenario.getMethodId(frame) == Methods.ADMIN.id()) {
+            requests.add(parseCommand(frame));
+          }
+          return Verdict.DELIVER;
+        });
+    simulation.await(admin.createTable("other", List.of()));
+    simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
+    simulation.await(admin.grant(TABLE, "worker", Set.of(Permission.READ)));
+    scenario.network.setFrameFilter(null);
+    simulation.await(admin.dropTable("other"));
+    simulation.await(admin.alterTable(TABLE, LONG_OPTIONS));
+    simulation.await(admin.revoke(TABLE, "worker", Set.of(Permission.READ)));
+
+    assertThat(requests).hasSizeGreaterThanOrEqualTo(3);
+    for (AdminRequest request : requests) {
+      simulation.runUntil(
+          scenario.openChannel(owner).call(Methods.ADMIN, request, SECONDS.toNanos(10))::isDone);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(simulation.await(admin.listTables()))
+        .containsExactly(new TableDescription(TABLE, LONG_OPTIONS, new TreeMap<>()));
+  }
+
+  private static AdminRequest parseCommand(ByteBuffer frame) {
+    try {
+      return AdminRequest.parseFrom(
+          frame.duplicate().position(frame.position() + Scenario.FRAME_HEADER_BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void idleClientSavesIncrementAfterRecreation() {
+    simulation.await(admin.dropTable(TABLE));
+    simulation.await(admin.createTable(TABLE, List.of()));
+
+    assertThat(scenario.save(createIncrement(7)).getLong("count")).isEqualTo(7);
+  }
+}
