@@ -1,5 +1,7 @@
 # Client: the clock behind deadlines
 
+The median described here was later replaced: servers now report [one cluster time](cluster-time.md).
+
 ## Problem
 
 Each mutation carries a deadline on the servers' clock, and deadlines must not decrease within a range. Servers refuse a

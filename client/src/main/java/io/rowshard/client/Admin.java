@@ -9,8 +9,8 @@ import java.util.Set;
  * deliveryTimeout} and then throws {@link RowshardException}. A call that has timed out may still
  * take effect.
  *
- * <p>A change of a table returns only when it holds for every request that starts afterwards, from
- * any client.
+ * <p>A change of a table returns only when it holds for every read and write that starts
+ * afterwards, from any client.
  */
 public interface Admin {
   /** Creates a table with {@link TableOptions#DEFAULT}. */
