@@ -10,6 +10,7 @@ import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
@@ -139,6 +140,26 @@ class AdminTest {
     assertThat(table.getOptions().getTimeToLiveMillis()).isZero();
     assertThat(table.getExpiredBeforeMillis()).isEqualTo(expiryTimeMillis - 60_000);
     assertThat(nowMillis - expiryTimeMillis).isBetween(0L, 600L);
+  }
+
+  @Test
+  void serverThatLacksAnAlterReceivesNoExpiryTime() {
+    cluster.runForSeconds(1);
+    cluster.getServerProcess(0).pause();
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getAlterTableBuilder().setTableId(1).setTimeToLiveMillis(60_000);
+    CompletableFuture<AdminResponse> alter = cluster.call(Methods.ADMIN, request.build());
+    cluster.runForSeconds(0.5);
+
+    assertThat(alter).isNotDone();
+    assertThat(fetchExpiryTimeMillis(0)).isZero();
+    assertThat(fetchExpiryTimeMillis(1)).isPositive();
+  }
+
+  private long fetchExpiryTimeMillis(int serverIndex) {
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder().setLogId(cluster.servers.get(serverIndex).getLogId()).build();
+    return cluster.callAndWait(Methods.HEARTBEAT, request).getExpiryTimeMillis();
   }
 
   @Test

@@ -38,7 +38,6 @@ public final class ClockMonitor {
 
   private long initialMillis;
   private long voteNanos;
-  private boolean isVoteScheduled;
 
   /** {@code loop} is the process's own, whose monotonic clock also advances during a pause. */
   public ClockMonitor(
@@ -66,7 +65,7 @@ public final class ClockMonitor {
     sources.stream()
         .filter(source -> source.isSampleDue(nowNanos))
         .limit(MAX_CALLS_PER_TICK)
-        .forEach(source -> source.requestSample(this::expediteVote));
+        .forEach(ClockSource::requestSample);
     countVotes();
   }
 
@@ -91,16 +90,7 @@ public final class ClockMonitor {
     }
   }
 
-  /** Servers may be waiting for a majority, so a sample that can complete one counts at once. */
-  private void expediteVote() {
-    if (!hasMajority() && !isVoteScheduled) {
-      isVoteScheduled = true;
-      loop.execute(this::countVotes);
-    }
-  }
-
   private void countVotes() {
-    isVoteScheduled = false;
     voteNanos = loop.getMonotonicNanos();
     vote = new ClockVote();
     sources.forEach(
@@ -127,10 +117,6 @@ public final class ClockMonitor {
     return timesMillis.length == 0 ? 0 : timesMillis[timesMillis.length / 2];
   }
 
-  private boolean hasMajority() {
-    return bounds != null && bounds.isWithinTolerance();
-  }
-
   /** Returns the result of the last vote, advanced to the present. */
   public ClusterTime getTime() {
     long elapsedMillis = NANOSECONDS.toMillis(loop.getMonotonicNanos() - voteNanos);
@@ -150,7 +136,7 @@ public final class ClockMonitor {
         ClockStatus.newBuilder()
             .setMachineCount(vote.getMachineCount())
             .setRespondingMachineCount(vote.getRespondingMachineCount())
-            .setMajorityMissing(!hasMajority());
+            .setMajorityMissing(bounds == null || !bounds.isWithinTolerance());
     for (ClockSource source : sources) {
       Interval reading = source.findWallClock(voteNanos);
       long skewMillis = reading == null || bounds == null ? 0 : reading.getLeadMillis(bounds);

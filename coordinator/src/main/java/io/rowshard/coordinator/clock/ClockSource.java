@@ -56,7 +56,7 @@ final class ClockSource {
     return nowNanos >= nextSampleNanos;
   }
 
-  void requestSample(Runnable onSample) {
+  void requestSample() {
     long startNanos = loop.getMonotonicNanos();
     nextSampleNanos = startNanos + SAMPLE_INTERVAL_NANOS;
     loop.observe(
@@ -64,7 +64,6 @@ final class ClockSource {
         response -> {
           machine = response.getMachine();
           sample = new Sample(response, startNanos, loop.getMonotonicNanos());
-          onSample.run();
         },
         failure -> {}); // The previous sample expires, and status then counts the machine as
     // missing.

@@ -6,6 +6,7 @@ import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;
 
 /**
@@ -31,6 +32,9 @@ public final class ExpiryTime {
   private final GroupCommitter committer;
   private long committedMillis;
 
+  /** Whether this term has committed what passed while no coordinator was active. */
+  private boolean hasCaughtUp;
+
   /** The latest that the time can be according to {@link #MAX_RATE}, or 0 before the first vote. */
   private long limitMillis;
 
@@ -47,9 +51,15 @@ public final class ExpiryTime {
   /** Advances to the time that a majority of the machines say has passed. */
   public void advanceTo(ClusterTime time) {
     // Until a new cluster has a table, most of its machines may not have registered.
-    if (time.getLatestMillis() == 0 || metadata.getTables().isEmpty()) {
-      return;
+    if (time.getLatestMillis() != 0 && !metadata.getTables().isEmpty()) {
+      commitStep(time);
     }
+    if (!hasCaughtUp && time.getInitialMillis() != 0) {
+      committer.runAfterCommit(() -> hasCaughtUp = true);
+    }
+  }
+
+  private void commitStep(ClusterTime time) {
     updateLimit(time.getLatestMillis());
     long targetMillis = Math.min(time.getEarliestMillis(), limitMillis);
     if (targetMillis - metadata.getExpiryTimeMillis() >= STEP_MILLIS) {
@@ -68,8 +78,13 @@ public final class ExpiryTime {
     limitNanos = nowNanos;
   }
 
-  /** Returns the value for the owner of an open log, or 0 while its table options may be old. */
-  public long getMillisFor(Log log) {
-    return metadata.enforcesTableChanges(log) ? committedMillis : 0;
+  /** Adds {@code time} and the expiry time to a response for the owner of the open {@code log}. */
+  public void addTimes(HeartbeatResponse.Builder response, Log log, ClusterTime time) {
+    // A server opens its ranges once it has a time, and must not serve what expired during an
+    // outage.
+    response.setTime(hasCaughtUp ? time : time.toBuilder().clearInitialMillis().build());
+    if (metadata.enforcesTableChanges(log)) {
+      response.setExpiryTimeMillis(committedMillis);
+    }
   }
 }

@@ -119,7 +119,7 @@ public final class MembershipService {
   }
 
   public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
-    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder().setTime(clocks.getTime());
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     Log log = metadata.getOpenLog(request.getLogId());
     if (log != null) {
       Server server = log.server;
@@ -132,7 +132,7 @@ public final class MembershipService {
       if (request.getDiskFull() != server.info.getDiskFull()) {
         metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
       }
-      response.setExpiryTimeMillis(expiryTime.getMillisFor(log));
+      expiryTime.addTimes(response, log, clocks.getTime());
       // Only committed transactions add to this list, so the response need not wait.
       response.addAllGarbageFileIds(server.garbageFileIds);
       server.garbageFileIds.clear();

@@ -155,6 +155,39 @@ final class WrongClockScenarioTest {
     assertNewCellExpiresOnTime();
   }
 
+  /** Four of the eight machines are correct and running, which is no majority. */
+  @Test
+  void restartedServerTakesTimeOfRunningServers() {
+    scenario.cluster.getCoordinators().forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR));
+    scenario.cluster.getServers().stream()
+        .filter(server -> server != scenario.getOwner() && server != scenario.findOtherServer())
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    restartOwnerWithClockOffset(Duration.ZERO);
+    scenario.save(Scenario.createPut("first"));
+    scenario
+        .cluster
+        .getCoordinators()
+        .forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR.negated()));
+
+    assertNothingExpired();
+    assertNewCellExpiresOnTime();
+  }
+
+  @Test
+  void firstReadAfterLongOutageReturnsNoExpiredCell() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(8)));
+    scenario.cluster.getNodes().forEach(Node::start);
+
+    assertThat(isRowVisible()).isFalse();
+  }
+
   @Test
   void writesContinueAndSessionsExpireWithoutCoordinators() {
     scenario.save(Scenario.createPut("acknowledges the increment"));
