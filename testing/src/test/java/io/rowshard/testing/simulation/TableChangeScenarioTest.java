@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Once a change of a table has returned, no server answers according to the old state (I14). */
+@ForEachSeed
 final class TableChangeScenarioTest {
   private static final TableOptions SHORT_OPTIONS =
       new TableOptions(Duration.ofSeconds(2), Duration.ofSeconds(2));
@@ -57,10 +58,17 @@ final class TableChangeScenarioTest {
     PARTITION_AND_PAUSE
   }
 
-  private final Scenario scenario = new Scenario();
-  private final Simulation simulation = scenario.simulation;
-  private final Node owner = scenario.getOwner();
-  private final AsyncAdmin admin = connectAdmin();
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final Node owner;
+  private final AsyncAdmin admin;
+
+  TableChangeScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+    owner = scenario.getOwner();
+    admin = connectAdmin();
+  }
 
   private AsyncAdmin connectAdmin() {
     SimulatedProcess process = simulation.addMachine("admin").startProcess();
