@@ -27,3 +27,21 @@ That test first failed at 5.1%: an emptied server that was still slow left the b
 **Balancing by disk use** first moved any range off the fullest disk, and balancing by count moved one back: 300 moves in 300
 s with no gain. Only a range well above the server's mean size now moves. One combined cost for count, load and size was
 rejected on paper, because a single hot range would push every other range off its server.
+
+## Health as a pure function
+
+The rules above were added one benchmark at a time. Four classes wrote the 21 fields of `ServerHealth`, and a rule could be tested only
+through a simulated cluster. Now `FailureDetector` alone records facts, `HealthPolicy` maps them and its previous state to a new state and
+actions, and `HealthMonitor` carries those out. A server is in one of six named conditions. The earlier tests pass unchanged.
+
+| Removed | What covers its case now |
+|---|---|
+| A back-off between evictions for stalls, and a limit of 2% in a round | The limit on displaced load that shedding already had |
+| A reserve of that limit for the slowest server | It is part of the limit, and the slowest server goes first |
+| A flag for "was slow before it stalled", and a rule for a server too slow to send heartbeats | A silent server keeps its last reported latency |
+| Two recovery timestamps on every server | One list of recent evictions |
+| Four fields that tracked the progress of shedding | The time of the last step |
+| A grace period for all unseen servers when one turned out to have restarted | Nothing. A few stragglers are evicted like any failed server, and many are an outage. |
+
+One grace period for the whole cluster would have been simpler than a condition for each server. It was rejected on paper: a server in a
+crash loop would extend it forever, and no other failure would be acted on.

@@ -40,7 +40,7 @@ meanwhile. A dozen early servers then supply all others, four at a time each.
 | Choose the least used source | 111 |
 | Also serve remainders first | 61 with one client count, and 109 with another |
 
-Both changes were kept, and neither is a shown gain. The cure would be to apply a peer's complete answer at once. That needs a proof
+Neither change is a shown gain, so both were removed again; commit 07e0e70 has them. The cure would be to apply a peer's complete answer at once. That needs a proof
 that the peer is at least as recent as every earlier page, and was not built.
 
 ## Why the simulation of 1,000 servers ran out of heap

@@ -2,9 +2,8 @@ package io.rowshard.coordinator;
 
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
-import io.rowshard.coordinator.health.EvictionPolicy;
 import io.rowshard.coordinator.health.FailureDetector;
-import io.rowshard.coordinator.health.SlowServerDetector;
+import io.rowshard.coordinator.health.HealthMonitor;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
@@ -53,9 +52,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final ExpiryTime expiryTime;
   private final TableChangeEnforcer tableChanges;
   private final Assigner assigner;
-  private final EvictionPolicy evictionPolicy;
+  private final HealthMonitor healthMonitor;
   private final FailureDetector failureDetector;
-  private final SlowServerDetector slowServerDetector;
   private final OpenFailurePolicy openFailurePolicy;
   private final Drainer drainer;
   private final Balancer balancer;
@@ -85,11 +83,11 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);
     expiryTime = new ExpiryTime(processLoop, metadata, committer);
     tableChanges = new TableChangeEnforcer(loop, metadata, committer, channelFactory);
-    evictionPolicy = new EvictionPolicy(loop, config, metadata, committer, assigner, metrics);
-    failureDetector = new FailureDetector(loop, config, metadata, evictionPolicy, channelFactory);
-    slowServerDetector = new SlowServerDetector(loop, config, metadata, evictionPolicy);
+    failureDetector =
+        new FailureDetector(loop, config, metadata, this::evaluateHealth, channelFactory);
     openFailurePolicy = new OpenFailurePolicy(loop, config, metadata, assigner, metrics);
     drainer = new Drainer(metadata, assigner);
+    healthMonitor = new HealthMonitor(loop, config, metadata, assigner, drainer);
     balancer = new Balancer(loop, config, metadata, assigner);
     membership =
         new MembershipService(
@@ -109,19 +107,22 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     failureDetector.checkSilence();
     clocks.pollClocks();
     expiryTime.advanceTo(clocks.getTime());
-    evictionPolicy.evaluateServers();
-    slowServerDetector.sampleLatencies();
+    evaluateHealth();
     assigner.cancelStaleMoves();
-    openFailurePolicy.removeResolvedFailures();
     drainer.drainServers();
     balancer.balanceIfDue();
     tableChanges.enforceChanges();
     admin.advanceCommands();
     watches.expireWatches();
-    metrics.updateGauges(config, metadata, assigner.getMoveCount());
+    metrics.updateGauges(metadata, assigner.getMoveCount());
     metrics.updateClockGauges(clocks.getStatus());
     committer.scheduleBatch();
     loop.schedule(tickNanos, this::runTick);
+  }
+
+  private void evaluateHealth() {
+    healthMonitor.evaluateServers(openFailurePolicy.removeResolvedFailures());
+    committer.scheduleBatch();
   }
 
   @Override

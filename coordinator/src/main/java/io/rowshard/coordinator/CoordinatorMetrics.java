@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.rowshard.coordinator.health.SlowServerDetector;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
@@ -104,7 +103,7 @@ public final class CoordinatorMetrics {
     transactions.record(durationNanos, NANOSECONDS);
   }
 
-  void updateGauges(CoordinatorConfig config, Metadata metadata, int moveCount) {
+  void updateGauges(Metadata metadata, int moveCount) {
     int liveCount = 0;
     int downCount = 0;
     int slowCount = 0;
@@ -115,7 +114,7 @@ public final class CoordinatorMetrics {
       } else if (server.info.getState() != ServerInfo.State.DECOMMISSIONED) {
         downCount++;
       }
-      slowCount += SlowServerDetector.isSlow(server.health, config) ? 1 : 0;
+      slowCount += server.isReportedSlow() ? 1 : 0;
       unavailableRangeCount += ClusterReport.countUnavailableRanges(server);
     }
     snapshot =

@@ -3,7 +3,6 @@ package io.rowshard.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.coordinator.CoordinatorConfig;
-import io.rowshard.coordinator.health.ServerHealth.Liveness;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
@@ -17,9 +16,13 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Tracks each server's {@link Liveness}. The {@link EvictionPolicy} acts on it. */
+/** Maintains each {@link ServerContact} from heartbeats and probes. */
 public final class FailureDetector {
   private static final int WITNESS_COUNT = 2;
+  private static final int LATENCY_WINDOWS_PER_SLOW_TIMEOUT = 10;
+
+  /** Failures this close together become one map change, and none receives another's ranges. */
+  private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /**
    * After this many silence timeouts a server has failed even if it answers pings: without the
@@ -30,8 +33,9 @@ public final class FailureDetector {
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final Metadata metadata;
-  private final EvictionPolicy policy;
+  private final Runnable onFailures;
   private final Prober prober;
+  private boolean isReportScheduled;
 
   /** A probe takes this last part of the silence timeout. */
   private final long probeTimeoutNanos;
@@ -40,42 +44,34 @@ public final class FailureDetector {
       EventLoop loop,
       CoordinatorConfig config,
       Metadata metadata,
-      EvictionPolicy policy,
+      Runnable onFailures,
       Function<Address, RpcChannel> channelFactory) {
     this.loop = loop;
     this.config = config;
     this.metadata = metadata;
-    this.policy = policy;
+    this.onFailures = onFailures;
     this.probeTimeoutNanos = config.silenceTimeoutNanos() * 2 / 5;
     this.prober = new Prober(loop, channelFactory, probeTimeoutNanos);
   }
 
-  /** Notes a registration, before the server's previous log is closed. */
   public void recordRegistration(Server server) {
-    if (server.log != null && server.health.lastContactNanos == 0) {
-      policy.awaitRestartingServers();
-    }
-    server.health.resetForNewLog(loop.getMonotonicNanos(), server.log == null);
-    recordContact(server);
+    recordHeartbeat(server, HeartbeatRequest.getDefaultInstance());
   }
 
   public void recordHeartbeat(Server server, HeartbeatRequest heartbeat) {
-    recordContact(server);
-    ServerHealth health = server.health;
-    health.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
-    if (MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) < config.silenceTimeoutNanos() / 3) {
-      health.stalledSinceNanos = 0;
-      health.overloaded = health.isSlow(config);
-    } else if (!health.isStalled()) {
-      health.stalledSinceNanos = health.lastContactNanos;
+    long nowNanos = loop.getMonotonicNanos();
+    ServerContact contact = server.contact;
+    contact.liveness = Liveness.RESPONSIVE;
+    contact.lastContactNanos = nowNanos;
+    contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
+    int latencyMillis =
+        Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getRoundTripMillis());
+    if (latencyMillis >= contact.peakLatencyMillis
+        || nowNanos - contact.peakNanos
+            >= config.slowTimeoutNanos() / LATENCY_WINDOWS_PER_SLOW_TIMEOUT) {
+      contact.peakLatencyMillis = latencyMillis;
+      contact.peakNanos = nowNanos;
     }
-    SlowServerDetector.recordLatency(health, heartbeat);
-  }
-
-  private void recordContact(Server server) {
-    server.health.liveness = Liveness.RESPONSIVE;
-    server.health.lastContactNanos = loop.getMonotonicNanos();
-    policy.recordReturn(server);
   }
 
   /** Probes the server at once if the connection of {@code responder} closes. */
@@ -88,19 +84,19 @@ public final class FailureDetector {
     long nowNanos = loop.getMonotonicNanos();
     List<Server> overdueServers = new ArrayList<>();
     for (Server server : metadata.getServers()) {
-      ServerHealth health = server.health;
-      long silenceNanos = nowNanos - health.lastContactNanos;
+      ServerContact contact = server.contact;
+      long silenceNanos = nowNanos - contact.lastContactNanos;
       if (server.log == null
-          || health.liveness.isAtLeast(Liveness.FAILED)
-          || silenceNanos < health.getTimeoutNanos(config) - probeTimeoutNanos) {
+          || contact.liveness.isAtLeast(Liveness.FAILED)
+          || silenceNanos < config.silenceTimeoutNanos() - probeTimeoutNanos) {
         continue;
       }
       if (silenceNanos > ISOLATION_TIMEOUT_COUNT * config.silenceTimeoutNanos()) {
-        health.liveness = Liveness.FAILED;
-      } else if (health.liveness == Liveness.RESPONSIVE) {
-        health.liveness = Liveness.SILENT;
+        contact.liveness = Liveness.FAILED;
+      } else if (contact.liveness == Liveness.RESPONSIVE) {
+        contact.liveness = Liveness.SILENT;
         overdueServers.add(server);
-      } else if (nowNanos >= health.nextProbeNanos) {
+      } else if (nowNanos >= contact.nextProbeNanos) {
         overdueServers.add(server);
       }
     }
@@ -110,7 +106,7 @@ public final class FailureDetector {
     List<Server> responsiveServers =
         metadata.getServers().stream().filter(Server::isResponsive).toList();
     for (Server server : overdueServers) {
-      server.health.nextProbeNanos = nowNanos + probeTimeoutNanos * 3 / 2;
+      server.contact.nextProbeNanos = nowNanos + probeTimeoutNanos * 3 / 2;
       probeServer(server, chooseWitnesses(responsiveServers));
     }
   }
@@ -134,22 +130,34 @@ public final class FailureDetector {
     if (log == null) {
       return;
     }
-    long contactNanos = server.health.lastContactNanos;
+    long contactNanos = server.contact.lastContactNanos;
     prober.probeServer(
         server.info,
         witnesses,
         result -> {
-          ServerHealth health = server.health;
+          ServerContact contact = server.contact;
           boolean stillSilent =
-              health.lastContactNanos == contactNanos
-                  && health.liveness != Liveness.RESPONSIVE
-                  && !health.liveness.isAtLeast(Liveness.FAILED);
+              contact.lastContactNanos == contactNanos
+                  && contact.liveness != Liveness.RESPONSIVE
+                  && !contact.liveness.isAtLeast(Liveness.FAILED);
           if (server.log == log && (stillSilent || result == Liveness.DEAD)) {
-            health.liveness = result;
+            contact.liveness = result;
             if (result.isAtLeast(Liveness.FAILED)) {
-              policy.scheduleEvaluation();
+              scheduleReport();
             }
           }
         });
+  }
+
+  private void scheduleReport() {
+    if (!isReportScheduled) {
+      isReportScheduled = true;
+      loop.schedule(
+          COALESCING_DELAY_NANOS,
+          () -> {
+            isReportScheduled = false;
+            onFailures.run();
+          });
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.rowshard.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.rowshard.coordinator.health.ServerHealth.Liveness;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.Empty;

@@ -29,9 +29,6 @@ public final class Log {
 
   public int mapTransferCount;
 
-  /** The total size of the updates for which servers were referred to this one. */
-  public long referredBytes;
-
   Log(Server server, LogRecord record) {
     this.id = record.getLogId();
     this.server = server;

@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.coordinator.health.Liveness;
+import io.rowshard.coordinator.health.ServerContact;
 import io.rowshard.coordinator.health.ServerHealth;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.RegistrationRecord;
@@ -15,6 +17,8 @@ public final class Server {
   /** Every file has a replica on this many machines. */
   public static final int MIN_MACHINE_COUNT = Limits.REPLICA_COUNT;
 
+  private static final int MIN_LATE_REPORT_COUNT = 2;
+
   public final int id;
   public ServerInfo info;
   public RegistrationRecord registration = RegistrationRecord.getDefaultInstance();
@@ -22,7 +26,14 @@ public final class Server {
   /** The open log. A server without one has been evicted. */
   public @Nullable Log log;
 
-  public final ServerHealth health = new ServerHealth();
+  public final ServerContact contact = new ServerContact();
+
+  /** The latest verdict of the health policy. */
+  public ServerHealth health = ServerHealth.INITIAL;
+
+  /** The servers that last reported this one's replicas as late. */
+  public int lateReportCount;
+
   public int incomingMoveCount;
   public int outgoingMoveCount;
 
@@ -63,7 +74,15 @@ public final class Server {
 
   /** Returns whether the server has an open log and sends heartbeats. */
   public boolean isResponsive() {
-    return log != null && health.liveness == ServerHealth.Liveness.RESPONSIVE;
+    return log != null && contact.getLiveness() == Liveness.RESPONSIVE;
+  }
+
+  /**
+   * Returns whether an operator should see the server as slow. Late replicas alone move no range,
+   * because every writer, the server included, already avoids them.
+   */
+  public boolean isReportedSlow() {
+    return log != null && (health.slowness().isSlow() || lateReportCount >= MIN_LATE_REPORT_COUNT);
   }
 
   /** Returns whether an operator has asked the server to give up its ranges. */

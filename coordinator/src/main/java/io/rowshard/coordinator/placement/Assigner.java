@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses owners, and carries out assignments, moves and splits. */
 public final class Assigner {
   /** A server that holds a range's runs may exceed the others by this share of its ranges. */
-  private static final double RUN_HOLDER_ALLOWANCE = 0.03;
+  private static final double RUN_HOLDER_TOLERANCE = 0.03;
 
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -63,9 +63,7 @@ public final class Assigner {
     return listServers(
         server ->
             canOwnRanges(server)
-                && !server.health.isStalled()
-                && !server.health.isSlow(config)
-                && !server.health.isQuarantined(nowNanos)
+                && server.health.isEligible(nowNanos)
                 && !server.info.getDiskFull());
   }
 
@@ -113,6 +111,7 @@ public final class Assigner {
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
     rangesByServer.forEach(this::spreadRanges);
+    metrics.evictions.increment(servers.size());
   }
 
   private void spreadRanges(List<Range> ranges) {
@@ -141,7 +140,7 @@ public final class Assigner {
     return Comparator.comparingDouble(
         server ->
             holderIds.contains(server.id)
-                ? server.getPlannedRangeCount() * (1 - RUN_HOLDER_ALLOWANCE) - 0.5
+                ? server.getPlannedRangeCount() * (1 - RUN_HOLDER_TOLERANCE) - 0.5
                 : server.getPlannedRangeCount());
   }
 

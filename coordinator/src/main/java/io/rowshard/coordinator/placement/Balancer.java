@@ -67,11 +67,11 @@ public final class Balancer {
     }
 
     double getDiskBytes() {
-      return Math.max(1, server.health.heartbeat.getDiskTotalBytes());
+      return Math.max(1, server.contact.getHeartbeat().getDiskTotalBytes());
     }
 
     double getDiskUse() {
-      return 1 - server.health.heartbeat.getDiskFreeBytes() / getDiskBytes();
+      return 1 - server.contact.getHeartbeat().getDiskFreeBytes() / getDiskBytes();
     }
 
     /** Returns the share of the disk that one replica of each owned range would take. */
@@ -112,7 +112,7 @@ public final class Balancer {
     }
     List<Share> shares =
         assigner.listHealthyServers().stream()
-            .filter(server -> server.health.lastContactNanos != 0)
+            .filter(server -> server.contact.isEstablished())
             .map(Share::new)
             .toList();
     if (shares.size() < 2) {

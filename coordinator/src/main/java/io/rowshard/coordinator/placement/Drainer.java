@@ -25,22 +25,20 @@ public final class Drainer {
 
   public void drainServers() {
     for (Server server : metadata.getServers()) {
-      if (server.isLeaving() || server.health.isShedding()) {
-        requestMoves(server);
+      if (server.isLeaving()) {
+        // One group at a time, so that few flushes delay each move and clients see few map changes.
+        if (server.outgoingMoveCount == 0) {
+          shedRanges(
+              server, Math.max(0, server.getRanges().size() - Balancer.MAX_OUTGOING_MOVE_COUNT));
+        }
         updateDecommissionState(server);
       }
     }
   }
 
-  private void requestMoves(Server server) {
-    int moveCount = server.getRanges().size() - server.outgoingMoveCount;
-    if (!server.isLeaving()) {
-      moveCount -= server.health.retainedRangeCount;
-    } else if (!server.health.isShedding()) {
-      // One group at a time, so that few flushes delay each move and clients see few map changes.
-      moveCount =
-          server.outgoingMoveCount > 0 ? 0 : Math.min(moveCount, Balancer.MAX_OUTGOING_MOVE_COUNT);
-    }
+  /** Moves the ranges of {@code server} beyond {@code rangeLimit} that are not moving yet. */
+  public void shedRanges(Server server, int rangeLimit) {
+    int moveCount = server.getRanges().size() - server.outgoingMoveCount - rangeLimit;
     if (moveCount <= 0) {
       return;
     }
@@ -49,7 +47,7 @@ public final class Drainer {
             Comparator.comparing(Server::isAtRangeCountLimit)
                 .thenComparing(Assigner.BY_RANGE_COUNT));
     assigner.listCandidates().stream()
-        .filter(target -> Assigner.canOwnRanges(target) && !target.health.isShedding())
+        .filter(target -> Assigner.canOwnRanges(target) && !target.health.slowness().isShedding())
         .forEach(targets::add);
     if (targets.isEmpty()) {
       return;

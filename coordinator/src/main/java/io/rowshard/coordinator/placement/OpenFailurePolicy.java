@@ -97,7 +97,7 @@ public final class OpenFailurePolicy {
     }
     // After a wide outage, the missing servers are the likely cause.
     return periodMoveCount < MAX_MOVES_PER_TIMEOUT
-        && metadata.getServers().stream().noneMatch(server -> server.health.awaited);
+        && metadata.getServers().stream().noneMatch(server -> server.health.isInOutage());
   }
 
   private void moveRange(Range range, Failures failures) {
@@ -125,26 +125,23 @@ public final class OpenFailurePolicy {
     assigner.requestMove(range, target);
   }
 
-  /** Removes the ranges that are open or deleted. */
-  public void removeResolvedFailures() {
+  /**
+   * Removes the ranges that are open or deleted, and returns the owners that failed to open them.
+   * Those must be quarantined, or the balancer would refill them at once.
+   */
+  public Set<Server> removeResolvedFailures() {
+    Set<Server> failedOwners = new LinkedHashSet<>();
     failuresByRange.forEach(
         (range, failures) -> {
           if (range.isOpen() && failures.moveCount > 0) {
             Balancer.pinRange(range, loop.getMonotonicNanos(), config);
             failures.formerOwners.remove(range.getOwner().server);
-            failures.formerOwners.forEach(this::quarantineServer);
+            failedOwners.addAll(failures.formerOwners);
           }
         });
     failuresByRange
         .keySet()
         .removeIf(range -> range.isOpen() || metadata.getRange(range.id) == null);
-  }
-
-  /** Without this, the balancer would refill the server at once, since it has the fewest ranges. */
-  private void quarantineServer(Server server) {
-    long nowNanos = loop.getMonotonicNanos();
-    if (server.isResponsive() && !server.health.isQuarantined(nowNanos)) {
-      server.health.recordIncident(nowNanos, config.quarantineNanos());
-    }
+    return failedOwners;
   }
 }

@@ -2,8 +2,7 @@ package io.rowshard.coordinator.service;
 
 import com.google.common.collect.Comparators;
 import io.rowshard.coordinator.CoordinatorConfig;
-import io.rowshard.coordinator.health.ServerHealth;
-import io.rowshard.coordinator.health.SlowServerDetector;
+import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
@@ -36,8 +35,7 @@ public final class ClusterReport {
   }
 
   private static boolean isUnreachable(Server server) {
-    return server.log != null
-        && server.health.liveness.isAtLeast(ServerHealth.Liveness.UNREACHABLE);
+    return server.log != null && server.contact.getLiveness().isAtLeast(Liveness.UNREACHABLE);
   }
 
   static ClusterStatus buildStatus(
@@ -55,7 +53,7 @@ public final class ClusterReport {
     missingMembers.forEach(
         index ->
             status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
-    servers.forEach(server -> status.addServers(buildServerStatus(config, server)));
+    servers.forEach(server -> status.addServers(buildServerStatus(server)));
     metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
     Stream<Range> candidates =
         servers.stream()
@@ -70,17 +68,17 @@ public final class ClusterReport {
     return status.build();
   }
 
-  private static ServerStatus buildServerStatus(CoordinatorConfig config, Server server) {
+  private static ServerStatus buildServerStatus(Server server) {
     HeartbeatRequest heartbeat =
         server.log == null || isUnreachable(server)
             ? HeartbeatRequest.getDefaultInstance()
-            : server.health.heartbeat;
+            : server.contact.getHeartbeat();
     return ServerStatus.newBuilder()
         .setServer(server.info)
         .setRangeCount(server.getRanges().size())
         .setOpeningRangeCount(server.getOpeningRangeCount())
         .setUnreachable(isUnreachable(server))
-        .setSlow(SlowServerDetector.isSlow(server.health, config))
+        .setSlow(server.isReportedSlow())
         .setRowsPerSecond(heartbeat.getRowsPerSecond())
         .setMaxWriteLatencyMillis(heartbeat.getMaxWriteLatencyMillis())
         .setDiskTotalBytes(heartbeat.getDiskTotalBytes())

@@ -108,23 +108,21 @@ final class MapDistributor {
     return true;
   }
 
-  /** Returns the least used of the free sources that have at least half of the missing changes. */
+  /** Returns a free source that has at least half of the missing changes. */
   private @Nullable Log findPeer(long sinceVersion) {
     long minVersion = (sinceVersion + metadata.getMap().getVersion()) / 2 + 1;
-    Log best = null;
     for (Server server : metadata.getServers()) {
       Log log = server.log;
       if (log != null
           && log.appliedMapVersion >= minVersion
           && log.isMapSource
           && log.mapTransferCount < FAN_OUT
-          && (best == null || log.referredBytes < best.referredBytes)
           && server.isResponsive()
-          && !server.health.isSlow(config)) {
-        best = log;
+          && !server.health.slowness().isSlow()) {
+        return log;
       }
     }
-    return best;
+    return null;
   }
 
   private Transfer addTransfer(Log receiver, @Nullable Log peer, int sizeBytes) {
@@ -132,9 +130,6 @@ final class MapDistributor {
     Transfer transfer =
         new Transfer(peer, sizeBytes, loop.getMonotonicNanos() + TRANSFER_TIMEOUT_NANOS);
     transfersByReceiver.put(receiver, transfer);
-    if (peer != null) {
-      peer.referredBytes += sizeBytes;
-    }
     countTransfer(transfer, 1);
     return transfer;
   }

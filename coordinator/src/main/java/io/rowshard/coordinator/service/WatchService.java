@@ -33,10 +33,7 @@ public final class WatchService {
   private final MapDistributor distributor;
   private final Map<Log, Watch> watches = new LinkedHashMap<>();
 
-  /**
-   * Logs whose watch waits for a transfer of the map to end. Those with part of an update go first,
-   * since they become sources when they have the rest.
-   */
+  /** Logs whose watch waits for a transfer of the map to end. */
   private final ObjectLinkedOpenHashSet<Log> queuedLogs = new ObjectLinkedOpenHashSet<>();
 
   private long notifiedMapVersion;
@@ -69,9 +66,6 @@ public final class WatchService {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Watch replaced this one");
     }
     distributor.endTransfer(log);
-    if (request.getPendingMap()) {
-      queuedLogs.addAndMoveToFirst(log);
-    }
     resumeQueuedWatches();
     evaluateWatch(log);
   }

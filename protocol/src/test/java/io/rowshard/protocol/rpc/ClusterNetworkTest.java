@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MutationType;
@@ -16,8 +17,9 @@ import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.Handshake;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
-import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
@@ -28,10 +30,6 @@ import org.junit.jupiter.api.Test;
 final class ClusterNetworkTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final Codec<Handshake> CODEC = Codec.of(Handshake.parser());
-
-  /** Lets a plain {@link RpcServer} answer handshakes as another release would. */
-  private static final Method<Handshake, Handshake> HANDSHAKE =
-      new Method<>(Frames.HANDSHAKE, "Handshake", Role.CLIENT, CODEC, CODEC);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess caller = simulation.addMachine("caller").startProcess();
@@ -55,10 +53,19 @@ final class ClusterNetworkTest {
   @Test
   void connectionOpenedBeforeTheCallerJoinedCarriesNoLaterRequest() throws IOException {
     RpcChannel channel = openChannel(client, createNode("b"));
+    simulation
+        .getNetwork()
+        .setFrameFilter(
+            (source, target, content) ->
+                source == host.getMachine() ? Verdict.HOLD : Verdict.DELIVER);
     CompletableFuture<?> earlier = callAdmin(channel);
     client.joinCluster("a");
+    CompletableFuture<?> later = callAdmin(channel);
+    simulation.runFor(Duration.ofMillis(100));
+    simulation.getNetwork().setFrameFilter(null);
+    simulation.getNetwork().releaseHeldFrames(host.getMachine());
 
-    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.REFUSED);
+    assertThat(awaitFailure(later).getCode()).isEqualTo(Code.REFUSED);
     assertThat(earlier).isCompletedExceptionally();
     assertThat(servedCount).as("only the request from before the join").isEqualTo(1);
   }
@@ -126,17 +133,32 @@ final class ClusterNetworkTest {
     return ClusterNetwork.createForNode(host.getNetwork(), clusterId);
   }
 
+  /** Opens a channel to a later release, which answers the first call with an empty response. */
   private RpcChannel openLaterRelease(int minProtocolVersion) throws IOException {
-    RpcServer server = new RpcServer(host.getNetwork(), 1 << 20);
-    server.register(
-        HANDSHAKE,
-        (request, responder) ->
-            responder.respond(
-                Handshake.newBuilder()
-                    .setProtocolVersion(minProtocolVersion + 1)
-                    .setMinProtocolVersion(minProtocolVersion)
-                    .build()));
-    return openChannel(client, server);
+    Handshake handshake =
+        Handshake.newBuilder()
+            .setProtocolVersion(minProtocolVersion + 1)
+            .setMinProtocolVersion(minProtocolVersion)
+            .build();
+    Address address = host.getMachine().getAddress(++lastPort);
+    ByteBufAllocator allocator = host.getNetwork().getAllocator();
+    host.getNetwork()
+        .listen(
+            address,
+            1024,
+            connection -> {
+              connection.send(Frames.encode(allocator, Frames.HANDSHAKE, 0, CODEC, handshake));
+              connection.send(
+                  Frames.encode(allocator, Frames.OK, 0, Codec.RAW, Unpooled.EMPTY_BUFFER));
+              return new Connection.Handler() {
+                @Override
+                public void onFrame(ByteBuf frame) {}
+
+                @Override
+                public void onClose(IOException cause) {}
+              };
+            });
+    return new RpcChannel(caller, client, address);
   }
 
   private RpcChannel openChannel(Network source, Network target) throws IOException {

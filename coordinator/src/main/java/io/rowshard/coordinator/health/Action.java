@@ -1,0 +1,19 @@
+package io.rowshard.coordinator.health;
+
+/** What the {@link HealthPolicy} asks the coordinator to do. */
+sealed interface Action {
+  /** Why a server loses its log. */
+  enum Cause {
+    CRASH,
+    SILENCE,
+    LOG_STALL,
+    /** The server is slow, and has not released the ranges that it was asked to shed. */
+    SHED_TIMEOUT
+  }
+
+  /** Closes the server's log and assigns its ranges to other servers. */
+  record Evict(int serverId, Cause cause, long timeNanos) implements Action {}
+
+  /** Moves the server's ranges beyond {@code rangeLimit}. It is repeated until they have moved. */
+  record Shed(int serverId, int rangeLimit) implements Action {}
+}

@@ -1,0 +1,118 @@
+package io.rowshard.coordinator.health;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.coordinator.placement.Drainer;
+import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes observations to the {@link HealthPolicy}, and carries out its actions. */
+public final class HealthMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final Metadata metadata;
+  private final Assigner assigner;
+  private final Drainer drainer;
+  private HealthPolicy.State state = HealthPolicy.State.INITIAL;
+
+  public HealthMonitor(
+      EventLoop loop,
+      CoordinatorConfig config,
+      Metadata metadata,
+      Assigner assigner,
+      Drainer drainer) {
+    this.loop = loop;
+    this.config = config;
+    this.metadata = metadata;
+    this.assigner = assigner;
+    this.drainer = drainer;
+  }
+
+  /** Evaluates every server. {@code failedOwners} could not open a range that is now open. */
+  public void evaluateServers(Set<Server> failedOwners) {
+    List<Server> servers =
+        metadata.getServers().stream().filter(server -> server.log != null).toList();
+    HealthPolicy.Decision decision =
+        HealthPolicy.evaluateServers(
+            config,
+            state,
+            servers.stream()
+                .map(server -> observeServer(server, failedOwners.contains(server)))
+                .toList(),
+            loop.getMonotonicNanos());
+    state = decision.state();
+    publishHealth(servers);
+    applyActions(decision.actions());
+  }
+
+  private static Observation observeServer(Server server, boolean failedOpen) {
+    ServerContact contact = server.contact;
+    return new Observation(
+        server.id,
+        server.info.getMachine(),
+        contact.liveness,
+        contact.lastContactNanos,
+        MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
+        contact.peakLatencyMillis,
+        contact.heartbeat.getRowsPerSecond(),
+        server.getRanges().size(),
+        server.isLeaving(),
+        failedOpen);
+  }
+
+  private void publishHealth(List<Server> servers) {
+    Int2IntOpenHashMap lateCounts = new Int2IntOpenHashMap();
+    for (Server reporter : servers) {
+      reporter.contact.heartbeat.getLateServerIdsList().forEach(id -> lateCounts.addTo(id, 1));
+    }
+    for (Server server : servers) {
+      ServerHealth health = state.getHealth(server.id);
+      if (health.condition() == ServerHealth.Condition.IN_OUTAGE
+          && health.condition() != server.health.condition()) {
+        LOG.warn("Not evicting server {} yet: too many are missing, or too few remain", server);
+      }
+      if (health.slowness().rangeLimit() < server.health.slowness().rangeLimit()) {
+        LOG.warn(
+            "Server {} is slow with latency_millis={}; it keeps {} of its {} ranges",
+            server,
+            server.contact.peakLatencyMillis,
+            health.slowness().rangeLimit(),
+            server.getRanges().size());
+      }
+      server.health = health;
+      server.lateReportCount = lateCounts.get(server.id);
+    }
+  }
+
+  private void applyActions(List<Action> actions) {
+    // All logs close before any range is assigned, so that no failed server receives another's.
+    List<Server> evictedServers = new ArrayList<>();
+    for (Action action : actions) {
+      if (action instanceof Action.Evict evict) {
+        Server server = requireNonNull(metadata.getServer(evict.serverId()));
+        LOG.warn(
+            "Evicting server {}: cause={} log_id={} range_count={}",
+            server,
+            evict.cause(),
+            server.registration.getLogId(),
+            server.getRanges().size());
+        evictedServers.add(server);
+      } else if (action instanceof Action.Shed shed) {
+        drainer.shedRanges(requireNonNull(metadata.getServer(shed.serverId())), shed.rangeLimit());
+      }
+    }
+    assigner.evictServers(evictedServers);
+  }
+}

@@ -1,0 +1,319 @@
+package io.rowshard.coordinator.health;
+
+import static io.rowshard.coordinator.health.ServerHealth.Condition.EVICTED;
+import static io.rowshard.coordinator.health.ServerHealth.Condition.IN_OUTAGE;
+import static io.rowshard.coordinator.health.ServerHealth.Condition.MISSING;
+import static io.rowshard.coordinator.health.ServerHealth.Condition.SERVING;
+import static io.rowshard.coordinator.health.ServerHealth.Condition.SILENT;
+import static io.rowshard.coordinator.health.ServerHealth.Condition.STALLED;
+
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.health.Action.Cause;
+import io.rowshard.coordinator.health.Action.Evict;
+import io.rowshard.coordinator.health.ServerHealth.Condition;
+import io.rowshard.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Decides which servers lose ranges, as a pure function of the observations and its previous state.
+ *
+ * <p>Fencing makes any eviction safe, so each decision is about cost. An eviction helps only if the
+ * fault is that server's own and the others can carry its load. A symptom that many servers share
+ * is therefore treated as an outage, and a server under extra load has longer timeouts.
+ */
+final class HealthPolicy {
+  /** How long the recoveries after an eviction load the cluster, in silence timeouts. */
+  private static final int RECOVERY_TIMEOUTS = 6;
+
+  /** The silence timeouts of a server under extra load. With fewer, evictions can cascade. */
+  private static final int LOADED_TIMEOUTS = 4;
+
+  private static final int SHED_STEP_COUNT = 4;
+  private static final double MAX_DISPLACED_SHARE = 0.03;
+
+  /** A server that shed ranges would be slow again with them, so it waits longer for new ones. */
+  private static final int SHED_QUARANTINES = 3;
+
+  /**
+   * Everything that one evaluation passes to the next.
+   *
+   * @param graceEndNanos the time until which servers {@link Condition#IN_OUTAGE} keep their ranges
+   */
+  record State(
+      long timeNanos,
+      long graceEndNanos,
+      List<Evict> recentEvictions,
+      Map<Integer, ServerHealth> servers) {
+    static final State INITIAL = new State(0, 0, List.of(), Map.of());
+
+    ServerHealth getHealth(int serverId) {
+      return servers.getOrDefault(serverId, ServerHealth.INITIAL);
+    }
+  }
+
+  record Decision(State state, List<Action> actions) {}
+
+  /** One server during an evaluation. */
+  private static final class Member {
+    final Observation observed;
+    ServerHealth health;
+
+    Member(Observation observed, ServerHealth health) {
+      this.observed = observed;
+      this.health = health;
+    }
+  }
+
+  private final CoordinatorConfig config;
+  private final long nowNanos;
+  private final long timeoutNanos;
+  private final List<Member> members;
+  private final List<Evict> recentEvictions;
+  private final List<Action> actions = new ArrayList<>();
+  private long graceEndNanos;
+
+  private HealthPolicy(
+      CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
+    this.config = config;
+    this.nowNanos = nowNanos;
+    timeoutNanos = config.silenceTimeoutNanos();
+    graceEndNanos = previous.graceEndNanos();
+    members =
+        observations.stream()
+            .map(observed -> new Member(observed, previous.getHealth(observed.serverId())))
+            .toList();
+    long horizonNanos = nowNanos - (RECOVERY_TIMEOUTS + LOADED_TIMEOUTS) * timeoutNanos;
+    recentEvictions = new ArrayList<>(previous.recentEvictions());
+    recentEvictions.removeIf(eviction -> eviction.timeNanos() < horizonNanos);
+  }
+
+  /** Evaluates the servers that have an open log. {@code nowNanos} counts from the term's start. */
+  static Decision evaluateServers(
+      CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
+    HealthPolicy policy = new HealthPolicy(config, previous, observations, nowNanos);
+    Predicate<Observation> isLatencyHigh = Slowness.createLatencyTest(observations);
+    double elapsedTimeouts = (double) (nowNanos - previous.timeNanos()) / config.slowTimeoutNanos();
+    for (Member member : policy.members) {
+      policy.updateCondition(member);
+      policy.updateSlowness(member, isLatencyHigh.test(member.observed), elapsedTimeouts);
+    }
+    // At the start of a term, the extent of an outage is not known yet.
+    if (nowNanos >= policy.timeoutNanos) {
+      policy.detectOutage();
+      policy.evictMissingServers();
+      if (config.evictionEnabled()) {
+        policy.evictStalledServers();
+        policy.relieveSlowServers();
+      }
+    }
+    Map<Integer, ServerHealth> servers = new HashMap<>(previous.servers());
+    policy.members.forEach(member -> servers.put(member.observed.serverId(), member.health));
+    return new Decision(
+        new State(nowNanos, policy.graceEndNanos, policy.recentEvictions, servers), policy.actions);
+  }
+
+  private void updateCondition(Member member) {
+    Observation observed = member.observed;
+    if (member.health.condition() == IN_OUTAGE) {
+      if (observed.lastContactNanos() < member.health.sinceNanos()) {
+        return;
+      }
+      // The grace period lasts for as long as servers keep returning.
+      graceEndNanos = nowNanos + config.startupGraceNanos();
+    }
+    Condition condition =
+        switch (observed.liveness()) {
+          case RESPONSIVE -> observed.logStallNanos() < timeoutNanos / 3 ? SERVING : STALLED;
+          case SILENT -> SILENT;
+          case UNREACHABLE, FAILED, DEAD -> MISSING;
+        };
+    member.health = member.health.withCondition(condition, nowNanos);
+    if (observed.failedOpen() && member.health.isEligible(nowNanos)) {
+      quarantineServer(member, 1, false);
+    }
+  }
+
+  private void updateSlowness(Member member, boolean isLatencyHigh, double elapsedTimeouts) {
+    Slowness slowness = member.health.slowness().addSample(isLatencyHigh, elapsedTimeouts);
+    member.health = member.health.withSlowness(slowness.hasRecovered() ? Slowness.NONE : slowness);
+    if (slowness.hasRecovered()) {
+      quarantineServer(member, SHED_QUARANTINES, false);
+    }
+  }
+
+  /** When many servers are missing, a restart or a network fault is more likely than their loss. */
+  private void detectOutage() {
+    List<Member> missing = selectMembers(MISSING);
+    if (!missing.isEmpty()
+        && (isWidespread(missing) || !canRecoverRanges(selectMembers(SERVING, STALLED, SILENT)))) {
+      missing.forEach(member -> member.health = member.health.withCondition(IN_OUTAGE, nowNanos));
+      graceEndNanos = nowNanos + config.startupGraceNanos();
+    }
+  }
+
+  private void evictMissingServers() {
+    List<Member> survivors = selectMembers(SERVING, STALLED);
+    List<Member> failed =
+        (nowNanos < graceEndNanos ? selectMembers(MISSING) : selectMembers(MISSING, IN_OUTAGE))
+            .stream()
+                .filter(this::hasFailed)
+                .filter(member -> config.evictionEnabled() || member.observed.leaving())
+                .toList();
+    if (failed.isEmpty() || !canRecoverRanges(survivors)) {
+      return;
+    }
+    // One round at most doubles the survivors' load.
+    if (failed.size() > survivors.size()) {
+      failed = failed.subList(0, survivors.size());
+      graceEndNanos = nowNanos + config.startupGraceNanos();
+    }
+    for (Member member : failed) {
+      evictServer(
+          member, member.observed.liveness() == Liveness.DEAD ? Cause.CRASH : Cause.SILENCE);
+    }
+  }
+
+  private boolean hasFailed(Member member) {
+    return member.observed.liveness() == Liveness.DEAD
+        || (member.observed.liveness() == Liveness.FAILED
+            && nowNanos - member.observed.lastContactNanos() >= getTimeoutNanos(member));
+  }
+
+  private void evictStalledServers() {
+    List<Member> stalled = selectMembers(STALLED);
+    // A log may be waiting for a follower that has just failed.
+    boolean isFailurePending =
+        selectMembers(SILENT, MISSING, IN_OUTAGE, EVICTED).stream()
+                .anyMatch(
+                    member -> nowNanos - member.observed.lastContactNanos() < 2 * timeoutNanos)
+            || recentEvictions.stream()
+                .anyMatch(eviction -> nowNanos - eviction.timeNanos() < timeoutNanos);
+    if (isFailurePending || isWidespread(stalled) || !canRecoverRanges(selectMembers(SERVING))) {
+      return;
+    }
+    // The limit also contains a stall that follows the ranges to each next owner.
+    long recentCount =
+        recentEvictions.stream().filter(eviction -> eviction.cause() == Cause.LOG_STALL).count();
+    stalled.stream()
+        .filter(member -> member.observed.rangeCount() > 0)
+        .filter(member -> member.observed.logStallNanos() >= getTimeoutNanos(member))
+        // The lack of a coordinator can stall a log, so this term must have seen the stall last.
+        .filter(member -> nowNanos - member.health.sinceNanos() >= timeoutNanos / 2)
+        .limit(Math.max(0, (long) getMaxDisplacedServerCount() - recentCount))
+        .forEach(member -> evictServer(member, Cause.LOG_STALL));
+  }
+
+  /** A slow server sheds a quarter of a server's share at a time, until it is no longer slow. */
+  private void relieveSlowServers() {
+    double meanCount =
+        members.stream().mapToInt(member -> member.observed.rangeCount()).average().orElse(0);
+    int stepCount = (int) Math.ceil(meanCount / SHED_STEP_COUNT);
+    List<Member> candidates = new ArrayList<>(selectMembers(SERVING, STALLED, SILENT, MISSING));
+    double budgetCount = meanCount * getMaxDisplacedServerCount();
+    for (Member member : candidates) {
+      if (!member.health.isEligible(nowNanos)) {
+        int keptCount =
+            Math.min(member.observed.rangeCount(), member.health.slowness().rangeLimit());
+        budgetCount -= Math.max(0, meanCount - keptCount);
+      }
+    }
+    candidates.removeIf(member -> !member.health.slowness().isSlow());
+    candidates.sort(Comparator.comparingInt(member -> -member.observed.latencyMillis()));
+    for (Member member : candidates) {
+      Slowness slowness = member.health.slowness();
+      int rangeCount = member.observed.rangeCount();
+      long stepNanos = nowNanos - slowness.limitNanos();
+      if (rangeCount > slowness.rangeLimit()) {
+        if (slowness.score() == 1
+            && stepNanos >= config.slowTimeoutNanos()
+            && canReplaceServer(member)) {
+          evictServer(member, Cause.SHED_TIMEOUT);
+        } else {
+          actions.add(new Action.Shed(member.observed.serverId(), slowness.rangeLimit()));
+        }
+      } else if (slowness.score() == 1
+          && rangeCount > 0
+          && budgetCount > 0
+          && stepNanos >= config.slowTimeoutNanos() / SHED_STEP_COUNT) {
+        int rangeLimit = Math.max(0, rangeCount - stepCount);
+        budgetCount -= rangeCount - rangeLimit;
+        member.health = member.health.withSlowness(new Slowness(1, rangeLimit, nowNanos));
+        actions.add(new Action.Shed(member.observed.serverId(), rangeLimit));
+      }
+    }
+  }
+
+  private void evictServer(Member member, Cause cause) {
+    Evict eviction = new Evict(member.observed.serverId(), cause, nowNanos);
+    actions.add(eviction);
+    recentEvictions.add(eviction);
+    member.health = member.health.withCondition(EVICTED, nowNanos).withSlowness(Slowness.NONE);
+    quarantineServer(member, 1, cause == Cause.CRASH);
+  }
+
+  private void quarantineServer(Member member, int factor, boolean isCrash) {
+    member.health =
+        member.health.withQuarantine(
+            member
+                .health
+                .quarantine()
+                .addIncident(nowNanos, factor * config.quarantineNanos(), isCrash));
+  }
+
+  /** Returns how long a server may be silent, or its log stalled. */
+  private long getTimeoutNanos(Member member) {
+    // A server that fell silent before an eviction was not silenced by its recoveries.
+    boolean isLoadedByRecovery =
+        recentEvictions.stream()
+            .mapToLong(eviction -> member.observed.lastContactNanos() - eviction.timeNanos())
+            .anyMatch(nanos -> nanos > 0 && nanos < RECOVERY_TIMEOUTS * timeoutNanos);
+    return timeoutNanos
+        * (isLoadedByRecovery || member.health.slowness().isSlow() ? LOADED_TIMEOUTS : 1);
+  }
+
+  /** Returns whether more than a quarter of the servers, and more than two, have a fault. */
+  private boolean isWidespread(List<Member> affected) {
+    if (affected.isEmpty()) {
+      return false;
+    }
+    long evictedCount =
+        recentEvictions.stream()
+            .filter(
+                eviction ->
+                    members.stream()
+                        .noneMatch(member -> member.observed.serverId() == eviction.serverId()))
+            .count();
+    return affected.size() + evictedCount > Math.max(2, (members.size() + evictedCount + 3) / 4);
+  }
+
+  /** Returns how many running servers' load the others can take without becoming slow too. */
+  private double getMaxDisplacedServerCount() {
+    return MAX_DISPLACED_SHARE * members.size() + Math.min(2, members.size() / 3);
+  }
+
+  private boolean canReplaceServer(Member member) {
+    return canRecoverRanges(
+        selectMembers(SERVING, STALLED).stream().filter(other -> other != member).toList());
+  }
+
+  /** Without three machines no range can open, so an eviction would only unbalance the cluster. */
+  private static boolean canRecoverRanges(List<Member> survivors) {
+    return survivors.stream()
+            .map(member -> member.observed.machine())
+            .distinct()
+            .limit(Limits.REPLICA_COUNT)
+            .count()
+        == Limits.REPLICA_COUNT;
+  }
+
+  private List<Member> selectMembers(Condition... conditions) {
+    Set<Condition> selected = Set.of(conditions);
+    return members.stream().filter(member -> selected.contains(member.health.condition())).toList();
+  }
+}

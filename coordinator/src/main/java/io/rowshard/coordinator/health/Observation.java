@@ -1,0 +1,22 @@
+package io.rowshard.coordinator.health;
+
+/**
+ * The facts about one server with an open log, from which the {@link HealthPolicy} decides.
+ *
+ * @param lastContactNanos the time of its last heartbeat or registration, or 0
+ * @param logStallNanos the age of its oldest log write that has not completed
+ * @param latencyMillis its highest recent write or heartbeat latency
+ * @param leaving whether an operator has asked it to give up its ranges
+ * @param failedOpen whether another server has just opened a range that this one could not open
+ */
+record Observation(
+    int serverId,
+    String machine,
+    Liveness liveness,
+    long lastContactNanos,
+    long logStallNanos,
+    int latencyMillis,
+    double rowsPerSecond,
+    int rangeCount,
+    boolean leaving,
+    boolean failedOpen) {}

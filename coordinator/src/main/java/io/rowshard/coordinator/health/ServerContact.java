@@ -1,0 +1,33 @@
+package io.rowshard.coordinator.health;
+
+import io.rowshard.protocol.proto.HeartbeatRequest;
+
+/** What this term has heard from one server. Only the {@link FailureDetector} writes it. */
+public final class ServerContact {
+  Liveness liveness = Liveness.RESPONSIVE;
+  HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
+
+  /** The time of the last heartbeat or registration, or 0 if this term has seen neither. */
+  long lastContactNanos;
+
+  /** The earliest time for another probe of a silent server. */
+  long nextProbeNanos;
+
+  /** The highest recent write or heartbeat latency, and the time of its report. */
+  int peakLatencyMillis;
+
+  long peakNanos;
+
+  public Liveness getLiveness() {
+    return liveness;
+  }
+
+  /** Returns the last heartbeat of the current log, without its range loads. */
+  public HeartbeatRequest getHeartbeat() {
+    return heartbeat;
+  }
+
+  public boolean isEstablished() {
+    return lastContactNanos != 0;
+  }
+}

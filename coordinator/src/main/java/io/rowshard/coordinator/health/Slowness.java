@@ -1,0 +1,58 @@
+package io.rowshard.coordinator.health;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * How long a server's latency has been far above its peers', and how much load it must give up.
+ *
+ * @param score from 0 to 1, which a server reaches after one slow timeout of high latency
+ * @param rangeLimit the number of ranges that the server may keep
+ * @param limitNanos the time at which {@code rangeLimit} was last lowered
+ */
+public record Slowness(double score, int rangeLimit, long limitNanos) {
+  static final Slowness NONE = new Slowness(0, Integer.MAX_VALUE, 0);
+  private static final double SLOW_SCORE = 0.25;
+  private static final double RECOVERED_SCORE = 0.5;
+  private static final int MIN_HIGH_LATENCY_MILLIS = 250;
+  private static final int HIGH_TO_MEDIAN_RATIO = 5;
+  private static final double BUSY_TO_MEAN_RATIO = 2;
+  private static final double MIN_BUSY_ROWS_PER_SECOND = 5000;
+
+  /**
+   * Returns the test for a high latency among {@code servers}. An idle server has no latency to
+   * compare with. A server far above the mean load is exempt: its ranges would slow any other too.
+   */
+  static Predicate<Observation> createLatencyTest(List<Observation> servers) {
+    double meanRate = servers.stream().mapToDouble(Observation::rowsPerSecond).average().orElse(0);
+    int[] latenciesMillis =
+        servers.stream()
+            .filter(server -> meanRate == 0 || server.rowsPerSecond() > 0)
+            .mapToInt(Observation::latencyMillis)
+            .sorted()
+            .toArray();
+    long medianMillis =
+        latenciesMillis.length == 0 ? 0 : latenciesMillis[(latenciesMillis.length - 1) / 2];
+    long limitMillis = Math.max(MIN_HIGH_LATENCY_MILLIS, HIGH_TO_MEDIAN_RATIO * medianMillis);
+    double busyRate = Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate);
+    return server -> server.latencyMillis() > limitMillis && server.rowsPerSecond() < busyRate;
+  }
+
+  /** The score falls at half the rate, so a server that is slow half the time is found too. */
+  Slowness addSample(boolean isLatencyHigh, double elapsedTimeouts) {
+    double next = score + (isLatencyHigh ? elapsedTimeouts : -elapsedTimeouts / 2);
+    return new Slowness(Math.max(0, Math.min(1, next)), rangeLimit, limitNanos);
+  }
+
+  public boolean isSlow() {
+    return isShedding() || score >= SLOW_SCORE;
+  }
+
+  public boolean isShedding() {
+    return rangeLimit != Integer.MAX_VALUE;
+  }
+
+  boolean hasRecovered() {
+    return isShedding() && score <= RECOVERED_SCORE;
+  }
+}

@@ -1,0 +1,184 @@
+package io.rowshard.coordinator.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.runtime.Address;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
+ * same server's next one. Each server starts with 20 ranges.
+ */
+final class HealthPolicyTest {
+  private static final CoordinatorConfig CONFIG =
+      CoordinatorConfig.builder(0, List.of(new Address("coordinator", 1))).build();
+  private static final int TICK_MILLIS = 125;
+
+  private enum Symptom {
+    NONE,
+    DEAD,
+    PAUSED,
+    /** Neither the coordinator's pings nor its requests to witnesses arrive. */
+    PARTITIONED,
+    STALLED,
+    SLOW,
+    /** Slow, and releases no range. */
+    STUCK,
+    /** Slow, with many times the mean load. */
+    BUSY
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          crash                           |  6 | 5 DEAD 0                          | 5.0 CRASH 0
+          crash at the start of a term    |  6 | 0 DEAD 0                          | 1.5 CRASH 0
+          short pause                     |  6 | 5 PAUSED 0, 6.25 NONE 0           | none
+          long pause                      |  6 | 5 PAUSED 0                        | 6.5 SILENCE 0
+          pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 6.5 SILENCE 1
+          pause during recoveries         | 12 | 5 DEAD 0, 6 PAUSED 1              | 5.0 CRASH 0, 12.0 SILENCE 1
+          pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 16.5 SILENCE 1
+          pause of a slow server          |  6 | 2 SLOW 0, 5 PAUSED 0, 9 NONE 0    | none
+          coordinator cut off             |  6 | 5 PARTITIONED 0-5, 40 NONE 0-5    | none
+          a quarter crash                 | 12 | 5 DEAD 0-2                        | 5.0 CRASH 0 1 2
+          a third crash                   | 12 | 5 DEAD 0-3                        | 15.0 CRASH 0 1 2 3
+          evictions count as an outage    | 12 | 5 DEAD 0-2, 7 DEAD 3              | 5.0 CRASH 0 1 2, 17.0 CRASH 3
+          a return extends the grace      | 12 | 5 DEAD 0-3, 14 NONE 0             | 24.0 CRASH 1 2 3
+          crash during another's grace    | 12 | 5 DEAD 0-3, 6 NONE 0-2, 7 DEAD 9  | 7.0 CRASH 9, 16.0 CRASH 3
+          most servers crash              |  8 | 5 DEAD 0-4                        | 15.0 CRASH 0 1 2, 25.0 CRASH 3 4
+          two machines remain             |  3 | 5 DEAD 0                          | none
+          stalled log                     |  6 | 5 STALLED 0                       | 6.5 LOG_STALL 0
+          all logs stalled                |  6 | 5 STALLED 0-5                     | none
+          stall behind a silent follower  |  6 | 5 PAUSED 0, 5 STALLED 1, 7 NONE 1 | 6.5 SILENCE 0
+          many stalled logs               | 20 | 5 STALLED 0-3                     | 6.5 LOG_STALL 0 1, 21.6 LOG_STALL 2 3
+          slow server                     |  6 | 5 SLOW 0                          | 15.0 KEEP_15 0, 17.5 KEEP_10 0, 20.0 KEEP_5 0, 22.5 KEEP_0 0
+          slow until it sheds             |  6 | 5 SLOW 0, 16 NONE 0               | 15.0 KEEP_15 0
+          slow server releases nothing    |  6 | 5 STUCK 0                         | 15.0 KEEP_15 0, 25.0 SHED_TIMEOUT 0
+          all servers slow                |  6 | 5 SLOW 0-5                        | none
+          server with a hot range         |  6 | 5 BUSY 0                          | none
+          """)
+  void policyTakesExactlyTheExpectedActions(
+      String name, int serverCount, String events, String expectedActions) {
+    List<ScriptedServer> servers =
+        IntStream.range(0, serverCount).mapToObj(id -> new ScriptedServer(id, events)).toList();
+    Map<String, List<String>> actionLog = new LinkedHashMap<>();
+    HealthPolicy.State state = HealthPolicy.State.INITIAL;
+    for (int nowMillis = 0; nowMillis <= 60_000; nowMillis += TICK_MILLIS) {
+      List<Observation> observations = new ArrayList<>();
+      for (ScriptedServer server : servers) {
+        if (!server.evicted) {
+          observations.add(server.observe(nowMillis));
+        }
+      }
+      long nowNanos = MILLISECONDS.toNanos(nowMillis);
+      HealthPolicy.Decision decision =
+          HealthPolicy.evaluateServers(CONFIG, state, observations, nowNanos);
+      assertThat(HealthPolicy.evaluateServers(CONFIG, state, observations, nowNanos))
+          .as("a repeated evaluation")
+          .isEqualTo(decision);
+      state = decision.state();
+      String time = String.format(Locale.ROOT, "%.1f ", nowMillis / 1000.0);
+      for (Action action : decision.actions()) {
+        if (action instanceof Action.Evict evict) {
+          servers.get(evict.serverId()).evicted = true;
+          addEntry(actionLog, time + evict.cause(), evict.serverId());
+        } else if (action instanceof Action.Shed shed
+            && servers.get(shed.serverId()).lowerRangeLimit(shed.rangeLimit())) {
+          addEntry(actionLog, time + "KEEP_" + shed.rangeLimit(), shed.serverId());
+        }
+      }
+    }
+
+    String actions =
+        actionLog.entrySet().stream()
+            .map(entry -> entry.getKey() + " " + String.join(" ", entry.getValue()))
+            .collect(Collectors.joining(", "));
+    assertThat(actions.isEmpty() ? "none" : actions).as(name).isEqualTo(expectedActions);
+  }
+
+  private static void addEntry(Map<String, List<String>> actionLog, String action, int serverId) {
+    actionLog.computeIfAbsent(action, unused -> new ArrayList<>()).add(String.valueOf(serverId));
+  }
+
+  /** Produces what the {@link FailureDetector} would report of a server's symptoms. */
+  private static final class ScriptedServer {
+    private final int id;
+    private final Map<Integer, Symptom> symptomsByMillis = new LinkedHashMap<>();
+    private Symptom symptom = Symptom.NONE;
+    private int sinceMillis;
+    private int latencyMillis;
+    private int rangeCount = 20;
+    private int rangeLimit = rangeCount;
+    private boolean evicted;
+
+    ScriptedServer(int id, String events) {
+      this.id = id;
+      for (String event : Splitter.on(", ").split(events)) {
+        List<String> words = Splitter.onPattern("[ -]").splitToList(event);
+        if (id >= Integer.parseInt(words.get(2))
+            && id <= Integer.parseInt(words.get(words.size() - 1))) {
+          symptomsByMillis.put(
+              (int) (1000 * Double.parseDouble(words.get(0))), Symptom.valueOf(words.get(1)));
+        }
+      }
+    }
+
+    Observation observe(int nowMillis) {
+      if (symptomsByMillis.containsKey(nowMillis)) {
+        symptom = symptomsByMillis.get(nowMillis);
+        sinceMillis = nowMillis;
+      }
+      int ageMillis = nowMillis - sinceMillis;
+      Liveness liveness =
+          switch (symptom) {
+            case DEAD -> Liveness.DEAD;
+            case PAUSED -> getSilenceStage(ageMillis, Liveness.FAILED);
+            case PARTITIONED -> getSilenceStage(ageMillis, Liveness.UNREACHABLE);
+            default -> Liveness.RESPONSIVE;
+          };
+      boolean sendsHeartbeats =
+          !List.of(Symptom.DEAD, Symptom.PAUSED, Symptom.PARTITIONED).contains(symptom);
+      if (sendsHeartbeats) {
+        latencyMillis = symptom == Symptom.NONE || symptom == Symptom.STALLED ? 10 : 2000;
+      }
+      return new Observation(
+          id,
+          "machine-" + id,
+          liveness,
+          MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
+          MILLISECONDS.toNanos(symptom == Symptom.STALLED ? ageMillis : 0),
+          latencyMillis,
+          symptom == Symptom.BUSY ? 50_000 : 1000,
+          rangeCount,
+          /* leaving= */ false,
+          /* failedOpen= */ false);
+    }
+
+    private static Liveness getSilenceStage(int ageMillis, Liveness probeResult) {
+      if (ageMillis < 900) {
+        return Liveness.RESPONSIVE;
+      }
+      return ageMillis < 1500 ? Liveness.SILENT : probeResult;
+    }
+
+    boolean lowerRangeLimit(int limit) {
+      boolean isLower = limit < rangeLimit;
+      rangeLimit = limit;
+      rangeCount = symptom == Symptom.STUCK ? rangeCount : limit;
+      return isLower;
+    }
+  }
+}
