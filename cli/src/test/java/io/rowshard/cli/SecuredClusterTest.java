@@ -16,6 +16,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TlsSettings;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -240,7 +241,7 @@ final class SecuredClusterTest {
             () ->
                 new RpcChannel(
                         runtime.getEventLoop(),
-                        runtime.createNetwork(credentials),
+                        ClusterNetwork.createForClient(runtime.createNetwork(credentials)),
                         new Address("127.0.0.1", port))
                     .call(raw, Unpooled.EMPTY_BUFFER, SECONDS.toNanos(30)));
     Throwable failure = catchThrowable(response::join);

@@ -19,6 +19,7 @@ import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
@@ -66,7 +67,7 @@ final class FakeServer {
     this.id = id;
     this.loop = loop;
     this.address = address;
-    RpcServer rpc = new RpcServer(network, Long.MAX_VALUE);
+    RpcServer rpc = new RpcServer(ClusterNetwork.createForNode(network, "fake"), Long.MAX_VALUE);
     rpc.register(Methods.WRITE, this::handleWrite);
     rpc.register(Methods.GET_MAP, this::handleGetMap);
     rpc.register(Methods.GET, this::handleGet);

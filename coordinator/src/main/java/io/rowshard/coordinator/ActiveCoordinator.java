@@ -27,12 +27,12 @@ import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.Network;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,7 +41,6 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private static final int TICKS_PER_SILENCE_TIMEOUT = 15;
   private static final int TICKS_PER_PAUSE = 3;
 
-  private final CoordinatorConfig config;
   private final CoordinatorMetrics metrics;
   private final Consumer<String> stepDown;
   private final long tickNanos;
@@ -66,18 +65,18 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   ActiveCoordinator(
       CoordinatorConfig config,
       EventLoop processLoop,
-      Network network,
+      ClusterNetwork network,
       MetadataStore.Activation activation,
       CoordinatorMetrics metrics,
       Consumer<String> stepDown) {
-    this.config = config;
     this.metrics = metrics;
     this.stepDown = stepDown;
     tickNanos = config.silenceTimeoutNanos() / TICKS_PER_SILENCE_TIMEOUT;
     metadata = new Metadata(activation.entries(), processLoop.getRandom());
+    network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
-    assigner = new Assigner(loop, config, metadata, metrics);
+    assigner = new Assigner(loop, metadata, metrics);
     Function<Address, RpcChannel> channelFactory =
         address -> new RpcChannel(processLoop, network, address);
     clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);
@@ -95,7 +94,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     commits = new CommitService(metadata, committer, assigner, metrics);
     watches = new WatchService(loop, config, metadata, committer);
     admin =
-        new AdminService(loop, clocks, config, metadata, committer, assigner, activation.term());
+        new AdminService(
+            loop, network, clocks, config, metadata, committer, assigner, activation.term());
   }
 
   void start(MetadataStore.Term term) {
@@ -169,12 +169,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
-    if (!request.getClusterId().equals(metadata.getClusterId())) {
-      responder.fail(
-          Code.INVALID_ARGUMENT,
-          "the request has cluster_id=%s, but these coordinators have cluster_id=%s"
-              .formatted(request.getClusterId(), metadata.getClusterId()));
-    } else if (verifyVersion(request.getHighestMetadataVersion(), responder)) {
+    if (verifyVersion(request.getHighestMetadataVersion(), responder)) {
       commits.handleFindGarbage(request, responder);
     }
   }

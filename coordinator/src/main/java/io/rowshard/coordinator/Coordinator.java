@@ -9,6 +9,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MetricsSnapshot;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.ReadClockResponse;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -38,7 +39,7 @@ public final class Coordinator {
 
   private final CoordinatorConfig config;
   private final EventLoop loop;
-  private final Network network;
+  private final ClusterNetwork network;
   private final MetadataStore store;
   private final CoordinatorMetrics metrics;
   private final RpcServer rpcServer;
@@ -55,10 +56,10 @@ public final class Coordinator {
       throws IOException {
     this.config = config;
     this.loop = loop;
-    this.network = network;
+    this.network = ClusterNetwork.createForNode(network, "");
     this.store = store;
     this.metrics = new CoordinatorMetrics(registry);
-    this.rpcServer = new RpcServer(network, MAX_PENDING_RESPONSE_BYTES);
+    this.rpcServer = new RpcServer(this.network, MAX_PENDING_RESPONSE_BYTES);
     this.listener =
         rpcServer.listen(
             new Address(config.listenHost(), config.getAddress().port()), Network.MAX_FRAME_BYTES);

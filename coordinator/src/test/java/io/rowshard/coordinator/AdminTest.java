@@ -15,6 +15,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -182,7 +183,9 @@ class AdminTest {
     SimulatedProcess operator = cluster.simulation.findMachine("operator").findProcess();
     RpcChannel channel =
         new RpcChannel(
-            operator, operator.getNetwork(), deposed.getMachine().getAddress(ControlPlane.PORT));
+            operator,
+            ClusterNetwork.createForNode(operator.getNetwork(), ""),
+            deposed.getMachine().getAddress(ControlPlane.PORT));
     CompletableFuture<AdminResponse> response =
         channel.call(
             Methods.ADMIN,

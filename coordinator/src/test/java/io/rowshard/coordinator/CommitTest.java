@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,9 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -94,9 +98,7 @@ class CommitTest {
 
     CompletableFuture<AdminResponse> drop = cluster.call(Methods.ADMIN, AdminRequests.dropTable(1));
     CompletableFuture<FileIdList> garbage =
-        cluster.call(
-            Methods.FIND_GARBAGE,
-            FileIdList.newBuilder().addFileIds(fileId).setClusterId(owner.clusterId).build());
+        cluster.call(Methods.FIND_GARBAGE, FileIdList.newBuilder().addFileIds(fileId).build());
     ModelServer newServer = cluster.addServer();
     cluster.runForSeconds(2);
 
@@ -252,18 +254,26 @@ class CommitTest {
 
   @Test
   void serverOfAnotherClusterIsRefused() {
+    SimulatedProcess process = cluster.simulation.addMachine("foreign").startProcess();
+    RpcChannel channel =
+        new RpcChannel(
+            process,
+            ClusterNetwork.createForNode(process.getNetwork(), "other"),
+            cluster.getActiveCoordinator().getMachine().getAddress(ControlPlane.PORT));
+    long timeoutNanos = SECONDS.toNanos(1);
     RegisterRequest request =
         RegisterRequest.newBuilder()
             .setServer(cluster.readServer(0))
-            .setClusterId("other")
             .setHighestMetadataVersion(1 << 30)
             .build();
-    assertThatThrownBy(() -> cluster.callAndWait(Methods.REGISTER, request))
+    assertThatThrownBy(
+            () -> cluster.simulation.await(channel.call(Methods.REGISTER, request, timeoutNanos)))
         .hasMessageContaining("cluster_id=other");
     assertThatThrownBy(
             () ->
-                cluster.callAndWait(
-                    Methods.FIND_GARBAGE, FileIdList.newBuilder().setClusterId("other").build()))
+                cluster.simulation.await(
+                    channel.call(
+                        Methods.FIND_GARBAGE, FileIdList.getDefaultInstance(), timeoutNanos)))
         .hasMessageContaining("cluster_id=other");
     assertThat(cluster.getCount("terms")).isOne();
   }

@@ -129,11 +129,8 @@ final class ControlPlane {
 
   /** Returns those of {@code fileIds} that the active coordinator declares garbage. */
   List<Long> findGarbage(Long... fileIds) {
-    FileIdList request =
-        FileIdList.newBuilder()
-            .addAllFileIds(List.of(fileIds))
-            .setClusterId(getStatus().getClusterId())
-            .build();
+    FileIdList request = FileIdList.newBuilder().addAllFileIds(List.of(fileIds)).build();
+
     return callAndWait(Methods.FIND_GARBAGE, request).getFileIdsList();
   }
 

@@ -2,6 +2,7 @@ package io.rowshard.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -25,7 +26,10 @@ public final class CoordinatorCaller {
   public CoordinatorCaller(EventLoop loop, Network network, List<Address> coordinators) {
     this.loop = loop;
     this.channels =
-        coordinators.stream().map(address -> new RpcChannel(loop, network, address)).toList();
+        coordinators.stream()
+            .map(
+                address -> new RpcChannel(loop, ClusterNetwork.createForNode(network, ""), address))
+            .toList();
   }
 
   /** Repeats the call until an active coordinator answers or refuses it. */

@@ -29,6 +29,7 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -71,10 +72,9 @@ public final class ModelServer {
   public boolean releasesRanges = true;
   public boolean opensRanges = true;
   public long highestVersion;
-  public String clusterId = "";
 
   private final EventLoop loop;
-  private final Network network;
+  private final ClusterNetwork network;
   private final CoordinatorCaller coordinator;
   private final ServerInfo info;
   private final Network.Listener listener;
@@ -92,7 +92,7 @@ public final class ModelServer {
   /** Opens the port, which serves as both the client and the peer port. */
   public ModelServer(EventLoop loop, Network network, Address address, List<Address> coordinators) {
     this.loop = loop;
-    this.network = network;
+    this.network = ClusterNetwork.createForNode(network, "");
     this.coordinator = new CoordinatorCaller(loop, network, coordinators);
     this.info =
         ServerInfo.newBuilder()
@@ -101,7 +101,7 @@ public final class ModelServer {
             .setMachine(address.toString())
             .setIncarnation(loop.getRandom().nextLong())
             .build();
-    RpcServer rpcServer = new RpcServer(network, 1 << 20);
+    RpcServer rpcServer = new RpcServer(this.network, 1 << 20);
     rpcServer.register(
         Methods.PING,
         (request, responder) ->
@@ -162,6 +162,10 @@ public final class ModelServer {
         });
   }
 
+  public void joinCluster(String clusterId) {
+    network.joinCluster(clusterId);
+  }
+
   public void register() {
     registration = RegisterResponse.getDefaultInstance();
     ranges.clear();
@@ -170,14 +174,13 @@ public final class ModelServer {
         RegisterRequest.newBuilder()
             .setServer(info)
             .setToken(loop.getRandom().nextLong())
-            .setClusterId(clusterId)
             .setHighestMetadataVersion(highestVersion)
             .build();
     loop.observe(
         coordinator.call(Methods.REGISTER, request, CALL_TIMEOUT),
         response -> {
           registration = response;
-          clusterId = response.getClusterId();
+          joinCluster(response.getClusterId());
           recordVersion(response.getMetadataVersion());
           sequence = 0;
           committing = false;

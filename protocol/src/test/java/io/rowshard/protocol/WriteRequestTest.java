@@ -81,7 +81,12 @@ final class WriteRequestTest {
       assertThat(refused)
           .message()
           .containsAnyOf(
-              "truncated", "invalid header", "batch has", "follows", "mutations exceed the limit");
+              "truncated",
+              "invalid header",
+              "mutation type",
+              "batch has",
+              "follows",
+              "mutations exceed the limit");
     }
   }
 }

@@ -92,6 +92,11 @@ public final class Segments implements SegmentService {
     return segments;
   }
 
+  /** Returns whether {@code disk} holds any file of a segment store. */
+  public static boolean containsReplicas(Disk disk) throws IOException {
+    return disk.list().stream().map(ReplicaName::parse).anyMatch(Objects::nonNull);
+  }
+
   @Override
   public Writer openWriter(int serverId, int logId, ReplicatedLog.Listener listener) {
     placement.setLocalServerId(serverId);

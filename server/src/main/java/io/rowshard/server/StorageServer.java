@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
@@ -43,11 +44,15 @@ public final class StorageServer {
     this.membership = membership;
   }
 
-  /** Opens the disk and both ports, and starts to join the cluster. Call this on {@code loop}. */
+  /**
+   * Opens the disk and the peer port, and starts to join the cluster. Call this on {@code loop}.
+   */
   public static StorageServer start(
-      ServerConfig config, EventLoop loop, Network network, Disk disk, MeterRegistry registry)
+      ServerConfig config, EventLoop loop, Network transport, Disk disk, MeterRegistry registry)
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
+    IdentityFile identity = new IdentityFile(loop, disk);
+    ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId());
     ClusterMap map = new ClusterMap();
     ServerClock clock = new ServerClock(loop);
     RpcServer clientRpc = new RpcServer(network, MAX_PENDING_CLIENT_BYTES);
@@ -63,7 +68,7 @@ public final class StorageServer {
                 config.segment(), loop, network, disk, peerRpc, map, incarnation, registry),
             StorageEngines.create(config.storage(), loop, clock, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
-            new IdentityFile(loop, disk),
+            identity,
             new ResponseBacklog(loop, 2 * config.getMaxQueueBytes()),
             new ServerMetrics(registry));
     MapService mapService = new MapService(context);
@@ -104,13 +109,23 @@ public final class StorageServer {
 
     peerRpc.listen(
         new Address(config.listenHost(), config.peerAddress().port()), Network.MAX_FRAME_BYTES);
-    clientRpc.listenForClients(
-        new Address(config.listenHost(), config.clientAddress().port()),
-        Limits.MAX_FRAME_BYTES,
-        (methodId, maxDelayMicros) ->
-            methodId == Methods.WRITE.id()
-                ? DelayBudget.getTransportNanos(config, maxDelayMicros)
-                : 0);
+    // A client joins the cluster of the first server that answers it, so a server on another
+    // cluster's directory must never answer one.
+    loop.observe(
+        membership.getFirstRegistration(),
+        unused -> {
+          try {
+            clientRpc.listenForClients(
+                new Address(config.listenHost(), config.clientAddress().port()),
+                Limits.MAX_FRAME_BYTES,
+                (methodId, maxDelayMicros) ->
+                    methodId == Methods.WRITE.id()
+                        ? DelayBudget.getTransportNanos(config, maxDelayMicros)
+                        : 0);
+          } catch (IOException e) {
+            loop.abort(e);
+          }
+        });
     membership.register();
     return server;
   }

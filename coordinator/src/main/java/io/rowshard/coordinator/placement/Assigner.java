@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -40,15 +39,12 @@ public final class Assigner {
       Comparator.comparingInt(Server::getPlannedRangeCount).thenComparingInt(server -> server.id);
 
   private final EventLoop loop;
-  private final CoordinatorConfig config;
   private final Metadata metadata;
   private final CoordinatorMetrics metrics;
   private final Set<Range> movingRanges = new LinkedHashSet<>();
 
-  public Assigner(
-      EventLoop loop, CoordinatorConfig config, Metadata metadata, CoordinatorMetrics metrics) {
+  public Assigner(EventLoop loop, Metadata metadata, CoordinatorMetrics metrics) {
     this.loop = loop;
-    this.config = config;
     this.metadata = metadata;
     this.metrics = metrics;
   }

@@ -15,6 +15,7 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -42,6 +43,7 @@ public final class AdminService {
       Operation operation, Responder<AdminResponse> responder, long deadlineNanos) {}
 
   private final EventLoop loop;
+  private final ClusterNetwork network;
   private final ClockMonitor clocks;
   private final CoordinatorConfig config;
   private final Metadata metadata;
@@ -53,6 +55,7 @@ public final class AdminService {
 
   public AdminService(
       EventLoop loop,
+      ClusterNetwork network,
       ClockMonitor clocks,
       CoordinatorConfig config,
       Metadata metadata,
@@ -60,6 +63,7 @@ public final class AdminService {
       Assigner assigner,
       MetadataStore.Term term) {
     this.loop = loop;
+    this.network = network;
     this.clocks = clocks;
     this.term = term;
     this.config = config;
@@ -76,7 +80,11 @@ public final class AdminService {
           AdminResponse.newBuilder()
               .setStatus(
                   ClusterReport.buildStatus(
-                          config, metadata, assigner.getMoveCount(), term.listMissingMembers())
+                          config,
+                          network,
+                          metadata,
+                          assigner.getMoveCount(),
+                          term.listMissingMembers())
                       .toBuilder()
                       .setClocks(clocks.getStatus())));
       return;

@@ -10,6 +10,8 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.runtime.Address;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +41,11 @@ public final class ClusterReport {
   }
 
   static ClusterStatus buildStatus(
-      CoordinatorConfig config, Metadata metadata, int moveCount, List<Integer> missingMembers) {
+      CoordinatorConfig config,
+      ClusterNetwork network,
+      Metadata metadata,
+      int moveCount,
+      List<Integer> missingMembers) {
     Collection<Server> servers = metadata.getServers();
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
@@ -49,11 +55,17 @@ public final class ClusterReport {
             .setUnavailableRangeCount(
                 servers.stream().mapToInt(ClusterReport::countUnavailableRanges).sum())
             .setMovingRangeCount(moveCount);
-    config.coordinators().forEach(address -> status.addCoordinatorAddresses(address.toString()));
+    config
+        .coordinators()
+        .forEach(
+            address ->
+                status
+                    .addCoordinatorAddresses(address.toString())
+                    .addCoordinatorVersions(network.getReleaseVersion(address)));
     missingMembers.forEach(
         index ->
             status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
-    servers.forEach(server -> status.addServers(buildServerStatus(server)));
+    servers.forEach(server -> status.addServers(buildServerStatus(network, server)));
     metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
     Stream<Range> candidates =
         servers.stream()
@@ -68,13 +80,14 @@ public final class ClusterReport {
     return status.build();
   }
 
-  private static ServerStatus buildServerStatus(Server server) {
+  private static ServerStatus buildServerStatus(ClusterNetwork network, Server server) {
     HeartbeatRequest heartbeat =
         server.log == null || isUnreachable(server)
             ? HeartbeatRequest.getDefaultInstance()
             : server.contact.getHeartbeat();
     return ServerStatus.newBuilder()
         .setServer(server.info)
+        .setVersion(network.getReleaseVersion(Address.parse(server.info.getPeerAddress())))
         .setRangeCount(server.getRanges().size())
         .setOpeningRangeCount(server.getOpeningRangeCount())
         .setUnreachable(isUnreachable(server))

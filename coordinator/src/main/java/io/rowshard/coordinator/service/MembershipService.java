@@ -71,13 +71,6 @@ public final class MembershipService {
           MAX_SERVER_INFO_BYTES);
       Address.parse(info.getClientAddress());
       Address.parse(info.getPeerAddress());
-      checkArgument(
-          request.getClusterId().isEmpty()
-              || request.getClusterId().equals(metadata.getClusterId()),
-          "the directory of server %s belongs to cluster_id=%s, but these coordinators have cluster_id=%s",
-          info.getClientAddress(),
-          request.getClusterId(),
-          metadata.getClusterId());
       return true;
     } catch (IllegalArgumentException e) {
       responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));

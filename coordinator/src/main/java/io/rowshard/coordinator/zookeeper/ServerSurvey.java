@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.MemberSummary;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
@@ -40,7 +41,7 @@ final class ServerSurvey implements AutoCloseable {
       String clusterId,
       Supplier<List<MemberSummary>> summariesSupplier) {
     this.loop = loop;
-    this.network = network;
+    this.network = ClusterNetwork.createForNode(network, clusterId);
     this.clusterId = clusterId;
     this.summariesSupplier = summariesSupplier;
   }

@@ -113,7 +113,7 @@ final class Ensemble implements AutoCloseable {
                         runtime.createNetwork(),
                         getServerAddress(index),
                         List.of());
-                server.clusterId = clusterId;
+                server.joinCluster(clusterId);
                 server.highestVersion = serverVersions[index];
                 return server;
               });

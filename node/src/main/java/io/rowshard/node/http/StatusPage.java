@@ -11,6 +11,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
@@ -38,8 +39,9 @@ public final class StatusPage implements HttpHandler {
   /** The coordinator to ask first. Confined to the loop. */
   private int activeIndex;
 
-  public StatusPage(EventLoop loop, Network network, List<Address> coordinators) {
+  public StatusPage(EventLoop loop, Network transport, List<Address> coordinators) {
     this.loop = loop;
+    Network network = ClusterNetwork.createForNode(transport, "");
     this.coordinators =
         coordinators.stream().map(address -> new RpcChannel(loop, network, address)).toList();
   }

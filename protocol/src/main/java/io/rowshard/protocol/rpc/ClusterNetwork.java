@@ -2,12 +2,15 @@ package io.rowshard.protocol.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.Release;
 import io.rowshard.protocol.proto.Handshake;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -24,6 +27,7 @@ public final class ClusterNetwork implements Network {
   private final Network network;
   private final boolean joinsFirstPeer;
   private final Set<VerifiedConnection> connections = new LinkedHashSet<>();
+  private final Map<Address, String> releaseVersions = new HashMap<>();
   private Handshake handshake;
 
   private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer) {
@@ -32,6 +36,7 @@ public final class ClusterNetwork implements Network {
     handshake =
         Handshake.newBuilder()
             .setClusterId(clusterId)
+            .setReleaseVersion(Release.VERSION)
             .setProtocolVersion(PROTOCOL_VERSION)
             .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
             .build();
@@ -53,6 +58,11 @@ public final class ClusterNetwork implements Network {
       handshake = handshake.toBuilder().setClusterId(clusterId).build();
       connections.forEach(VerifiedConnection::sendHandshake);
     }
+  }
+
+  /** Returns the release that last answered a connection to {@code address}, or an empty string. */
+  public String getReleaseVersion(Address address) {
+    return releaseVersions.getOrDefault(address, "");
   }
 
   @Override
@@ -93,7 +103,8 @@ public final class ClusterNetwork implements Network {
     return handshake;
   }
 
-  void recordPeer(Handshake peer) {
+  void recordPeer(Address address, Handshake peer) {
+    releaseVersions.put(address, peer.getReleaseVersion().intern());
     if (joinsFirstPeer && handshake.getClusterId().isEmpty()) {
       joinCluster(peer.getClusterId());
     }

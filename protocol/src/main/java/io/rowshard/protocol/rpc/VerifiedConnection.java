@@ -25,7 +25,10 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   private static final Codec<Handshake> CODEC = Codec.of(Handshake.parser());
 
   private final ClusterNetwork network;
-  private final boolean outbound;
+
+  /** The address to which this end connected, or null if it accepted the connection. */
+  private final @Nullable Address target;
+
   private final Connection transport;
   private final Handler handler;
   private @Nullable Handshake peer;
@@ -33,11 +36,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   private VerifiedConnection(
       ClusterNetwork network,
-      boolean outbound,
+      @Nullable Address target,
       Function<Handler, Connection> transportFactory,
       Function<Connection, Handler> handlerFactory) {
     this.network = network;
-    this.outbound = outbound;
+    this.target = target;
     transport = transportFactory.apply(this);
     network.addConnection(this);
     sendHandshake();
@@ -47,12 +50,12 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   static Connection connect(
       ClusterNetwork network, Network transport, Address address, Handler handler) {
     return new VerifiedConnection(
-        network, true, self -> transport.connect(address, self), self -> handler);
+        network, address, self -> transport.connect(address, self), self -> handler);
   }
 
   static Handler accept(
       ClusterNetwork network, Connection transport, Function<Connection, Handler> acceptor) {
-    return new VerifiedConnection(network, false, self -> transport, acceptor);
+    return new VerifiedConnection(network, null, self -> transport, acceptor);
   }
 
   void sendHandshake() {
@@ -87,11 +90,12 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     String mismatch = findMismatch(handshake);
     peer = handshake;
     verified = mismatch == null;
-    if (mismatch == null) {
-      network.recordPeer(handshake);
-    } else if (outbound) {
-      throw new HandshakeException(mismatch);
-    } else {
+    if (target != null) {
+      if (mismatch != null) {
+        throw new HandshakeException(mismatch);
+      }
+      network.recordPeer(target, handshake);
+    } else if (!verified) {
       // Closing here would reset a connection with unread requests, and the caller could miss the
       // cause. It finds the same mismatch in this frame, and closes the connection itself.
       sendHandshake();

@@ -47,7 +47,6 @@ public final class GarbageCollector {
     FileIdList request =
         FileIdList.newBuilder()
             .addAllFileIds(pages.next())
-            .setClusterId(context.identity().getClusterId())
             .setHighestMetadataVersion(context.identity().getMetadataVersion())
             .build();
     context

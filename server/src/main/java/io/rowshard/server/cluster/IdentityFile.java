@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.Segments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,17 +43,27 @@ public final class IdentityFile {
   private boolean writing;
   private long writeStartNanos;
 
-  /** Opens or creates the file. A file with no valid block is equivalent to a new disk. */
+  /**
+   * Opens or creates the file. Without a valid block the directory must hold no replica, because
+   * nothing else says to which cluster a replica belongs.
+   */
   public IdentityFile(EventLoop loop, Disk disk) throws IOException {
     this.loop = loop;
     block = disk.allocateAligned(Disk.BLOCK_BYTES);
-    if (disk.list().contains(NAME)) {
-      file = disk.open(NAME, Disk.Mode.DIRECT_SYNC);
-      for (int slot = 0; slot < SLOT_COUNT; slot++) {
-        readSlot(slot);
+    boolean exists = disk.list().contains(NAME);
+    file =
+        exists ? disk.open(NAME, Disk.Mode.DIRECT_SYNC) : disk.create(NAME, Disk.Mode.DIRECT_SYNC);
+    boolean isValid = false;
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      isValid |= readSlot(slot);
+    }
+    if (!isValid) {
+      if (Segments.containsReplicas(disk)) {
+        throw new IOException(
+            "the data directory holds replicas, but its file '"
+                + NAME
+                + "' is missing or damaged; copy that file from another server of the cluster that wrote them, or empty the directory");
       }
-    } else {
-      file = disk.create(NAME, Disk.Mode.DIRECT_SYNC);
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         writeSlot(slot, "", 0);
       }
@@ -119,10 +130,10 @@ public final class IdentityFile {
     pending.forEach(waiter -> storeVersion(waiter.metadataVersion(), waiter.action()));
   }
 
-  private void readSlot(int slot) throws IOException {
+  private boolean readSlot(int slot) throws IOException {
     if (file.read((long) slot * Disk.BLOCK_BYTES, block.clear()) < Disk.BLOCK_BYTES
         || block.getInt(0) != computeChecksum()) {
-      return;
+      return false;
     }
     int formatVersion = block.position(Integer.BYTES).getInt();
     if (formatVersion != FORMAT_VERSION) {
@@ -142,6 +153,7 @@ public final class IdentityFile {
       metadataVersion = version;
       nextSlot = (slot + 1) % SLOT_COUNT;
     }
+    return true;
   }
 
   private long writeSlot(int slot, String id, long version) throws IOException {

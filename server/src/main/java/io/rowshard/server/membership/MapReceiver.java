@@ -89,11 +89,8 @@ final class MapReceiver {
   }
 
   private void fetchPage(RpcChannel channel, Runnable next) {
-    FetchMapRequest request =
-        FetchMapRequest.newBuilder()
-            .setClusterId(context.identity().getClusterId())
-            .setVersion(getReceivedVersion())
-            .build();
+    FetchMapRequest request = FetchMapRequest.newBuilder().setVersion(getReceivedVersion()).build();
+
     context
         .loop()
         .observe(

@@ -115,13 +115,13 @@ public final class MapService {
 
   /** Serves a server that the coordinator has referred here. */
   public void handleFetch(FetchMapRequest request, Responder<FetchMapResponse> responder) {
-    String clusterId = context.identity().getClusterId();
+
     long version = context.map().getVersion();
-    if (!request.getClusterId().equals(clusterId) || request.getVersion() >= version) {
+    if (request.getVersion() >= version) {
       responder.fail(
           Code.UNAVAILABLE,
-          "the request has cluster_id=%s version=%d, but this server has cluster_id=%s version=%d"
-              .formatted(request.getClusterId(), request.getVersion(), clusterId, version));
+          "the request has version=%d, but this server has version=%d"
+              .formatted(request.getVersion(), version));
       return;
     }
     responder.respond(

@@ -10,12 +10,13 @@ import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
-import io.rowshard.runtime.Network;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.ServerContext;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.lifecycle.RangeHost;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,10 @@ public final class Membership {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final ServerContext context;
-  private final Network network;
+  private final ClusterNetwork network;
   private final long incarnation;
   private final Runnable onMapChanged;
+  private final CompletableFuture<Void> firstRegistration = new CompletableFuture<>();
   private @Nullable Registration registration;
   private volatile @Nullable RangeHost host;
 
@@ -44,7 +46,7 @@ public final class Membership {
   private @Nullable AssignmentList pendingAssignments;
 
   public Membership(
-      ServerContext context, Network network, long incarnation, Runnable onMapChanged) {
+      ServerContext context, ClusterNetwork network, long incarnation, Runnable onMapChanged) {
     this.context = context;
     this.network = network;
     this.incarnation = incarnation;
@@ -59,6 +61,13 @@ public final class Membership {
       context.clock().advanceExpiryTime(assignments.getExpiryTimeMillis());
       requireNonNull(host).applyAssignments(assignments);
     }
+  }
+
+  /**
+   * Completes once the coordinators have confirmed that this directory belongs to their cluster.
+   */
+  public CompletableFuture<Void> getFirstRegistration() {
+    return firstRegistration;
   }
 
   /** Returns the ranges of the current log, or null between logs. */
@@ -79,7 +88,6 @@ public final class Membership {
                     .setRack(config.rack())
                     .setIncarnation(incarnation))
             .setToken(context.loop().getRandom().nextLong())
-            .setClusterId(identity.getClusterId())
             .setHighestMetadataVersion(identity.getMetadataVersion())
             .build();
     context
@@ -91,6 +99,8 @@ public final class Membership {
             () -> true,
             response -> {
               identity.setClusterId(response.getClusterId());
+              network.joinCluster(response.getClusterId());
+              firstRegistration.complete(null);
               identity.storeVersion(
                   response.getMetadataVersion(),
                   () -> {

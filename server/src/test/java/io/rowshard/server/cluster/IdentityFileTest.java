@@ -1,6 +1,7 @@
 package io.rowshard.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedMachine;
@@ -37,6 +38,16 @@ final class IdentityFileTest {
       machine.cutPower();
     }
     assertThat(actedVersion[0]).isPositive();
+  }
+
+  @Test
+  void replicasWithoutValidIdentityAreRefused() throws IOException {
+    SimulatedProcess process = new Simulation(1).addMachine("server").startProcess();
+    process.getDisk().create("0000000100000001-0000000000000001.run", Disk.Mode.BUFFERED).close();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> new IdentityFile(process, process.getDisk()))
+          .hasMessageContaining("'identity' is missing or damaged");
+    }
   }
 
   @Test

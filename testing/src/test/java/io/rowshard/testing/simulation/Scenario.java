@@ -21,6 +21,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.WriteRequest;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
@@ -269,7 +270,8 @@ final class Scenario {
 
   RpcChannel openChannel(Node server) {
     Address address = Address.parse(SimulatedCluster.getClientAddress(server));
-    return new RpcChannel(observerProcess, observerProcess.getNetwork(), address);
+    return new RpcChannel(
+        observerProcess, ClusterNetwork.createForClient(observerProcess.getNetwork()), address);
   }
 
   private static List<WriteOutcome> readOutcomes(ByteBuf response) {

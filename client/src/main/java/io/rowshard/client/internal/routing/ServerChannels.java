@@ -2,6 +2,7 @@ package io.rowshard.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
@@ -27,7 +28,7 @@ public final class ServerChannels {
   ServerChannels(
       EventLoop loop, Network network, List<Address> bootstrapServers, LocationCache cache) {
     this.loop = loop;
-    this.network = network;
+    this.network = ClusterNetwork.createForClient(network);
     this.bootstrapServers = bootstrapServers;
     this.cache = cache;
   }
