@@ -10,6 +10,9 @@ public interface ClientMetrics {
   /** Returns the number of range map requests sent, retries and long polls included. */
   long getLocationRequestCount();
 
+  /** Returns the number of probes sent to servers whose connection had failed. */
+  long getProbeRequestCount();
+
   /** Returns the number of get and scan requests sent, retries included. */
   long getReadRequestCount();
 
@@ -37,6 +40,9 @@ public interface ClientMetrics {
   /** Returns the total time that {@code write} calls were blocked by backpressure. */
   long getBlockedTimeNanos();
 
-  /** Returns the addresses of the servers whose share of the buffer is capped now. */
+  /**
+   * Returns the addresses of the servers that are down, silent, or have not replied for the stall
+   * timeout.
+   */
   List<String> getUnhealthyServers();
 }

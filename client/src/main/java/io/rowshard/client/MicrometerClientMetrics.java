@@ -26,6 +26,7 @@ public final class MicrometerClientMetrics implements MeterBinder {
   public void bindTo(MeterRegistry registry) {
     addCounter(registry, "write.requests", ClientMetrics::getWriteRequestCount);
     addCounter(registry, "location.requests", ClientMetrics::getLocationRequestCount);
+    addCounter(registry, "probe.requests", ClientMetrics::getProbeRequestCount);
     addCounter(registry, "read.requests", ClientMetrics::getReadRequestCount);
     addCounter(registry, "rows.sent", ClientMetrics::getSentRowCount);
     addCounter(registry, "rows.retried", ClientMetrics::getRetriedRowCount);

@@ -5,15 +5,31 @@ import java.util.Arrays;
 /** The result of a saved mutation. Immutable. */
 public final class WriteResult {
   /** The result of a put, an append or a delete. */
-  public static final WriteResult EMPTY = new WriteResult(new byte[0][], new long[0]);
+  public static final WriteResult EMPTY =
+      new WriteResult(new byte[0][], new long[0], /* isDuplicate= */ false);
 
   private final byte[][] columns;
   private final long[] values;
+  private final boolean isDuplicate;
 
   /** Creates an increment's result. Takes ownership of the parallel arrays. */
   public WriteResult(byte[][] columns, long[] values) {
+    this(columns, values, /* isDuplicate= */ false);
+  }
+
+  /** Like the other constructor, for a mutation that an idempotency key may have suppressed. */
+  public WriteResult(byte[][] columns, long[] values, boolean isDuplicate) {
     this.columns = columns;
     this.values = values;
+    this.isDuplicate = isDuplicate;
+  }
+
+  /**
+   * Returns whether an earlier mutation with the same idempotency key suppressed this one. The
+   * client's own retries do not make a mutation a duplicate.
+   */
+  public boolean isDuplicate() {
+    return isDuplicate;
   }
 
   /**
@@ -38,6 +54,6 @@ public final class WriteResult {
 
   @Override
   public String toString() {
-    return "WriteResult" + Arrays.toString(values);
+    return "WriteResult" + Arrays.toString(values) + (isDuplicate ? " (duplicate)" : "");
   }
 }

@@ -143,6 +143,27 @@ class BackpressureTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 1500", "6, 1500", "6, 10000"})
+  void bulkLoadIsBlockedAndSeesNoErrorThroughAPause(int rangeCount, int pauseMillis) {
+    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
+    test.simulation.schedule(ofMillis(300), test.getProcess(0)::pause);
+    test.simulation.schedule(ofMillis(300 + pauseMillis), test.getProcess(0)::resume);
+
+    writeInBulk(client, rangeCount);
+  }
+
+  @Test
+  void bulkLoadIsBlockedAndSeesNoErrorThroughAKill() {
+    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+    test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
+    test.simulation.schedule(ofMillis(300), test.getProcess(0)::kill);
+    test.simulation.schedule(ofSeconds(5), () -> test.cluster.failOver(test.getServer(0)));
+
+    writeInBulk(client, SERVER_COUNT);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, server, 350", "6, server, 350", "6, client, 1500"})
   void bulkLoadSeesNoErrorThroughAShortServerPauseOrAClientPause(
       int rangeCount, String pausedRole, int pauseMillis) {
@@ -208,7 +229,7 @@ class BackpressureTest {
   @ParameterizedTest
   @EnumSource(names = {"RETRY", "OVERLOADED"})
   void bulkLoadSeesNoErrorWhileAServerRefusesAsOverloaded(WriteOutcome refusal) {
-    ClientCore client = test.connect(config);
+    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
     test.getServer(0).refusal = refusal;
     test.simulation.schedule(ofSeconds(5), () -> test.getServer(0).refusal = null);
 
@@ -217,7 +238,7 @@ class BackpressureTest {
 
   @Test
   void bulkLoadSeesNoErrorFromStarvedServersWithUnevenLatency() {
-    ClientCore client = test.connect(config);
+    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
     for (FakeServer server : test.cluster.servers) {
       server.replyFilter =
           answers -> {
@@ -283,7 +304,8 @@ class BackpressureTest {
             return answers;
           };
     }
-    ClientCore client = busy.connect(busy.configure().bufferBytes(256 << 10));
+    ClientCore client =
+        busy.connect(busy.configure().bufferBytes(256 << 10).overflowPolicy(OverflowPolicy.BLOCK));
 
     for (int i = 0; i < 5_000; i++) {
       var unused = client.write(createPut(getRangeKey(random.nextInt(SERVER_COUNT)), VALUE));
@@ -297,7 +319,7 @@ class BackpressureTest {
 
   @Test
   void bulkLoadThatStartsWhileARequestIsLateSeesNoError() {
-    ClientCore client = test.warmUp(test.connect(config));
+    ClientCore client = test.warmUp(test.connect(config.overflowPolicy(OverflowPolicy.BLOCK)));
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(20));
     test.getServer(0).replyDelay = ofMillis(1_200);
     var unused = client.write(createPut("a", VALUE));

@@ -191,6 +191,39 @@ class FailoverTest {
   }
 
   @Test
+  void incrementsInFlightWhenTheClientLearnsOfARecreationAreSavedInOrder() {
+    ClientSimulation test = new ClientSimulation(3);
+    ClientCore client = test.warmUp(test.connect());
+    test.cluster.dropTable("t");
+    test.cluster.createTable("t");
+    test.getServer(2).replyDelay = ofMillis(200);
+    var refusedAtOnce = client.write(createIncrement("a"));
+    var inFlight = client.write(createIncrement("c"));
+    test.simulation.runFor(ofMillis(100));
+
+    var later = client.write(createIncrement("c"));
+
+    assertThat(test.await(refusedAtOnce).getLong("n")).isEqualTo(1);
+    assertThat(test.await(inFlight).getLong("n")).isEqualTo(1);
+    assertThat(test.await(later).getLong("n")).isEqualTo(2);
+  }
+
+  @Test
+  void incrementThatMayHaveReachedADroppedTableDoesNotReachItsSuccessor() {
+    ClientSimulation test = new ClientSimulation(3);
+    ClientCore client = test.warmUp(test.connect());
+    test.getServer(0).filterNextReply(answers -> null);
+    var write = client.write(createIncrement("a"));
+    test.simulation.runUntil(() -> test.getCounter("a") == 1);
+
+    test.cluster.dropTable("t");
+    test.cluster.createTable("t");
+
+    assertThat(test.awaitFailure(write).getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(test.await(client.write(createIncrement("a"))).getLong("n")).isEqualTo(1);
+  }
+
+  @Test
   void mapOfSeveralPagesIsFetchedWhole() {
     ClientSimulation test = new ClientSimulation(3);
     String padding = "x".repeat(200);

@@ -45,6 +45,7 @@ final class FakeServer {
   final EventLoop loop;
   final List<ReceivedRequest> requests = new ArrayList<>();
   int mapRequestCount;
+  int retryAfterMillis;
   Duration replyDelay = Duration.ZERO;
 
   /** If set, answers every mutation with this refusal. {@code OVERLOADED} also refuses gets. */
@@ -132,7 +133,7 @@ final class FakeServer {
           Unpooled.buffer()
               .writeLong(cluster.map.getVersion())
               .writeLong(loop.getWallClockMillis())
-              .writeInt(0);
+              .writeInt(retryAfterMillis);
       filtered.forEach(
           answer -> answer.outcome().writeEntry(response, answer.sequence(), answer.payload()));
       loop.schedule(replyDelay.toNanos(), () -> responder.respond(response));

@@ -9,6 +9,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.FailureLog;
 import io.rowshard.runtime.EventLoop;
 import java.nio.file.Files;
 import java.security.SecureRandom;
@@ -41,6 +44,7 @@ final class ArchitectureTest {
           .build();
 
   private static final String[] STATE_MACHINE_PACKAGES = {
+    "io.rowshard.client.internal..",
     "io.rowshard.protocol..",
     "io.rowshard.segment..",
     "io.rowshard.storage..",
@@ -126,6 +130,9 @@ final class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(STATE_MACHINE_PACKAGES)
+        // These three run on the application's threads, and tell them apart.
+        .and()
+        .doNotBelongToAnyOf(ClientCore.class, CallbackDispatcher.class, FailureLog.class)
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

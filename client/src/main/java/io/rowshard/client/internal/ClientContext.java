@@ -1,6 +1,7 @@
 package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.protocol.WriteRequest;
@@ -15,6 +16,8 @@ public record ClientContext(
     long bufferBytes,
     OverflowPolicy overflowPolicy,
     MetricCounters counters) {
+  private static final long STALL_BYTES_PER_SECOND = 1 << 20;
+  private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   public long getNowNanos() {
     return loop.getMonotonicNanos();
@@ -63,15 +66,23 @@ public record ClientContext(
     return Math.min(tuning.batchBytes(), bufferBytes / 4);
   }
 
-  /** Returns a request's timeout, which leaves time for a retry within the delivery timeout. */
-  public long getRequestTimeoutNanos(int earlierTimeoutCount) {
-    long firstNanos = Math.min(tuning.requestTimeoutNanos(), deliveryTimeoutNanos / 3);
-    return Math.min(firstNanos << Math.min(earlierTimeoutCount, 10), deliveryTimeoutNanos);
+  /** Returns the write bytes that may be outstanding to one server. */
+  public long getMaxInFlightBytes() {
+    return Math.min(tuning.maxInFlightBytes(), bufferBytes / 4);
   }
 
-  /** Returns how long a range may refuse before the client suspects that it has another owner. */
-  public long getRefusalWatchNanos() {
-    return Math.min(tuning.unhealthyNanos(), deliveryTimeoutNanos / 2);
+  /** Returns how long a row may wait in a full buffer before its range can count as stalled. */
+  public long getStallTimeoutNanos() {
+    return Math.max(tuning.unhealthyNanos(), getFillTimeoutNanos());
+  }
+
+  /**
+   * Returns the stall timeout at the moment when the buffer fills. A row may wait behind the whole
+   * buffer, so the timeout is proportional to its size.
+   */
+  public long getFillTimeoutNanos() {
+    long sizeNanos = SECONDS.toNanos(bufferBytes) / STALL_BYTES_PER_SECOND;
+    return Math.max(tuning.lateNanos(), Math.min(sizeNanos, MAX_STALL_TIMEOUT_NANOS));
   }
 
   public String describeDeliveryTimeout() {

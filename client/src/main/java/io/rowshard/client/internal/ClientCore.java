@@ -16,6 +16,7 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.read.RowReader;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.write.MutationEncoder;
@@ -42,6 +43,7 @@ public final class ClientCore {
   private final CallbackDispatcher dispatcher;
   private final FailureLog failureLog;
   private final Cluster cluster;
+  private final HealthMonitor monitor;
   private final WritePipeline pipeline;
   private final Operations operations;
   private final RowReader reader;
@@ -66,15 +68,11 @@ public final class ClientCore {
             config.getOverflowPolicy(),
             new MetricCounters());
     failureLog = new FailureLog(context.counters(), dispatcher, config.getFailureListener());
-    cluster =
-        Cluster.create(
-            context,
-            network,
-            Address.parseList(config.getBootstrapServers()),
-            this::handleMapChange);
-    pipeline = new WritePipeline(context, cluster, dispatcher, failureLog);
-    operations = new Operations(context, cluster.locator());
-    reader = new RowReader(context, cluster, operations);
+    cluster = Cluster.create(context, network, Address.parseList(config.getBootstrapServers()));
+    monitor = new HealthMonitor(context, cluster);
+    pipeline = new WritePipeline(context, cluster, monitor, dispatcher, failureLog);
+    operations = new Operations(context, cluster);
+    reader = new RowReader(context, cluster, monitor, operations);
     admin = new AsyncAdmin(context, cluster, operations);
   }
 
@@ -220,6 +218,7 @@ public final class ClientCore {
     isStopped = true;
     pipeline.close(ErrorCode.TIMEOUT, "the client was closed with timeout=" + timeout);
     operations.stop();
+    monitor.close();
     cluster.locator().close();
     cluster.channels().disconnectAll();
     dispatcher.dispatch(closed, null, null);
@@ -281,10 +280,5 @@ public final class ClientCore {
     byte[] end = endKey.clone();
     long deadlineNanos = operations.computeDeadlineNanos();
     return () -> reader.scanPage(table, start, end, rowLimit, byteLimit, scanId, deadlineNanos);
-  }
-
-  private void handleMapChange() {
-    pipeline.handleMapChange();
-    operations.handleMapChange();
   }
 }

@@ -13,8 +13,8 @@ import com.google.auto.value.AutoBuilder;
  * @param maxInFlightRequests the write requests outstanding per server
  * @param maxInFlightBytes the write bytes outstanding per server; at most a quarter of the buffer
  * @param lateNanos the wait for a reply after which the client watches the map for a new owner
- * @param unhealthyNanos the wait for a reply after which a server is unhealthy, unless load
- *     explains it
+ * @param unhealthyNanos the shortest time without progress after which a range in a full buffer is
+ *     stalled
  * @param requestTimeoutNanos the timeout of a first attempt; it doubles after each timeout
  * @param longPollNanos how long a server may hold a map request
  * @param tableGraceNanos how long a new table may take to reach every server's map

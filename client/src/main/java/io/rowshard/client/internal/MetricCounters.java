@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MetricCounters implements ClientMetrics {
   public final AtomicLong writeRequestCount = new AtomicLong();
   public final AtomicLong locationRequestCount = new AtomicLong();
+  public final AtomicLong probeRequestCount = new AtomicLong();
   public final AtomicLong readRequestCount = new AtomicLong();
   public final AtomicLong sentRowCount = new AtomicLong();
   public final AtomicLong retriedRowCount = new AtomicLong();
@@ -31,6 +32,11 @@ public final class MetricCounters implements ClientMetrics {
   @Override
   public long getLocationRequestCount() {
     return locationRequestCount.get();
+  }
+
+  @Override
+  public long getProbeRequestCount() {
+    return probeRequestCount.get();
   }
 
   @Override

@@ -1,15 +1,14 @@
 package io.rowshard.client.internal;
 
+import com.google.common.collect.SetMultimap;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,47 +22,40 @@ public final class Operation<T> {
   private final Consumer<Operation<T>> attempt;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final long startNanos;
+  private final RetrySchedule retries;
+  private final SetMultimap<Long, Operation<?>> operationsByRangeId;
   private EventLoop.@Nullable Timer timer;
 
-  /** Raised by each attempt, so that the continuations of earlier ones are ignored. */
   private int attemptCount;
 
-  private int timeoutCount;
+  /** Raised when an attempt ends, so that its continuations are ignored. */
+  private int generation;
+
   private @Nullable String lastFailure;
 
-  /** Tells whether the current attempt's range has moved, if it is addressed to one. */
-  private @Nullable BooleanSupplier hasMoved;
+  /** The range of the current attempt, if it is addressed to one. */
+  private @Nullable Long rangeId;
 
-  private @Nullable Address owner;
-
-  /** While the attempt is suspended: removes it from the queue in which it waits. */
-  private @Nullable Runnable dequeue;
+  private @Nullable Runnable attemptEndListener;
+  private Supplier<String> waitReason;
 
   /** Creates an operation; each run of {@code attempt} must end in a call of this object. */
   Operation(
       ClientContext context,
       Locator locator,
+      SetMultimap<Long, Operation<?>> operationsByRangeId,
       Supplier<String> description,
       long deadlineNanos,
       Consumer<Operation<T>> attempt) {
     this.context = context;
     this.locator = locator;
+    this.operationsByRangeId = operationsByRangeId;
     this.description = description;
     this.deadlineNanos = deadlineNanos;
     this.attempt = attempt;
     startNanos = context.getNowNanos();
-  }
-
-  /** Returns the code of a failure that retries cannot resolve, otherwise null. */
-  public static @Nullable ErrorCode getPermanentCode(IOException failure) {
-    return switch (RpcException.getCode(failure)) {
-      case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
-      case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
-      case NOT_FOUND -> ErrorCode.TABLE_NOT_FOUND;
-      case ALREADY_EXISTS -> ErrorCode.TABLE_EXISTS;
-      case DISK_FULL -> ErrorCode.RESOURCE_EXHAUSTED;
-      default -> null;
-    };
+    retries = new RetrySchedule(context);
+    waitReason = locator::getLastFailure;
   }
 
   public CompletableFuture<T> getResult() {
@@ -71,53 +63,48 @@ public final class Operation<T> {
   }
 
   public long getRequestTimeoutNanos() {
-    return context.getRequestTimeoutNanos(timeoutCount);
+    return retries.getRequestTimeoutNanos();
   }
 
   public void startAttempt() {
     attemptCount++;
-    hasMoved = null;
-    owner = null;
-    setTimer(context.tuning().lateNanos(), this::handleLateAttempt);
+    forgetRange();
+    scheduleAttempt(Long.MAX_VALUE);
     attempt.accept(this);
   }
 
-  /** Notes where this attempt goes, so that it is repeated as soon as its range moves. */
-  public void setTarget(@Nullable Address owner, BooleanSupplier hasMoved) {
-    this.owner = owner;
-    this.hasMoved = hasMoved;
+  /** Notes the range of this attempt, which is repeated as soon as that range changes. */
+  public void setRange(long rangeId) {
+    this.rangeId = rangeId;
+    operationsByRangeId.put(rangeId, this);
   }
 
-  /** Stops the attempt's clock while it waits in a queue. {@code dequeue} runs if it ends there. */
-  public void suspendAttempt(Runnable dequeue) {
-    setTimer(Long.MAX_VALUE, this::expire);
-    this.dequeue = dequeue;
+  /**
+   * Notes that the attempt waits for a server, and runs {@code attemptEndListener} when it ends.
+   */
+  public void setQueue(Runnable attemptEndListener, Supplier<String> waitReason) {
+    this.attemptEndListener = attemptEndListener;
+    this.waitReason = waitReason;
   }
 
-  public void resumeAttempt() {
-    setTimer(context.tuning().lateNanos(), this::handleLateAttempt);
-  }
-
-  public void handleMapChange() {
-    if (hasMoved != null && !result.isDone() && hasMoved.getAsBoolean()) {
-      startAttempt();
-    }
+  void handleRangeChange() {
+    scheduleAttempt(context.getNowNanos());
   }
 
   /** Continues this attempt with the value of {@code future}, or handles its failure. */
   public <R> void await(CompletableFuture<R> future, Consumer<R> continuation) {
-    int awaitingAttempt = attemptCount;
+    int awaitingGeneration = generation;
     context
         .loop()
         .observe(
             future,
             value -> {
-              if (attemptCount == awaitingAttempt && !result.isDone()) {
+              if (generation == awaitingGeneration) {
                 continuation.accept(value);
               }
             },
             failure -> {
-              if (attemptCount == awaitingAttempt && !result.isDone()) {
+              if (generation == awaitingGeneration) {
                 handleFailure(failure);
               }
             });
@@ -129,65 +116,46 @@ public final class Operation<T> {
   }
 
   public void complete(@Nullable T value) {
-    cancelTimer();
+    stopAttempts();
     result.complete(value);
   }
 
   public void fail(ErrorCode code, String reason) {
-    cancelTimer();
+    stopAttempts();
     result.completeExceptionally(new RowshardException(code, description.get() + ": " + reason));
   }
 
   public void handleFailure(IOException failure) {
-    ErrorCode permanentCode = getPermanentCode(failure);
+    ErrorCode permanentCode = RetrySchedule.getPermanentCode(failure);
     lastFailure = String.valueOf(failure.getMessage());
     if (permanentCode != null) {
       fail(permanentCode, lastFailure);
       return;
     }
     Code code = RpcException.getCode(failure);
-    if (code == Code.TIMEOUT) {
-      timeoutCount++;
+    scheduleAttempt(retries.recordFailure(failure, startNanos));
+    if (rangeId != null && (code == Code.WRONG_OWNER || retries.isOwnerSuspect())) {
+      locator.watchMap(startNanos);
     }
-    long stallNanos = context.getNowNanos() - startNanos;
-    // A former owner that cannot confirm its ownership holds its reads, and so stays overloaded.
-    boolean isBusy = code == Code.OVERLOADED || (code == Code.UNAVAILABLE && owner != null);
-    if (hasMoved != null && (!isBusy || stallNanos >= context.getRefusalWatchNanos())) {
-      if (owner != null && code != Code.WRONG_OWNER) {
-        locator.avoidServer(owner);
-      }
-      locator.watchMap();
-    }
-    setTimer(
-        Backoff.computeAfterRefusal(context.loop().getRandom(), attemptCount, stallNanos),
-        this::startAttempt);
   }
 
-  private void handleLateAttempt() {
-    if (owner != null) {
-      locator.avoidServer(owner);
-      locator.watchMap();
-    }
-    setTimer(context.tuning().lateNanos() / 4, this::handleLateAttempt);
-  }
-
-  /** Runs {@code task} after the delay, unless the deadline comes first. */
-  private void setTimer(long delayNanos, Runnable task) {
-    cancelTimer();
-    long remainingNanos = Math.max(0, deadlineNanos - context.getNowNanos());
+  /**
+   * Ends the current attempt and starts the next at {@code retryNanos}, unless the deadline comes
+   * first.
+   */
+  private void scheduleAttempt(long retryNanos) {
+    endAttempt();
+    long delayNanos = Math.max(0, Math.min(retryNanos, deadlineNanos) - context.getNowNanos());
     timer =
-        delayNanos < remainingNanos
-            ? context.loop().schedule(delayNanos, task)
-            : context.loop().schedule(remainingNanos, this::expire);
+        context
+            .loop()
+            .schedule(delayNanos, retryNanos < deadlineNanos ? this::startAttempt : this::expire);
   }
 
   private void expire() {
-    String cause = lastFailure;
-    if (cause == null && dequeue != null) {
-      cause = "earlier reads of server=" + owner + " have not finished";
-    }
-    if (cause == null) {
-      cause = owner == null ? locator.getLastFailure() : "no reply from server=" + owner;
+    String cause = lastFailure == null ? waitReason.get() : lastFailure;
+    if (lastFailure != null && attemptEndListener != null) {
+      cause += "; then " + waitReason.get();
     }
     fail(
         ErrorCode.TIMEOUT,
@@ -195,15 +163,27 @@ public final class Operation<T> {
             .formatted(context.describeDeliveryTimeout(), attemptCount, cause));
   }
 
-  /** Also ends a suspension. */
-  private void cancelTimer() {
+  private void stopAttempts() {
+    endAttempt();
+    forgetRange();
+  }
+
+  private void forgetRange() {
+    if (rangeId != null) {
+      operationsByRangeId.remove(rangeId, this);
+      rangeId = null;
+    }
+  }
+
+  private void endAttempt() {
+    generation++;
     if (timer != null) {
       timer.cancel();
       timer = null;
     }
-    if (dequeue != null) {
-      dequeue.run();
-      dequeue = null;
+    if (attemptEndListener != null) {
+      attemptEndListener.run();
+      attemptEndListener = null;
     }
   }
 }

@@ -1,7 +1,10 @@
 package io.rowshard.client.internal;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,15 +23,21 @@ public final class Operations {
   private final ClientContext context;
   private final Locator locator;
   private final Set<Operation<?>> running = new LinkedHashSet<>();
+  private final SetMultimap<Long, Operation<?>> operationsByRangeId = LinkedHashMultimap.create();
   private boolean isStopped;
 
   // Guarded by this.
   private int outstandingCount;
   private boolean isClosed;
 
-  Operations(ClientContext context, Locator locator) {
+  Operations(ClientContext context, Cluster cluster) {
     this.context = context;
-    this.locator = locator;
+    locator = cluster.locator();
+    cluster
+        .cache()
+        .addRangeListener(
+            rangeId ->
+                operationsByRangeId.removeAll(rangeId).forEach(Operation::handleRangeChange));
   }
 
   /**
@@ -104,16 +113,13 @@ public final class Operations {
     if (isStopped) {
       return CompletableFuture.failedFuture(createClosedException());
     }
-    Operation<T> operation = new Operation<>(context, locator, description, deadlineNanos, attempt);
+    Operation<T> operation =
+        new Operation<>(context, locator, operationsByRangeId, description, deadlineNanos, attempt);
     running.add(operation);
     CompletableFuture<T> result =
         operation.getResult().whenComplete((value, failure) -> running.remove(operation));
     operation.startAttempt();
     return result;
-  }
-
-  public void handleMapChange() {
-    List.copyOf(running).forEach(Operation::handleMapChange);
   }
 
   void stop() {

@@ -84,7 +84,7 @@ enum InjectedBug {
       case NEW_NONCE_ON_RETRY ->
           replaceUses(
               "client.internal.write.WriteSender",
-              "buildCall",
+              "sendRequest",
               "session",
               "$_ = new java.util.UUID(loop.getRandom().nextLong(), 0L);");
       case UNKNOWN_REPORTED_AS_NOT_APPLIED ->

@@ -12,6 +12,13 @@ import java.util.function.Consumer;
 @SuppressWarnings("ImmutableEnumChecker") // The method references have no state.
 enum StressScenario {
   BILLING_REPLAY(DIRECT, BillingReplay::replayEvents),
+  BULK_LOAD_KILL(DIRECT, run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.KILL)),
+  BULK_LOAD_PAUSE(DIRECT, run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.PAUSE)),
+  BURSTS_KILL(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.KILL)),
+  BURSTS_PAUSE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.PAUSE)),
+  BURSTS_THROTTLE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.THROTTLE)),
+  FLEET_OUTAGE(DIRECT, ClusterOutage::interruptFleet),
+  MANY_RANGES_OUTAGE(DIRECT, ClusterOutage::interruptManyRanges),
   NEW_COUNTER_COLUMNS(DIRECT, WideCounterRow::incrementNewColumns),
   WIDE_COUNTER_ROW(DIRECT, WideCounterRow::incrementExistingColumns),
   ;

@@ -205,14 +205,15 @@ class ClientApiTest {
         new Increment(table, KEY).add("count", 3).idempotencyKey(toBytes("event-1"));
     Append append =
         new Append(table, KEY).add("log", toBytes("x")).idempotencyKey(toBytes("event-2"));
-    client.write(increment);
-    client.write(append).join();
+    assertThat(client.write(increment).join().isDuplicate()).isFalse();
+    assertThat(client.write(append).join().isDuplicate()).isFalse();
     client.admin().splitRange(table, KEY);
     moveRange(KEY);
 
     try (RowshardClient restarted = RowshardClient.connect(cluster.getBootstrapServers())) {
       restarted.write(new Increment(table, KEY).add("count", 10));
-      restarted.write(append);
+      assertThat(restarted.write(append).join().isDuplicate()).isTrue();
+      assertThat(restarted.write(increment).join().isDuplicate()).isTrue();
       assertThat(restarted.write(increment).join().getLong("count")).isEqualTo(3);
       assertThat(getRow().getLong("count")).isEqualTo(13);
       assertThat(getRow().getValue("log")).isEqualTo(toBytes("x"));

@@ -9,6 +9,7 @@ import io.rowshard.client.RowPage;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.Operations;
+import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Keys;
@@ -16,9 +17,6 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Method;
-import io.rowshard.protocol.rpc.RpcChannel;
-import io.rowshard.protocol.rpc.RpcException;
-import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
 import java.util.Arrays;
@@ -30,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets and scan pages. Each goes to the owner of one range, and follows the range if it moves. */
 public final class RowReader {
-  /** One attempt at the range with this index, whose owner has {@code channel}. */
+  /**
+   * One attempt at the range with this index, whose {@code owner} is null while it is unassigned.
+   */
   private interface RangeCall<T> {
-    void send(Operation<T> operation, RpcChannel channel, TableRoutes routes, int index);
+    void send(Operation<T> operation, @Nullable Address owner, TableRoutes routes, int index);
   }
 
   /** Either whole rows, or the start of one large row. */
@@ -43,11 +43,12 @@ public final class RowReader {
   private final Operations operations;
   private final ReadWindows windows;
 
-  public RowReader(ClientContext context, Cluster cluster, Operations operations) {
+  public RowReader(
+      ClientContext context, Cluster cluster, HealthMonitor monitor, Operations operations) {
     this.context = context;
     this.cluster = cluster;
     this.operations = operations;
-    windows = new ReadWindows(context.loop());
+    windows = new ReadWindows(context, monitor);
   }
 
   public CompletableFuture<Optional<Row>> get(String table, byte[] key, long deadlineNanos) {
@@ -62,7 +63,7 @@ public final class RowReader {
             table,
             row.getKey(),
             deadlineNanos,
-            (operation, channel, routes, index) -> {
+            (operation, owner, routes, index) -> {
               long maxRowBytes = context.tuning().maxRowBytes();
               if (row.getMemoryBytes() > maxRowBytes) {
                 operation.fail(
@@ -76,7 +77,7 @@ public final class RowReader {
                       .setRangeId(routes.getRangeId(index))
                       .setEpoch(routes.getEpoch(index))
                       .build();
-              call(operation, channel, Methods.GET, request, row::addPage);
+              call(operation, owner, Methods.GET, request, row::addPage);
             });
     return nextPage.thenCompose(
         isComplete ->
@@ -99,7 +100,7 @@ public final class RowReader {
             table,
             startKey,
             deadlineNanos,
-            (operation, channel, routes, index) -> {
+            (operation, owner, routes, index) -> {
               if (!Keys.isInRange(startKey, startKey, endKey)) {
                 operation.complete(new ScanResponse(new RowPage(List.of(), null), null));
                 return;
@@ -117,7 +118,7 @@ public final class RowReader {
                       .build();
               call(
                   operation,
-                  channel,
+                  owner,
                   Methods.SCAN,
                   request,
                   body -> decodePage(body, rangeEndKey, endKey));
@@ -168,52 +169,35 @@ public final class RowReader {
       return;
     }
     int index = routes.findRange(key);
-    long rangeId = routes.getRangeId(index);
-    int epoch = routes.getEpoch(index);
-    Address owner = cluster.cache().getAddress(routes.getServerId(index));
-    operation.setTarget(owner, () -> hasMoved(table, key, rangeId, epoch));
-    if (owner == null) {
-      operation.handleFailure(new RpcException(Code.UNAVAILABLE, "the range is unassigned"));
-    } else {
-      rangeCall.send(operation, cluster.channels().getChannel(owner), routes, index);
-    }
-  }
-
-  private boolean hasMoved(String table, byte[] key, long rangeId, int epoch) {
-    TableRoutes routes = cluster.locator().getRoutes(table);
-    if (routes == null) {
-      return true;
-    }
-    int index = routes.findRange(key);
-    return routes.getRangeId(index) != rangeId || routes.getEpoch(index) != epoch;
+    operation.setRange(routes.getRangeId(index));
+    rangeCall.send(operation, cluster.cache().getAddress(routes.getServerId(index)), routes, index);
   }
 
   private <Q, T> void call(
       Operation<T> operation,
-      RpcChannel channel,
+      @Nullable Address owner,
       Method<Q, ByteBuf> method,
       Q request,
       Function<ByteBuf, T> decoder) {
     windows.submit(
-        channel.getAddress(),
+        owner,
         operation,
-        () -> {
+        channel -> {
           context.counters().readRequestCount.incrementAndGet();
           CompletableFuture<ByteBuf> response =
               channel.call(method, request, operation.getRequestTimeoutNanos());
-          operation.await(response, body -> decodeResponse(operation, channel, body, decoder));
+          operation.await(response, body -> decodeResponse(operation, owner, body, decoder));
           return response;
         });
   }
 
   private static <T> void decodeResponse(
-      Operation<T> operation, RpcChannel channel, ByteBuf body, Function<ByteBuf, T> decoder) {
+      Operation<T> operation, @Nullable Address owner, ByteBuf body, Function<ByteBuf, T> decoder) {
     T value;
     try {
       value = decoder.apply(body);
     } catch (IndexOutOfBoundsException e) {
-      operation.handleFailure(
-          new IOException("truncated response from " + channel.getAddress(), e));
+      operation.handleFailure(new IOException("truncated response from " + owner, e));
       return;
     }
     operation.complete(value);

@@ -8,16 +8,12 @@ import java.util.List;
 /** One client's view of the cluster, shared by its writes, reads and administrative calls. */
 public record Cluster(
     LocationCache cache, ServerChannels channels, ClusterClock clock, Locator locator) {
-  /** Creates the view; {@code changeListener} runs after each change of the map. */
+
   public static Cluster create(
-      ClientContext context,
-      Network network,
-      List<Address> bootstrapServers,
-      Runnable changeListener) {
+      ClientContext context, Network network, List<Address> bootstrapServers) {
     LocationCache cache = new LocationCache();
     ServerChannels channels = new ServerChannels(context.loop(), network, bootstrapServers, cache);
     ClusterClock clock = new ClusterClock(context.loop());
-    return new Cluster(
-        cache, channels, clock, new Locator(context, cache, channels, clock, changeListener));
+    return new Cluster(cache, channels, clock, new Locator(context, cache, channels, clock));
   }
 }

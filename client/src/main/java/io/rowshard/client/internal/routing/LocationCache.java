@@ -6,6 +6,7 @@ import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's copy of the cluster map: all servers and tables, and the routes of those in use. */
@@ -23,9 +25,18 @@ public final class LocationCache {
   private final SortedMap<String, TableInfo> tables = new TreeMap<>();
   private final Map<String, TableRoutes> routesByTable = new LinkedHashMap<>();
   private List<Address> liveServers = List.of();
+  private final List<LongConsumer> rangeListeners = new ArrayList<>(2);
 
   /** The version of the servers and tables. Each table's routes have that or a lower version. */
   private long version;
+
+  /**
+   * Passes {@code listener} the ID of each range whose route is replaced or removed. It runs during
+   * the update, so it must not read the cache.
+   */
+  public void addRangeListener(LongConsumer listener) {
+    rangeListeners.add(listener);
+  }
 
   long getVersion() {
     return version;
@@ -75,29 +86,41 @@ public final class LocationCache {
    * must be at least {@link #getVersion}.
    *
    * @param deniedTables those of {@code tableNames} whose routes the answer lacks
-   * @return whether a location may have changed
    */
-  public boolean apply(List<String> tableNames, Set<String> deniedTables, MapUpdate update) {
-    boolean isChanged = update.getVersion() > getOldestVersion();
+  void apply(List<String> tableNames, List<String> deniedTables, MapUpdate update) {
     applyServers(update.getServersList());
     applyTables(update.getTablesList());
     version = update.getVersion();
     for (String name : tableNames) {
       TableInfo table = tables.get(name);
       if (deniedTables.contains(name)) {
-        isChanged |= routesByTable.remove(name) != null;
+        removeRoutes(name);
       } else if (table != null) {
         applyRoutes(table, update);
       }
     }
-    return isChanged;
+  }
+
+  private void removeRoutes(String table) {
+    TableRoutes routes = routesByTable.remove(table);
+    if (routes != null) {
+      routes.reportRanges(serverId -> true);
+    }
+  }
+
+  private void reportRangeChange(long rangeId) {
+    rangeListeners.forEach(listener -> listener.accept(rangeId));
   }
 
   private void applyServers(List<ServerInfo> changedServers) {
     for (ServerInfo server : changedServers) {
-      servers.put(
-          server.getServerId(),
-          new Server(Address.parse(server.getClientAddress()), server.getLive()));
+      Address address = Address.parse(server.getClientAddress());
+      Server previous = servers.put(server.getServerId(), new Server(address, server.getLive()));
+      if (previous != null && !previous.address().equals(address)) {
+        routesByTable
+            .values()
+            .forEach(routes -> routes.reportRanges(serverId -> serverId == server.getServerId()));
+      }
     }
     if (!changedServers.isEmpty()) {
       liveServers = servers.values().stream().filter(Server::isLive).map(Server::address).toList();
@@ -112,7 +135,7 @@ public final class LocationCache {
         continue; // An earlier table of the same name.
       }
       if (table.getDropped() || table.getTableId() != knownId) {
-        routesByTable.remove(table.getName());
+        removeRoutes(table.getName());
       }
       if (table.getDropped()) {
         tables.remove(table.getName());
@@ -124,7 +147,8 @@ public final class LocationCache {
 
   private void applyRoutes(TableInfo table, MapUpdate update) {
     TableRoutes routes =
-        routesByTable.computeIfAbsent(table.getName(), name -> new TableRoutes(table.getTableId()));
+        routesByTable.computeIfAbsent(
+            table.getName(), name -> new TableRoutes(table.getTableId(), this::reportRangeChange));
     routes.apply(
         update.getRoutesList().stream()
             .filter(
@@ -133,7 +157,7 @@ public final class LocationCache {
             .toList());
     routes.version = update.getVersion();
     if (!routes.isComplete()) {
-      routesByTable.remove(table.getName());
+      removeRoutes(table.getName());
     }
   }
 }

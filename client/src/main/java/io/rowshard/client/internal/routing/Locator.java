@@ -2,12 +2,11 @@ package io.rowshard.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.rowshard.client.internal.Backoff;
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.client.internal.write.PendingWrite;
-import io.rowshard.client.internal.write.RangeQueue;
-import io.rowshard.protocol.Methods;
+import io.rowshard.client.internal.RetrySchedule;
+import io.rowshard.client.internal.StepTimer;
 import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
@@ -16,97 +15,69 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
-import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.ExponentialBackoff;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link LocationCache} as fresh as the client's work requires, with one map request at a
- * time. An error never evicts a route, and nothing is fetched while writes and reads succeed.
+ * Decides when and where to fetch the map, so that the {@link LocationCache} is as fresh as the
+ * client's work requires. One request is outstanding at most. An error never evicts a route, and
+ * nothing is fetched while writes and reads succeed.
  */
 public final class Locator {
-  /** Spreads the long polls of clients that notice the same failure. */
-  private static final long WATCH_JITTER_NANOS = MILLISECONDS.toNanos(20);
+  private static final ExponentialBackoff FETCH_BACKOFF =
+      new ExponentialBackoff(MILLISECONDS.toNanos(20), SECONDS.toNanos(1));
 
-  private static final long NO_KEEP_ALIVE = Long.MAX_VALUE;
-
-  /**
-   * A caller that needs a map at least as recent as its call.
-   *
-   * @param table the table whose routes it needs, if any
-   */
-  private record Waiter(
-      @Nullable String table,
-      long startNanos,
-      long deadlineNanos,
-      CompletableFuture<Void> future) {}
-
-  /**
-   * One request and the further pages of its answer.
-   *
-   * @param startFrameCount the frames that the channel had received, or -1 if it was not open
-   * @param deniedTables those whose routes a page left out, because this client has no grant
-   */
-  private record Fetch(
-      RpcChannel channel,
-      GetMapRequest request,
-      long startNanos,
-      long startFrameCount,
-      MapUpdate.Builder pages,
-      Set<String> deniedTables) {
-    boolean isLongPoll() {
-      return request.getWaitMillis() > 0;
-    }
-
-    /** Returns whether the server has sent a frame or accepted the connection since the start. */
-    boolean isServerResponsive() {
-      return channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount;
-    }
-  }
+  private static final long NOT_WATCHING = Long.MIN_VALUE;
 
   private final ClientContext context;
   private final LocationCache cache;
   private final ServerChannels channels;
   private final ClusterClock clock;
-  private final Runnable changeListener;
-  private final List<Waiter> waiters = new ArrayList<>();
-  private @Nullable Fetch fetch;
-  private EventLoop.@Nullable Timer timer;
-  private EventLoop.@Nullable Timer redirectTimer;
-  private long redirectVersion;
+  private final MapWaiters waiters;
+  private final StepTimer timer;
+  private final RetrySchedule failureRetries;
+
+  /** For answers that are too old for a waiter. */
+  private final RetrySchedule staleRetries;
+
+  private Runnable fetchListener = () -> {};
+  private @Nullable MapFetch fetch;
   private @Nullable Address lastSource;
   private String lastFailure = "no server has answered";
-
-  /** When the server of the current long poll was asked for a keep-alive. */
-  private long keepAliveNanos = NO_KEEP_ALIVE;
-
+  private long nextFetchNanos;
   private long minVersion;
-  private int retryCount;
-  private int timeoutCount;
-  private int overdueCount;
-  private boolean wasLastPollEmpty;
-  private boolean isWatchRequested;
-  private boolean isClosed;
 
-  Locator(
-      ClientContext context,
-      LocationCache cache,
-      ServerChannels channels,
-      ClusterClock clock,
-      Runnable changeListener) {
+  /** The latest time since which a caller of {@link #watchMap} has waited. */
+  private long watchStartNanos = NOT_WATCHING;
+
+  private long lastChangeNanos;
+  private boolean wasLastPollEmpty;
+
+  /** The consecutive long polls whose server went silent, as when a whole rack fails. */
+  private int silentPollCount;
+
+  private long redirectVersion;
+  private long redirectFetchNanos = Long.MAX_VALUE;
+
+  Locator(ClientContext context, LocationCache cache, ServerChannels channels, ClusterClock clock) {
     this.context = context;
     this.cache = cache;
     this.channels = channels;
     this.clock = clock;
-    this.changeListener = changeListener;
+    waiters = new MapWaiters(context, cache, clock);
+    failureRetries = new RetrySchedule(context, FETCH_BACKOFF);
+    staleRetries = new RetrySchedule(context);
+    timer = new StepTimer(context.loop(), this::runStep);
+  }
+
+  /** Sets the task that runs after each fetch, and so can renew a {@link #watchMap}. */
+  public void setFetchListener(Runnable fetchListener) {
+    this.fetchListener = fetchListener;
   }
 
   /** Returns the cached routes of {@code table}, or null if it needs a {@link #refreshMap}. */
@@ -120,14 +91,11 @@ public final class Locator {
    * time after {@code deadlineNanos}.
    */
   public CompletableFuture<Void> refreshMap(@Nullable String table, long deadlineNanos) {
-    Waiter waiter =
-        new Waiter(table, context.getNowNanos(), deadlineNanos, new CompletableFuture<>());
-    waiters.add(waiter);
     if (fetch != null && fetch.isLongPoll()) {
-      fetch = null;
+      endFetch(fetch);
     }
-    scheduleFetch(0);
-    return waiter.future();
+    timer.runBy(nextFetchNanos);
+    return waiters.add(table, deadlineNanos);
   }
 
   /** Makes later refreshes wait for a map that reflects an administrative command. */
@@ -135,73 +103,57 @@ public final class Locator {
     minVersion = Math.max(minVersion, version);
   }
 
-  /** Waits once for a map change, with a long poll. Callers repeat this while they are stalled. */
-  public void watchMap() {
+  /**
+   * Waits once for a map change, with a long poll, for work that has waited since {@code
+   * waitStartNanos}. Callers repeat this while they wait.
+   */
+  public void watchMap(long waitStartNanos) {
     if (fetch != null) {
-      requestKeepAliveIfSilent(fetch);
+      return;
     }
-    if (fetch != null && isOverdue(fetch)) {
-      channels.avoidServer(fetch.channel().getAddress());
-      overdueCount++;
-      fetch = null;
+    if (watchStartNanos == NOT_WATCHING && waiters.isEmpty()) {
+      // Jitter spreads the polls of the clients that notice the same failure.
+      long jitterNanos = FETCH_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
+      nextFetchNanos = Math.max(nextFetchNanos, context.getNowNanos() + jitterNanos);
     }
-    if (fetch == null) {
-      isWatchRequested = true;
-      scheduleFetch(context.loop().getRandom().nextLong(WATCH_JITTER_NANOS));
-    }
+    watchStartNanos = Math.max(watchStartNanos, waitStartNanos);
+    timer.runBy(getFetchDueNanos());
   }
 
   /**
-   * Applies the new location that the refusal of {@code write} names, and returns whether it is
-   * usable. Moves come in series, so the map follows only after a delay, with one request for many.
+   * Applies the new location that a refusal names for the range of {@code key}, and returns whether
+   * it is usable. Moves come in series, so the map follows only after a delay, with one request for
+   * many.
    *
    * @param mapVersion the version of the refusing server's map
    */
   public boolean followRedirect(
-      RangeQueue queue, PendingWrite write, Redirect redirect, long mapVersion) {
-    TableRoutes routes = cache.getRoutes(queue.table);
+      String table, byte[] key, long rangeId, Redirect redirect, long mapVersion) {
+    TableRoutes routes = cache.getRoutes(table);
     if (routes == null
         || cache.getAddress(redirect.serverId()) == null
-        || !routes.applyRedirect(routes.findRange(write), queue.rangeId, redirect)) {
+        || !routes.applyRedirect(routes.findRange(key), rangeId, redirect)) {
       return false;
     }
-    context
-        .loop()
-        .execute(
-            () -> {
-              if (!isClosed) {
-                changeListener.run();
-              }
-            });
     redirectVersion = Math.max(redirectVersion, mapVersion);
-    if (redirectTimer == null) {
+    if (redirectFetchNanos == Long.MAX_VALUE) {
       long delayNanos = context.tuning().longPollNanos();
-      redirectTimer =
-          context
-              .loop()
-              .schedule(
-                  context.loop().getRandom().nextLong(delayNanos, 3 * delayNanos),
-                  this::fetchMapAfterRedirects);
+      redirectFetchNanos =
+          context.getNowNanos() + context.loop().getRandom().nextLong(delayNanos, 3 * delayNanos);
+      timer.runBy(redirectFetchNanos);
     }
     return true;
-  }
-
-  private void fetchMapAfterRedirects() {
-    redirectTimer = null;
-    if (cache.getOldestVersion() < redirectVersion) {
-      watchMap();
-    }
   }
 
   /** Stops relying on a server that failed or is late. */
   public void avoidServer(Address address) {
     channels.avoidServer(address);
-    if (fetch != null && fetch.isLongPoll() && fetch.channel().getAddress().equals(address)) {
-      boolean hasAlternative = !channels.chooseChannel(address).getAddress().equals(address);
-      if (hasAlternative
-          && context.getNowNanos() - fetch.startNanos() > context.tuning().lateNanos()) {
-        fetch = null;
-      }
+    if (fetch != null
+        && fetch.isLongPoll()
+        && fetch.channel.getAddress().equals(address)
+        && context.getNowNanos() - fetch.startNanos > context.tuning().lateNanos()
+        && channels.hasResponsiveServer()) {
+      endFetch(fetch);
     }
   }
 
@@ -210,56 +162,61 @@ public final class Locator {
   }
 
   public void close() {
-    isClosed = true;
-    fetch = null;
-    waiters.clear();
-    if (timer != null) {
-      timer.cancel();
-    }
-    if (redirectTimer != null) {
-      redirectTimer.cancel();
+    timer.close();
+    if (fetch != null) {
+      endFetch(fetch);
     }
   }
 
-  /** A keep-alive tells a server that holds the poll from one that has failed. */
-  private void requestKeepAliveIfSilent(Fetch current) {
+  private void runStep() {
     long nowNanos = context.getNowNanos();
-    if (keepAliveNanos == NO_KEEP_ALIVE
-        && current.isLongPoll()
-        && !current.isServerResponsive()
-        && nowNanos - current.startNanos() >= context.tuning().lateNanos()) {
-      keepAliveNanos = nowNanos;
-      current.channel().requestKeepAlive();
-    }
-  }
-
-  /** Returns whether a long poll's server may have failed too, as when a whole rack does. */
-  private boolean isOverdue(Fetch current) {
-    long dueNanos = current.startNanos();
-    if (current.channel().isOpen()) {
-      dueNanos += MILLISECONDS.toNanos(current.request().getWaitMillis());
-      if (!current.isServerResponsive()) {
-        dueNanos = Math.min(dueNanos, keepAliveNanos);
+    if (nowNanos >= redirectFetchNanos) {
+      redirectFetchNanos = Long.MAX_VALUE;
+      if (cache.getOldestVersion() < redirectVersion) {
+        watchMap(nowNanos);
       }
     }
-    long allowanceNanos = context.tuning().lateNanos() << Math.min(overdueCount / 2, 4);
-    return current.isLongPoll() && context.getNowNanos() - dueNanos > allowanceNanos;
+    if (fetch == null && nowNanos >= getFetchDueNanos()) {
+      startFetch();
+    }
+    if (fetch != null && fetch.isLongPoll()) {
+      checkLongPoll(fetch, nowNanos);
+    }
+    timer.runBy(Math.min(redirectFetchNanos, fetch == null ? getFetchDueNanos() : Long.MAX_VALUE));
   }
 
-  private void scheduleFetch(long delayNanos) {
-    if (fetch == null && timer == null && !isClosed) {
-      timer = context.loop().schedule(delayNanos, this::startFetch);
+  /**
+   * A recovery changes the map many times, and a long wait gains little from seeing each change.
+   */
+  private long getFetchDueNanos() {
+    if (!waiters.isEmpty()) {
+      return nextFetchNanos;
+    }
+    return watchStartNanos == NOT_WATCHING
+        ? Long.MAX_VALUE
+        : Math.max(
+            nextFetchNanos,
+            lastChangeNanos + RetrySchedule.getIntervalNanos(lastChangeNanos - watchStartNanos));
+  }
+
+  private void checkLongPoll(MapFetch poll, long nowNanos) {
+    long lateNanos = context.tuning().lateNanos();
+    long timeoutNanos =
+        ExponentialBackoff.withMaxDoublings(lateNanos, 4).getDelayNanos(silentPollCount / 2);
+    if (nowNanos - poll.startNanos < lateNanos) {
+      timer.runBy(poll.startNanos + lateNanos);
+    } else if (poll.checkSilenceNanos(nowNanos) < timeoutNanos) {
+      timer.runBy(nowNanos + lateNanos);
+    } else {
+      channels.avoidServer(poll.channel.getAddress());
+      silentPollCount++;
+      endFetch(poll);
     }
   }
 
   private void startFetch() {
-    timer = null;
-    if (waiters.isEmpty() && !isWatchRequested) {
-      return;
-    }
-    isWatchRequested = false;
     GetMapRequest.Builder request = GetMapRequest.newBuilder();
-    Set<String> missingTables = findMissingTables();
+    Set<String> missingTables = waiters.findMissingTables();
     if (missingTables.isEmpty()) {
       request.setVersion(cache.getOldestVersion()).addAllTableNames(cache.getCachedTableNames());
     } else {
@@ -269,180 +226,92 @@ public final class Locator {
       request.setWaitMillis(chooseWaitMillis());
     }
     RpcChannel channel =
-        overdueCount > 0
+        silentPollCount > 0
             ? channels.chooseLastResponder(lastSource)
             : channels.chooseChannel(lastSource);
     lastSource = channel.getAddress();
-    fetch =
-        new Fetch(
-            channel,
-            request.build(),
-            context.getNowNanos(),
-            channel.isOpen() ? channel.getReceivedFrameCount() : -1,
-            MapUpdate.newBuilder(),
-            new HashSet<>(0));
-    keepAliveNanos = NO_KEEP_ALIVE;
-    requestPage(fetch, fetch.request());
+    MapFetch started =
+        new MapFetch(
+            context, channel, request.build(), failureRetries.getRequestTimeoutNanos() / 2);
+    fetch = started;
+    context
+        .loop()
+        .observe(
+            started.start(),
+            response -> handleResponse(started, response),
+            failure -> handleFailure(started, failure));
   }
 
   /**
-   * A server that fails during a poll is noticed only when that is overdue, so a stall's first poll
-   * is short. After an overdue one the map has probably changed already.
+   * A server that fails during a poll is noticed only when that is overdue, so the first poll is
+   * short. After a silent one the map has probably changed already.
    */
   private int chooseWaitMillis() {
     int longPollMillis = (int) NANOSECONDS.toMillis(context.tuning().longPollNanos());
-    if (overdueCount > 0) {
+    if (silentPollCount > 0) {
       return 1;
     }
     return wasLastPollEmpty ? longPollMillis : longPollMillis / 2;
   }
 
-  /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
-  private Set<String> findMissingTables() {
-    Set<String> missingTables = new LinkedHashSet<>();
-    for (Waiter waiter : waiters) {
-      String table = waiter.table();
-      if (table != null
-          && cache.getRoutes(table) == null
-          && (cache.getVersion() == 0 || cache.getTable(table) != null)) {
-        missingTables.add(table);
-      }
-    }
-    return missingTables;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Detects a fetch that was abandoned.
-  private void requestPage(Fetch current, GetMapRequest request) {
-    context.counters().locationRequestCount.incrementAndGet();
-    long timeoutNanos =
-        MILLISECONDS.toNanos(request.getWaitMillis())
-            + context.getRequestTimeoutNanos(timeoutCount) / 2;
-    context
-        .loop()
-        .observe(
-            current.channel().call(Methods.GET_MAP, request, timeoutNanos),
-            response -> {
-              if (fetch == current) {
-                handlePage(current, response);
-              }
-            },
-            failure -> {
-              if (fetch == current) {
-                handleFailure(current, failure);
-              }
-            });
-  }
-
-  private void handlePage(Fetch current, GetMapResponse response) {
-    MapUpdate page = response.getMap();
-    current.pages().mergeFrom(page);
-    current.deniedTables().addAll(response.getDeniedTableNamesList());
-    if (!page.getComplete()) {
-      requestPage(
-          current,
-          current.request().toBuilder().setVersion(page.getVersion()).clearWaitMillis().build());
-      return;
-    }
-    fetch = null;
-    timeoutCount = 0;
-    overdueCount = 0;
+  private void handleResponse(MapFetch finished, GetMapResponse response) {
+    endFetch(finished);
+    long nowNanos = context.getNowNanos();
+    failureRetries.recordProgress();
+    silentPollCount = 0;
+    MapUpdate update = response.getMap();
+    List<String> deniedTables = response.getDeniedTableNamesList();
     // A server that has just started, or lost the coordinators, may be behind this client.
-    boolean isCurrent = page.getVersion() > 0 && page.getVersion() >= cache.getVersion();
-    boolean isChanged =
-        isCurrent
-            && cache.apply(
-                current.request().getTableNamesList(),
-                current.deniedTables(),
-                current.pages().build());
-    wasLastPollEmpty = current.isLongPoll() && !isChanged;
-    clock.addSample(response.getClusterTimeMillis(), context.getNowNanos() - current.startNanos());
-    // A bootstrap address may be another name of a server, which must not get two sockets.
-    if (!cache.containsServer(current.channel().getAddress())) {
-      current.channel().disconnect();
+    boolean isCurrent = update.getVersion() > 0 && update.getVersion() >= cache.getVersion();
+    boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
+    if (isCurrent) {
+      cache.apply(finished.request.getTableNamesList(), deniedTables, update);
     }
     if (isChanged) {
-      changeListener.run();
+      lastChangeNanos = nowNanos;
     }
-    boolean isUsable = isCurrent && cache.getVersion() >= minVersion;
+    wasLastPollEmpty = finished.isLongPoll() && !isChanged;
+    clock.addSample(response.getClusterTimeMillis(), nowNanos - finished.startNanos);
+    // A bootstrap address may be another name of a server, which must not get two sockets.
+    if (!cache.containsServer(finished.channel.getAddress())) {
+      finished.channel.disconnect();
+    }
     lastFailure =
-        !clock.isSet()
-            ? "server=" + lastSource + " does not know the cluster time yet"
-            : "the map of server=" + lastSource + " is at version " + page.getVersion();
-    completeWaiters(waiter -> isUsable && tryCompleteWaiter(waiter, current));
-    if (waiters.isEmpty()) {
-      retryCount = 0;
+        clock.isSet()
+            ? "the map of server=" + lastSource + " is at version " + update.getVersion()
+            : "server=" + lastSource + " does not know the cluster time yet";
+    if (isCurrent && cache.getVersion() >= minVersion) {
+      waiters.completeAnswered(finished, deniedTables);
+    }
+    waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
+    if (waiters.hasWaiterBefore(finished)) {
+      nextFetchNanos = staleRetries.recordRefusal(0, nowNanos);
     } else {
-      boolean isProgress = isCurrent && waiters.get(0).startNanos() > current.startNanos();
-      retryCount = isProgress ? 0 : retryCount + 1;
-      scheduleFetch(
-          isProgress ? 0 : Backoff.computeAfterRefusal(context.loop().getRandom(), retryCount, 0));
+      staleRetries.recordProgress();
     }
+    timer.runBy(getFetchDueNanos());
   }
 
-  /** Completes the waiter, and returns true, if {@code current} has answered it. */
-  private boolean tryCompleteWaiter(Waiter waiter, Fetch current) {
-    long freshnessNanos = current.startNanos() - waiter.startNanos();
-    String table = waiter.table();
-    if (freshnessNanos < 0) {
-      return false;
-    }
-    if (table == null
-        || (getRoutes(table) != null && current.request().getTableNamesList().contains(table))) {
-      waiter.future().complete(null);
-      return true;
-    }
-    if (current.deniedTables().contains(table)) {
-      waiter
-          .future()
-          .completeExceptionally(
-              new RpcException(
-                  Code.PERMISSION_DENIED,
-                  "this client's certificate has no grant on table '" + table + "'"));
-      return true;
-    }
-    if (cache.getTable(table) == null && freshnessNanos >= context.tuning().tableGraceNanos()) {
-      waiter
-          .future()
-          .completeExceptionally(
-              new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
-      return true;
-    }
-    return false;
-  }
-
-  private void handleFailure(Fetch current, IOException failure) {
-    fetch = null;
+  private void handleFailure(MapFetch failed, IOException failure) {
+    endFetch(failed);
+    long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
-    channels.avoidServer(current.channel().getAddress());
-    Code code = RpcException.getCode(failure);
-    if (code == Code.TIMEOUT) {
-      timeoutCount++;
-    }
+    channels.avoidServer(failed.channel.getAddress());
+    nextFetchNanos = failureRetries.recordFailure(failure, nowNanos);
     // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
-    boolean isDenied =
-        code == Code.PERMISSION_DENIED || failure.getCause() instanceof SSLHandshakeException;
-    RpcException denial = new RpcException(Code.PERMISSION_DENIED, lastFailure);
-    completeWaiters(waiter -> isDenied && waiter.future().completeExceptionally(denial));
-
-    scheduleFetch(Backoff.computeAfterFailure(context.loop().getRandom(), retryCount++));
+    if (RpcException.getCode(failure) == Code.PERMISSION_DENIED
+        || failure.getCause() instanceof SSLHandshakeException) {
+      waiters.failThrough(Long.MAX_VALUE, new RpcException(Code.PERMISSION_DENIED, lastFailure));
+    } else {
+      waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
+    }
+    timer.runBy(getFetchDueNanos());
   }
 
-  /** Removes the waiters that {@code tryComplete} completes, and those that have expired. */
-  private void completeWaiters(Predicate<Waiter> tryComplete) {
-    List<Waiter> candidates = List.copyOf(waiters);
-    waiters.clear();
-    List<Waiter> remaining = new ArrayList<>();
-    for (Waiter waiter : candidates) {
-      if (tryComplete.test(waiter)) {
-        continue;
-      }
-      if (context.getNowNanos() < waiter.deadlineNanos()) {
-        remaining.add(waiter);
-      } else {
-        waiter.future().completeExceptionally(new RpcException(Code.TIMEOUT, lastFailure));
-      }
-    }
-    // A completed waiter's callback may have added new ones, and scheduled a fetch for them.
-    waiters.addAll(0, remaining);
+  private void endFetch(MapFetch ended) {
+    ended.abandon();
+    fetch = null;
+    watchStartNanos = NOT_WATCHING;
+    fetchListener.run();
   }
 }

@@ -77,6 +77,10 @@ public final class ServerChannels {
         : chooseChannel(excluded);
   }
 
+  boolean hasResponsiveServer() {
+    return chooseResponsive(cache.getLiveServers(), null) != null;
+  }
+
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {
     long nowNanos = loop.getMonotonicNanos();
     List<Address> candidates =

@@ -1,14 +1,14 @@
 package io.rowshard.client.internal.routing;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.client.internal.write.PendingWrite;
-import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.proto.RangeRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 
 /** One table's ranges in key order, as parallel arrays: 20 bytes per range plus its start key. */
 public final class TableRoutes {
@@ -17,6 +17,7 @@ public final class TableRoutes {
       Comparator.comparing(RangeRoute::getStartKey, ByteString.unsignedLexicographicalComparator());
 
   public final int tableId;
+  private final LongConsumer rangeListener;
 
   /** The map version that these routes reflect. */
   long version;
@@ -29,8 +30,22 @@ public final class TableRoutes {
   private int[] epochs = new int[0];
   private int[] serverIds = new int[0];
 
-  TableRoutes(int tableId) {
+  /**
+   * Creates empty routes that pass {@code rangeListener} the ID of each range whose route is
+   * replaced.
+   */
+  TableRoutes(int tableId, LongConsumer rangeListener) {
     this.tableId = tableId;
+    this.rangeListener = rangeListener;
+  }
+
+  /** Reports the ranges whose server ID matches {@code serverFilter} as changed. */
+  void reportRanges(IntPredicate serverFilter) {
+    for (int index = 0; index < getRangeCount(); index++) {
+      if (serverFilter.test(serverIds[index])) {
+        rangeListener.accept(rangeIds[index]);
+      }
+    }
   }
 
   /** Returns whether every key has a range. */
@@ -40,10 +55,6 @@ public final class TableRoutes {
 
   public int getRangeCount() {
     return rangeIds.length;
-  }
-
-  public int findRange(PendingWrite write) {
-    return findRange(write.getEncoding(), MutationView.HEADER_BYTES, write.getKeyLength());
   }
 
   public int findRange(byte[] key) {
@@ -103,6 +114,7 @@ public final class TableRoutes {
     }
     epochs[index] = redirect.epoch();
     serverIds[index] = redirect.serverId();
+    rangeListener.accept(rangeId);
     return true;
   }
 
@@ -113,7 +125,7 @@ public final class TableRoutes {
       byte[] startKey = route.getStartKey().toByteArray();
       int index = findRange(startKey);
       if (index >= 0 && Arrays.equals(startKey, getStartKey(index))) {
-        setRoute(index, route);
+        replaceRoute(index, route);
       } else {
         added.add(route);
       }
@@ -138,7 +150,7 @@ public final class TableRoutes {
 
   private void insertRoutes(List<RangeRoute> added) {
     int rangeCount = getRangeCount() + added.size();
-    TableRoutes merged = new TableRoutes(tableId);
+    TableRoutes merged = new TableRoutes(tableId, rangeListener);
     merged.keys =
         new byte[keys.length + added.stream().mapToInt(route -> route.getStartKey().size()).sum()];
     merged.keyOffsets = new int[rangeCount + 1];
@@ -178,10 +190,19 @@ public final class TableRoutes {
     keyOffsets[index + 1] = keyOffsets[index] + keyLength;
   }
 
-  private void setRoute(int index, RangeRoute route) {
-    if (rangeIds[index] == route.getRangeId() && epochs[index] > route.getEpoch()) {
-      return; // A redirect has overtaken the map.
+  private void replaceRoute(int index, RangeRoute route) {
+    // A redirect may have anticipated or overtaken the map.
+    boolean isKnown =
+        rangeIds[index] == route.getRangeId()
+            && (epochs[index] > route.getEpoch()
+                || (epochs[index] == route.getEpoch() && serverIds[index] == route.getServerId()));
+    if (!isKnown) {
+      rangeListener.accept(rangeIds[index]);
+      setRoute(index, route);
     }
+  }
+
+  private void setRoute(int index, RangeRoute route) {
     rangeIds[index] = route.getRangeId();
     epochs[index] = route.getEpoch();
     serverIds[index] = route.getServerId();

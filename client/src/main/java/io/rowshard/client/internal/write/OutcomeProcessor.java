@@ -1,66 +1,105 @@
 package io.rowshard.client.internal.write;
 
-import static io.rowshard.client.WriteStatus.SAVED;
-import static io.rowshard.client.WriteStatus.UNKNOWN;
-import static io.rowshard.protocol.WriteOutcome.REFUSED;
-import static io.rowshard.protocol.WriteOutcome.RETRY;
-
+import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
-import io.rowshard.client.internal.Backoff;
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.WriteOutcome;
-import io.rowshard.runtime.EventLoop;
-import java.util.Collections;
-import java.util.Comparator;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Applies the outcomes in a write reply: finishes writes, and records refusals and redirects. */
+/** Applies the result of a write request: finishes writes, and schedules the retry of the rest. */
 final class OutcomeProcessor {
   private final ClientContext context;
-  private final EventLoop loop;
   private final LocationCache cache;
   private final Locator locator;
   private final WriteLedger ledger;
-  private final HealthMonitor health;
+  private final StallPolicy stalls;
 
-  OutcomeProcessor(
-      ClientContext context, Cluster cluster, WriteLedger ledger, HealthMonitor health) {
+  OutcomeProcessor(ClientContext context, Cluster cluster, WriteLedger ledger, StallPolicy stalls) {
     this.context = context;
     this.ledger = ledger;
-    this.health = health;
-    loop = context.loop();
+    this.stalls = stalls;
     cache = cluster.cache();
     locator = cluster.locator();
   }
 
-  /**
-   * Counts an overload as a refusal of every ready range. They all wait, because new rows would
-   * otherwise take the server's capacity whenever the refused ones are backing off.
-   */
-  void recordOverload(ServerQueue server, String reason, long nowNanos) {
-    for (RangeQueue queue : server.readyRanges) {
-      queue.recordRefusal(reason, nowNanos);
-      health.recordRefusal(queue, /* isMapStale= */ false, nowNanos);
+  void applyReply(WriteCall call, WriteReply reply, long nowNanos) {
+    ServerQueue server = call.server;
+    List<RangeQueue> refusedRanges = new ArrayList<>(0);
+    boolean isMapStale = false;
+    String overloadReason = null;
+    long waitStartNanos = Long.MIN_VALUE;
+    int firstIndex = 0;
+    for (RangeQueue range : call.ranges) {
+      int retryIndex = finishWrites(call, reply, range, firstIndex, nowNanos);
+      firstIndex += range.sentCount;
+      if (retryIndex < 0) {
+        server.resumeRange(range);
+        continue;
+      }
+      PendingWrite write = call.writes.get(retryIndex);
+      WriteOutcome refusal = reply.getOutcome(retryIndex);
+      range.lastRefusal = (refusal + " " + reply.getMessage(retryIndex)).strip();
+      range.isRefusing = range.progressNanos != nowNanos && refusal != WriteOutcome.OVERLOADED;
+      refusedRanges.add(range);
+      if (refusal == WriteOutcome.OVERLOADED) {
+        overloadReason = range.lastRefusal;
+      }
+      isMapStale |=
+          refusal == WriteOutcome.WRONG_OWNER && !followRedirect(range, write, reply, retryIndex);
+      waitStartNanos =
+          Longs.max(waitStartNanos, range.progressNanos, context.getSendNanos(write.enqueueNanos));
+    }
+    if (refusedRanges.isEmpty()) {
+      return;
+    }
+    long retryNanos =
+        server.retries.recordRefusal(reply.retryAfterNanos, Math.min(waitStartNanos, nowNanos));
+    if (overloadReason != null) {
+      server.pauseServer(refusedRanges, retryNanos, overloadReason);
+    } else {
+      server.backOffRanges(refusedRanges, nowNanos + reply.retryAfterNanos, retryNanos);
+    }
+    if ((isMapStale && reply.mapVersion >= cache.getOldestVersion())
+        || server.retries.isOwnerSuspect()) {
+      locator.watchMap(server.retries.getWaitStartNanos());
     }
   }
 
-  /** Applies one range's entries, and returns false if some of its writes must be retried. */
-  boolean applyOutcomes(
-      WriteCall call, WriteReply reply, RangeQueue queue, int firstIndex, long nowNanos) {
+  void applyFailure(WriteCall call, IOException failure, long nowNanos) {
+    Code code = RpcException.getCode(failure);
+    if (code == Code.REFUSED || code == Code.UNREACHABLE || code == Code.PERMISSION_DENIED) {
+      // The connection never opened, or the server refused the call before it read the body.
+      call.writes.forEach(write -> write.unansweredCount--);
+    }
+    call.server.pauseServer(
+        call.ranges,
+        call.server.retries.recordFailure(failure, nowNanos),
+        String.valueOf(failure.getMessage()));
+  }
+
+  /** Applies one range's entries, and returns the index of the first write to retry, or -1. */
+  private int finishWrites(
+      WriteCall call, WriteReply reply, RangeQueue range, int firstIndex, long nowNanos) {
     int retryIndex = -1;
-    for (int index = firstIndex; index < firstIndex + queue.sentCount; index++) {
+    long finishedBytes = 0;
+    long lastEnqueueNanos = 0;
+    for (int index = firstIndex; index < firstIndex + range.sentCount; index++) {
       PendingWrite write = call.writes.get(index);
       write.unansweredCount--;
       WriteOutcome outcome = reply.getOutcome(index);
       // A previous owner's refusal says nothing about the write's new queue.
-      if (write.isFinished() || (outcome.isRefusal() && write.queue != queue)) {
+      if (write.isFinished() || (outcome.isRefusal() && write.queue != range)) {
         continue;
       }
+      int sizeBytes = write.getSizeBytes();
       switch (outcome) {
         case SAVED, DUPLICATE -> ledger.completeAsSaved(write, reply.getResult(index));
         case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
@@ -68,36 +107,24 @@ final class OutcomeProcessor {
         case REFUSED -> ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
         case WRONG_OWNER, RETRY, OVERLOADED -> retryIndex = retryIndex < 0 ? index : retryIndex;
       }
+      if (write.isFinished()) {
+        finishedBytes += sizeBytes;
+        lastEnqueueNanos = write.enqueueNanos;
+      }
     }
-    if (retryIndex != firstIndex && queue.refusalCount > 0) {
-      queue.refusalCount = 0;
-      queue.lastRefusal = null;
-      queue.setShare(queue.server.share);
+    if (finishedBytes > 0) {
+      range.recordProgress(nowNanos);
+      range.server.retries.recordProgress();
+      stalls.recordProgress(range, finishedBytes, lastEnqueueNanos, nowNanos);
     }
-    if (retryIndex < 0) {
-      return true;
-    }
-    WriteOutcome refusal = reply.getOutcome(retryIndex);
-    queue.recordRefusal((refusal + " " + reply.getMessage(retryIndex)).strip(), nowNanos);
-    Redirect redirect = reply.findRedirect(retryIndex);
-    boolean isRedirected =
-        redirect != null
-            && locator.followRedirect(
-                queue, call.writes.get(retryIndex), redirect, reply.mapVersion);
-    boolean isMapStale =
-        refusal == WriteOutcome.WRONG_OWNER
-            && !isRedirected
-            && reply.mapVersion >= cache.getOldestVersion();
-    health.recordRefusal(queue, isMapStale, nowNanos);
-    return false;
+    return retryIndex;
   }
 
-  /** Returns the delay before the next attempt of {@code ranges}, which one reply refused. */
-  long computeRetryDelayNanos(List<RangeQueue> ranges, long retryAfterNanos, long nowNanos) {
-    RangeQueue latest =
-        Collections.max(ranges, Comparator.comparingLong(queue -> queue.firstRefusalNanos));
-    return Math.min(retryAfterNanos, context.tuning().unhealthyNanos())
-        + Backoff.computeAfterRefusal(
-            loop.getRandom(), latest.refusalCount, nowNanos - latest.firstRefusalNanos);
+  private boolean followRedirect(
+      RangeQueue range, PendingWrite write, WriteReply reply, int index) {
+    Redirect redirect = reply.findRedirect(index);
+    return redirect != null
+        && locator.followRedirect(
+            range.table, write.copyKey(), range.rangeId, redirect, reply.mapVersion);
   }
 }

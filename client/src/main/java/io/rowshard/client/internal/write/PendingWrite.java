@@ -6,6 +6,7 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
 import io.rowshard.client.internal.read.RowDecoder;
+import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.MutationType;
 import io.rowshard.protocol.MutationView;
 import java.lang.ref.WeakReference;
@@ -22,12 +23,12 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   private static final byte[] RELEASED = new byte[0];
 
-  public final String table;
+  final String table;
   final MutationType type;
   final int columnCount;
 
   /** For a resolve, the write that it asks about. */
-  public final @Nullable UnknownWrite resolveTarget;
+  final @Nullable UnknownWrite resolveTarget;
 
   /** The thread that made the write. Null for a resolve, and once finished. */
   public @Nullable Object writer;
@@ -41,18 +42,18 @@ public final class PendingWrite extends Completion<WriteResult> {
   int attemptCount;
 
   /** The attempts that may have reached a memtable, or still may. */
-  public int unansweredCount;
+  int unansweredCount;
 
   /** Neighbors among all pending writes, in sequence order. */
-  public @Nullable PendingWrite previous;
+  @Nullable PendingWrite previous;
 
-  public @Nullable PendingWrite next;
+  @Nullable PendingWrite next;
 
   /** Neighbors in {@link #queue}. */
   @Nullable PendingWrite previousInRange;
 
   @Nullable PendingWrite nextInRange;
-  public @Nullable RangeQueue queue;
+  @Nullable RangeQueue queue;
 
   /** Weak, because the mutation would double the memory of a buffered row. Null once finished. */
   private @Nullable WeakReference<Mutation> mutation;
@@ -74,7 +75,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   }
 
   /** Returns the user's mutation or, if nothing refers to that any more, an equivalent one. */
-  public Mutation getMutation() {
+  Mutation getMutation() {
     Mutation original = requireNonNull(mutation).get();
     return original != null ? original : RowDecoder.decodeMutation(table, encoding);
   }
@@ -88,13 +89,17 @@ public final class PendingWrite extends Completion<WriteResult> {
    * Returns the charge against the buffer. A resolve's is nominal, because the unknown writes bound
    * their number: it is never refused for space, and never takes the buffer space of a write.
    */
-  public int getSizeBytes() {
+  int getSizeBytes() {
     return resolveTarget == null ? encoding.length + OVERHEAD_BYTES : 1;
   }
 
-  public int getKeyLength() {
+  int getKeyLength() {
     int offset = MutationView.KEY_LENGTH_OFFSET;
     return (encoding[offset] & 0xFF) << Byte.SIZE | (encoding[offset + 1] & 0xFF);
+  }
+
+  int findRange(TableRoutes routes) {
+    return routes.findRange(encoding, MutationView.HEADER_BYTES, getKeyLength());
   }
 
   byte[] copyKey() {
@@ -102,7 +107,7 @@ public final class PendingWrite extends Completion<WriteResult> {
         encoding, MutationView.HEADER_BYTES, MutationView.HEADER_BYTES + getKeyLength());
   }
 
-  public boolean isFinished() {
+  boolean isFinished() {
     return mutation == null;
   }
 

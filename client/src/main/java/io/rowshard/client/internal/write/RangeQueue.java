@@ -2,11 +2,11 @@ package io.rowshard.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.client.internal.health.BufferShare;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,36 +14,56 @@ import org.jspecify.annotations.Nullable;
  * range has pending or unknown writes. When the location changes, the writes move to a new queue,
  * and whatever still refers to this one finds it empty.
  */
-public final class RangeQueue {
-  public final String table;
-  public final int tableId;
-  public final long rangeId;
-  public final int epoch;
-  public final ServerQueue server;
+final class RangeQueue {
+  /** Where the {@link ServerQueue} holds this queue. */
+  enum State {
+    IDLE,
+    READY,
+    IN_FLIGHT,
+    BACKING_OFF
+  }
 
-  /** Whether the queue is in its server's ready list, in a request, or backing off. */
-  boolean isBusy;
+  final String table;
+  final int tableId;
+  final long rangeId;
+  final int epoch;
+  final ServerQueue server;
+
+  State state = State.IDLE;
 
   /** The number of this queue's writes in the one request that holds it. */
   int sentCount;
 
-  int refusalCount;
-  public long firstRefusalNanos;
+  long progressNanos = Long.MIN_VALUE;
   @Nullable String lastRefusal;
+
+  /** Whether the range itself refused all writes of the last attempt. */
+  boolean isRefusing;
+
+  /** Set while the range is stalled. An empty range is never stalled. */
+  StallPolicy.@Nullable Share share;
+
+  private final Consumer<RangeQueue> releaseListener;
 
   private @Nullable PendingWrite head;
   private @Nullable PendingWrite tail;
   private long sizeBytes;
-  private BufferShare share;
+
   private @Nullable Long2ObjectSortedMap<UnknownWrite> unknownWrites;
 
-  RangeQueue(String table, int tableId, long rangeId, int epoch, ServerQueue server) {
+  RangeQueue(
+      String table,
+      int tableId,
+      long rangeId,
+      int epoch,
+      ServerQueue server,
+      Consumer<RangeQueue> releaseListener) {
     this.table = table;
     this.tableId = tableId;
     this.rangeId = rangeId;
     this.epoch = epoch;
     this.server = server;
-    this.share = server.share;
+    this.releaseListener = releaseListener;
   }
 
   @Nullable PendingWrite getHead() {
@@ -55,29 +75,17 @@ public final class RangeQueue {
     return head == null ? 0 : head.sequence;
   }
 
-  void recordRefusal(String reason, long nowNanos) {
-    if (refusalCount++ == 0) {
-      firstRefusalNanos = nowNanos;
-    }
-    lastRefusal = reason;
+  void recordProgress(long nowNanos) {
+    progressNanos = nowNanos;
+    lastRefusal = null;
+    isRefusing = false;
   }
 
-  public long getSizeBytes() {
+  long getSizeBytes() {
     return sizeBytes;
   }
 
-  public BufferShare getShare() {
-    return share;
-  }
-
-  /** Charges this queue's bytes to {@code newShare} from now on. */
-  public void setShare(BufferShare newShare) {
-    share.add(-sizeBytes);
-    share = newShare;
-    share.add(sizeBytes);
-  }
-
-  public void add(PendingWrite write) {
+  void add(PendingWrite write) {
     write.queue = this;
     write.previousInRange = tail;
     if (tail == null) {
@@ -87,9 +95,12 @@ public final class RangeQueue {
     }
     tail = write;
     addBytes(write.getSizeBytes());
+    if (share != null) {
+      share.addWrite(write);
+    }
   }
 
-  public void remove(PendingWrite write) {
+  void remove(PendingWrite write) {
     if (write.previousInRange == null) {
       head = write.nextInRange;
     } else {
@@ -104,11 +115,25 @@ public final class RangeQueue {
     write.nextInRange = null;
     write.queue = null;
     addBytes(-write.getSizeBytes());
+    if (share != null) {
+      share.releaseBytes(write.getSizeBytes());
+    }
+    if (head == null) {
+      share = null;
+    }
+  }
+
+  /** Moves all writes to the end of {@code target}. */
+  void drainTo(List<PendingWrite> target) {
+    while (head != null) {
+      target.add(head);
+      remove(head);
+    }
   }
 
   private void addBytes(long deltaBytes) {
     sizeBytes += deltaBytes;
-    share.add(deltaBytes);
+    server.sizeBytes += deltaBytes;
   }
 
   /** Returns, in sequence order, the writes whose outcomes requests must not acknowledge. */
@@ -127,9 +152,12 @@ public final class RangeQueue {
   void removeUnknownWrite(UnknownWrite write) {
     requireNonNull(unknownWrites).remove(write.sequence);
     write.queue = null;
+    releaseIfUnused();
   }
 
-  boolean isUnused() {
-    return !isBusy && head == null && getUnknownWrites().isEmpty();
+  void releaseIfUnused() {
+    if (state == State.IDLE && head == null && getUnknownWrites().isEmpty()) {
+      releaseListener.accept(this);
+    }
   }
 }

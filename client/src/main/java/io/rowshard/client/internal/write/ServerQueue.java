@@ -1,109 +1,245 @@
 package io.rowshard.client.internal.write;
 
-import io.rowshard.client.internal.health.BufferShare;
-import io.rowshard.protocol.rpc.RpcChannel;
-import io.rowshard.runtime.EventLoop;
-import java.io.IOException;
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.RetrySchedule;
+import io.rowshard.client.internal.StepTimer;
+import io.rowshard.client.internal.health.MonitoredServer;
+import io.rowshard.client.internal.health.RequestQueue;
+import io.rowshard.client.internal.routing.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The write state of one server: its ready ranges, requests in flight and recent failures. */
-public final class ServerQueue {
-  /** Null for the stand-in owner of ranges that are unassigned or not located yet. */
-  public final @Nullable RpcChannel channel;
+/**
+ * The ranges of one server that have pending writes, and the decision when the next request may go
+ * out. A range is in one of three places: the ready list, a request in flight, or a backoff.
+ */
+final class ServerQueue implements RequestQueue {
+  /** Ranges that one reply refused. They may be retried from {@code earliestNanos} on. */
+  private record Backoff(List<RangeQueue> ranges, long earliestNanos, long dueNanos) {}
 
-  public final BufferShare share;
-  final ArrayDeque<RangeQueue> readyRanges = new ArrayDeque<>(2);
+  /** A request's timeout is at least this many times the server's last latency. */
+  private static final int LATENCY_FACTOR = 3;
 
-  /** In sending order. */
-  public final ArrayDeque<WriteCall> calls = new ArrayDeque<>(2);
+  final MonitoredServer health;
+  final RetrySchedule retries;
+  final StepTimer timer;
+  final StallPolicy.Progress progress = new StallPolicy.Progress();
 
-  long inFlightBytes;
+  /** The bytes of all pending writes. Maintained by {@link RangeQueue}. */
+  long sizeBytes;
 
-  // Of the writes that became ready since readyRanges was last empty.
-  long readyBytes;
-  long oldestReadySequence = Long.MAX_VALUE;
-  long oldestReadyNanos = Long.MAX_VALUE;
-
-  /** Whether the sender must look at this server before the loop goes idle. */
+  /** Whether the sender must look at this server in its next step. */
   boolean isChanged;
 
-  EventLoop.@Nullable Timer lingerTimer;
-  long lingerEndNanos;
-  boolean isBackingOff;
+  private final ClientContext context;
+  private final Consumer<ServerQueue> stateListener;
+  private final ArrayDeque<RangeQueue> readyRanges = new ArrayDeque<>(2);
+  private final List<Backoff> backoffs = new ArrayList<>(0);
 
-  /** Whether the last reply refused a write as overloaded. */
-  public boolean isOverloaded;
+  /** In sending order. */
+  private final ArrayDeque<WriteCall> calls = new ArrayDeque<>(2);
 
-  // Of the failures since the last reply.
-  public int failureCount;
-  long firstFailureNanos;
-  public @Nullable IOException lastFailure;
+  private long inFlightBytes;
+  private long lastLatencyNanos;
 
-  int timeoutCount;
-  public long lastLatencyNanos;
+  // Of the writes that became ready since readyRanges was last empty.
+  private long readyBytes;
+  private long oldestReadySequence = Long.MAX_VALUE;
+  private long oldestReadyNanos = Long.MAX_VALUE;
 
-  public ServerQueue(@Nullable RpcChannel channel, BufferShare share) {
-    this.channel = channel;
-    this.share = share;
+  private long pauseEndNanos;
+
+  /** Set if the last request ended in a pause, after which requests go one at a time. */
+  private @Nullable String pauseReason;
+
+  ServerQueue(
+      ClientContext context,
+      MonitoredServer health,
+      Consumer<ServerQueue> stateListener,
+      Consumer<ServerQueue> timerListener) {
+    this.context = context;
+    this.health = health;
+    this.stateListener = stateListener;
+    retries = new RetrySchedule(context);
+    timer = new StepTimer(context.loop(), () -> timerListener.accept(this));
   }
 
-  void addReadyRange(RangeQueue queue, PendingWrite head) {
-    readyRanges.add(queue);
+  @Override
+  public boolean hasWork() {
+    return sizeBytes > 0;
+  }
+
+  @Override
+  public long getOldestRequestNanos() {
+    return calls.isEmpty() ? Long.MAX_VALUE : calls.element().sendNanos;
+  }
+
+  @Override
+  public void handleStateChange() {
+    stateListener.accept(this);
+  }
+
+  /** Returns the last known reason why the writes of {@code range} wait. */
+  @Nullable String findWaitReason(RangeQueue range) {
+    String failure = health.getLastFailure();
+    if (failure != null) {
+      return failure;
+    }
+    return range.lastRefusal == null ? pauseReason : range.lastRefusal;
+  }
+
+  void forEachRange(Consumer<RangeQueue> action) {
+    readyRanges.forEach(action);
+    calls.forEach(call -> call.ranges.forEach(action));
+    backoffs.forEach(backoff -> backoff.ranges().forEach(action));
+  }
+
+  /** Accounts for the newest write of {@code range}. Returns whether it is ready to be sent. */
+  boolean addWrite(RangeQueue range, PendingWrite write) {
+    if (sizeBytes == write.getSizeBytes()) {
+      retries.recordProgress(); // The writes that failed before have moved or expired.
+    }
+    if (range.state == RangeQueue.State.IDLE) {
+      resumeRange(range);
+    } else if (range.state == RangeQueue.State.READY) {
+      readyBytes += write.getSizeBytes();
+    }
+    return range.state == RangeQueue.State.READY;
+  }
+
+  /** Makes {@code range} ready for the next request, or idle if it is empty. */
+  void resumeRange(RangeQueue range) {
+    PendingWrite head = range.getHead();
+    if (head == null) {
+      range.state = RangeQueue.State.IDLE;
+      range.releaseIfUnused();
+      return;
+    }
+    range.state = RangeQueue.State.READY;
+    readyRanges.add(range);
+    readyBytes += range.getSizeBytes();
     oldestReadySequence = Math.min(oldestReadySequence, head.sequence);
     oldestReadyNanos = Math.min(oldestReadyNanos, head.enqueueNanos);
   }
 
-  /** Puts the ready ranges in the order of their oldest writes. */
-  void sortReadyRanges() {
-    List<RangeQueue> ranges = new ArrayList<>(readyRanges);
-    ranges.sort(Comparator.comparingLong(RangeQueue::getHeadSequence));
-    readyRanges.clear();
-    readyRanges.addAll(ranges);
-  }
-
-  void resetReadyWrites() {
-    readyBytes = 0;
-    oldestReadySequence = Long.MAX_VALUE;
-    oldestReadyNanos = Long.MAX_VALUE;
-  }
-
-  void recordFailure(IOException failure, long sendNanos) {
-    if (failureCount++ == 0) {
-      firstFailureNanos = sendNanos;
-    }
-    lastFailure = failure;
-  }
-
-  public void clearFailures() {
-    failureCount = 0;
-    lastFailure = null;
+  /**
+   * Retries {@code ranges} at {@code dueNanos}, or with another backoff from {@code earliestNanos}.
+   */
+  void backOffRanges(List<RangeQueue> ranges, long earliestNanos, long dueNanos) {
+    ranges.forEach(range -> range.state = RangeQueue.State.BACKING_OFF);
+    backoffs.add(new Backoff(ranges, earliestNanos, dueNanos));
   }
 
   /**
-   * Returns whether any write waits for this server, even one that another share is charged for.
+   * Sends nothing until {@code endNanos}, and then {@code ranges} and the other ready ones, oldest
+   * first. New rows would otherwise take the server's capacity while the refused ones back off.
    */
-  public boolean hasWrites() {
-    return share.getSizeBytes() > 0
-        || Stream.concat(readyRanges.stream(), calls.stream().flatMap(call -> call.ranges.stream()))
-            .anyMatch(queue -> queue.getHead() != null);
+  void pauseServer(List<RangeQueue> ranges, long endNanos, String reason) {
+    pauseEndNanos = Math.max(pauseEndNanos, endNanos);
+    pauseReason = reason;
+    ranges.forEach(this::resumeRange);
+    List<RangeQueue> sorted = new ArrayList<>(readyRanges);
+    sorted.sort(Comparator.comparingLong(RangeQueue::getHeadSequence));
+    readyRanges.clear();
+    readyRanges.addAll(sorted);
   }
 
-  /** Returns how long this server makes writes wait, by its last reply and the missing ones. */
-  public long getStallNanos(long nowNanos) {
-    long stallNanos = lastLatencyNanos;
-    if (!calls.isEmpty()) {
-      stallNanos = Math.max(stallNanos, nowNanos - calls.element().sendNanos);
+  /** Resumes the ranges whose backoff has ended. Returns when the next backoff or pause ends. */
+  long endBackoffs(long nowNanos) {
+    long nextNanos = pauseEndNanos > nowNanos ? pauseEndNanos : Long.MAX_VALUE;
+    if (backoffs.isEmpty()) {
+      return nextNanos;
     }
-    return failureCount == 0 ? stallNanos : Math.max(stallNanos, nowNanos - firstFailureNanos);
+    boolean isAnyDue = backoffs.stream().anyMatch(backoff -> backoff.dueNanos() <= nowNanos);
+    for (Iterator<Backoff> iterator = backoffs.iterator(); iterator.hasNext(); ) {
+      Backoff backoff = iterator.next();
+      if (isAnyDue && backoff.earliestNanos() <= nowNanos) {
+        iterator.remove();
+        backoff.ranges().forEach(this::resumeRange);
+      } else {
+        nextNanos = Math.min(nextNanos, backoff.dueNanos());
+      }
+    }
+    return nextNanos;
+  }
+
+  /** Returns whether there are ready writes and the limits permit another request. */
+  boolean canSend(int maxCallCount, long nowNanos) {
+    return findReadyRange() != null
+        && nowNanos >= pauseEndNanos
+        && health.acceptsRequests()
+        && calls.size() < (pauseReason == null ? maxCallCount : 1)
+        && inFlightBytes < context.getMaxInFlightBytes();
+  }
+
+  /**
+   * Returns whether the ready writes skip the linger, given that those to {@code urgentSequence}
+   * do.
+   */
+  boolean isUrgent(long urgentSequence) {
+    return context.lingerNanos() == 0
+        || oldestReadySequence <= urgentSequence
+        || readyBytes >= context.getBatchBytes();
+  }
+
+  long getLingerEndNanos() {
+    return context.getSendNanos(oldestReadyNanos);
+  }
+
+  /**
+   * Moves ready ranges into the empty {@code call}, and returns its timeout. Requires {@link
+   * #canSend}.
+   */
+  long startCall(WriteCall call, ClusterClock clock) {
+    long limitBytes =
+        Math.min(context.tuning().maxRequestBytes(), context.getMaxInFlightBytes() - inFlightBytes);
+    for (RangeQueue range;
+        (range = findReadyRange()) != null
+            && (call.writes.isEmpty() || call.hasCapacity(limitBytes)); ) {
+      readyRanges.remove();
+      readyBytes -= range.getSizeBytes();
+      range.state = RangeQueue.State.IN_FLIGHT;
+      call.addPrefix(range, limitBytes, context, clock);
+    }
+    calls.add(call);
+    inFlightBytes += call.sizeBytes;
+    return Math.max(
+        retries.getRequestTimeoutNanos(),
+        Math.min(LATENCY_FACTOR * lastLatencyNanos, context.deliveryTimeoutNanos()));
+  }
+
+  /** Ends {@code call}. The caller must resume, back off or pause each of its ranges. */
+  void finishCall(WriteCall call) {
+    calls.remove(call);
+    inFlightBytes -= call.sizeBytes;
+  }
+
+  void recordReply(long latencyNanos) {
+    lastLatencyNanos = latencyNanos;
+    pauseReason = null;
+    health.recordReply();
+  }
+
+  /** Returns the first ready range, after dropping those whose writes have moved or failed. */
+  private @Nullable RangeQueue findReadyRange() {
+    while (!readyRanges.isEmpty() && readyRanges.element().getHead() == null) {
+      resumeRange(readyRanges.remove());
+    }
+    if (readyRanges.isEmpty()) {
+      readyBytes = 0;
+      oldestReadySequence = Long.MAX_VALUE;
+      oldestReadyNanos = Long.MAX_VALUE;
+    }
+    return readyRanges.peek();
   }
 
   @Override
   public String toString() {
-    return channel == null ? "none" : channel.getAddress().toString();
+    return health.toString();
   }
 }

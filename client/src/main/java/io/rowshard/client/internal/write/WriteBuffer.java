@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that have no outcome yet. Thread-safe.
  *
  * <p>A blocking writer adds its row first and then waits for {@link #whenWritable}. The loop thus
- * sees every row at once and can refuse one for an unhealthy server, and sequence order is also
+ * sees every row at once and can refuse one for a stalled range, and sequence order is also
  * deadline order. The capacity is exceeded by at most one row per blocked thread.
  */
 public final class WriteBuffer {
@@ -28,7 +28,7 @@ public final class WriteBuffer {
 
   private final ClientContext context;
   private final AtomicLong usedBytes;
-  private final Runnable pollTask;
+  private final Runnable stepTask;
 
   // Guarded by this.
   private @Nullable PendingWrite head;
@@ -37,21 +37,21 @@ public final class WriteBuffer {
   private long lastSequence;
   private boolean isClosed;
   private boolean wasFull;
-  private boolean isPollScheduled;
+  private boolean isStepScheduled;
   private boolean isDrainDeferred;
   private @Nullable CompletableFuture<Void> writable;
 
-  /** Creates a buffer that runs {@code pollTask} on the loop when it needs draining. */
-  WriteBuffer(ClientContext context, Runnable pollTask) {
+  /** Creates a buffer that runs {@code stepTask} on the loop when it needs draining. */
+  WriteBuffer(ClientContext context, Runnable stepTask) {
     this.context = context;
     this.usedBytes = context.counters().bufferedBytes;
-    this.pollTask = pollTask;
+    this.stepTask = stepTask;
   }
 
   public Admission add(PendingWrite write, boolean mayExceedCapacity) {
     int sizeBytes = write.getSizeBytes();
     Admission admission;
-    boolean needsPoll;
+    boolean needsStep;
     boolean isUrgent;
     synchronized (this) {
       if (isClosed) {
@@ -69,18 +69,18 @@ public final class WriteBuffer {
         append(write);
       }
       isUrgent = isFull || undrainedBytes >= context.getBatchBytes();
-      needsPoll = !isPollScheduled && (!isDrainDeferred || isUrgent);
-      isPollScheduled |= needsPoll;
+      needsStep = !isStepScheduled && (!isDrainDeferred || isUrgent);
+      isStepScheduled |= needsStep;
     }
-    if (needsPoll) {
-      schedulePoll(isUrgent ? 0 : 2 * context.getLingerStepNanos());
+    if (needsStep) {
+      scheduleStep(isUrgent ? 0 : 2 * context.getLingerStepNanos());
     }
     return admission;
   }
 
-  private void schedulePoll(long maxDelayNanos) {
+  private void scheduleStep(long maxDelayNanos) {
     try {
-      context.loop().executeWithin(maxDelayNanos, pollTask);
+      context.loop().executeWithin(maxDelayNanos, stepTask);
     } catch (RejectedExecutionException e) {
       // A concurrent close has given the write its outcome and stopped the loop.
       checkState(isClosed(), "ClientResources was closed before its client");
@@ -120,16 +120,20 @@ public final class WriteBuffer {
     head = null;
     tail = null;
     undrainedBytes = 0;
-    isPollScheduled = true; // Until endPoll, which looks for later writes.
+    isStepScheduled = true; // Until endStep, which looks for later writes.
     return first;
   }
 
-  /** Frees {@code sizeBytes}, and returns whether the buffer was full since the last call. */
-  boolean release(long sizeBytes) {
+  /**
+   * Returns whether the buffer has been full since the last {@link #release}, or still was then.
+   */
+  synchronized boolean wasFull() {
+    return wasFull;
+  }
+
+  void release(long sizeBytes) {
     CompletableFuture<Void> unblocked = null;
-    boolean result;
     synchronized (this) {
-      result = wasFull;
       wasFull = usedBytes.addAndGet(-sizeBytes) > context.bufferBytes();
       if (!wasFull) {
         unblocked = writable;
@@ -139,25 +143,24 @@ public final class WriteBuffer {
     if (unblocked != null) {
       unblocked.complete(null);
     }
-    return result;
   }
 
   /**
-   * Ends the poll that {@link #drain} began.
+   * Ends the step that {@link #drain} began.
    *
-   * @param hasLingerTimer whether the loop will poll again within the linger time anyway, in which
+   * @param hasLingerTimer whether the loop will run a step within the linger time anyway, in which
    *     case a write need not wake it
    */
-  void endPoll(boolean hasLingerTimer) {
+  void endStep(boolean hasLingerTimer) {
     synchronized (this) {
       isDrainDeferred = hasLingerTimer;
-      isPollScheduled =
+      isStepScheduled =
           head != null && (!hasLingerTimer || wasFull || undrainedBytes >= context.getBatchBytes());
-      if (!isPollScheduled) {
+      if (!isStepScheduled) {
         return;
       }
     }
-    context.loop().execute(pollTask);
+    context.loop().execute(stepTask);
   }
 
   synchronized long getLastSequence() {

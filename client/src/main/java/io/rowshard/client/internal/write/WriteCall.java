@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** One write request: a prefix of each of its ranges' queues, encoded straight into the frame. */
-public final class WriteCall {
+final class WriteCall {
   /** {@link Methods#WRITE} with this class as its request. */
   static final Method<WriteCall, ByteBuf> METHOD =
       new Method<>(
@@ -26,19 +26,22 @@ public final class WriteCall {
           new Encoder(),
           Methods.WRITE.responseCodec());
 
-  public final ServerQueue server;
-  public final long sendNanos;
-  public final List<RangeQueue> ranges = new ArrayList<>(2);
+  /**
+   * A range that refused everything will probably do so again, so its backlog is not sent along.
+   */
+  private static final long MAX_REFUSED_PREFIX_BYTES = 16 << 10;
+
+  final ServerQueue server;
+  final long sendNanos;
+  final List<RangeQueue> ranges = new ArrayList<>(2);
 
   /** The first {@link RangeQueue#sentCount} writes of each range, in the order of the ranges. */
   final List<PendingWrite> writes = new ArrayList<>(2);
 
-  public int sizeBytes = WriteRequest.HEADER_BYTES;
+  int sizeBytes = WriteRequest.HEADER_BYTES;
 
   /** How long the server may delay this request; 0 if a caller waits for it. */
   int maxDelayMicros;
-
-  public boolean isFinished;
 
   private final UUID session;
 
@@ -48,18 +51,20 @@ public final class WriteCall {
     this.sendNanos = sendNanos;
   }
 
-  public boolean hasCapacity(long limitBytes) {
+  boolean hasCapacity(long limitBytes) {
     return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
   }
 
   /** Adds the oldest writes of {@code queue}: at least one, and more up to {@code limitBytes}. */
   void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
     addRange(queue);
+    long rangeLimitBytes =
+        queue.isRefusing ? Math.min(limitBytes, sizeBytes + MAX_REFUSED_PREFIX_BYTES) : limitBytes;
     long predecessorMillis = 0;
     long queueTimeNanos = 0;
     int retriedCount = 0;
     PendingWrite write = queue.getHead();
-    while (write != null && (queue.sentCount == 0 || hasCapacity(limitBytes))) {
+    while (write != null && (queue.sentCount == 0 || hasCapacity(rangeLimitBytes))) {
       if (write.attemptCount == 0) {
         long ageNanos = sendNanos - write.enqueueNanos;
         queueTimeNanos += ageNanos;

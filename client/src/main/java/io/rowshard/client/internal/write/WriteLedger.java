@@ -14,21 +14,20 @@ import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks every accepted write until it has its one outcome, and decides what a failure may claim: a
  * write is {@code NOT_APPLIED} only if a server rejected it or none of its attempts is unanswered.
  */
-public final class WriteLedger {
+final class WriteLedger {
   private record Flush(long sequence, Runnable listener) {}
 
   private final ClientContext context;
   private final CallbackDispatcher dispatcher;
   private final FailureLog failureLog;
   private final ClusterClock clock;
-  private final Consumer<RangeQueue> shrinkListener;
+
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>(1);
 
   /** In order of expiry. */
@@ -40,32 +39,26 @@ public final class WriteLedger {
 
   private long releasedBytes;
 
-  /**
-   * Creates a ledger that passes each queue from which it removes a write to {@code
-   * shrinkListener}.
-   */
   WriteLedger(
       ClientContext context,
       CallbackDispatcher dispatcher,
       FailureLog failureLog,
-      ClusterClock clock,
-      Consumer<RangeQueue> shrinkListener) {
+      ClusterClock clock) {
     this.context = context;
     this.dispatcher = dispatcher;
     this.failureLog = failureLog;
     this.clock = clock;
-    this.shrinkListener = shrinkListener;
   }
 
   @Nullable PendingWrite getOldest() {
     return oldest;
   }
 
-  public @Nullable PendingWrite getNewest() {
+  @Nullable PendingWrite getNewest() {
     return newest;
   }
 
-  public void add(PendingWrite write) {
+  void add(PendingWrite write) {
     write.previous = newest;
     write.next = null;
     if (newest == null) {
@@ -97,7 +90,7 @@ public final class WriteLedger {
   }
 
   /** Gives up on a write. */
-  public void fail(PendingWrite write, ErrorCode code, String reason) {
+  void fail(PendingWrite write, ErrorCode code, String reason) {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.UNKNOWN);
     } else if (write.unansweredCount == 0) {
@@ -171,7 +164,6 @@ public final class WriteLedger {
     RangeQueue queue = unknown.queue;
     if (queue != null) {
       queue.removeUnknownWrite(unknown);
-      shrinkListener.accept(queue);
     }
   }
 
@@ -191,7 +183,6 @@ public final class WriteLedger {
     RangeQueue queue = write.queue;
     if (queue != null) {
       queue.remove(write);
-      shrinkListener.accept(queue);
     }
     if (write.unansweredCount > 0) {
       clock.recordUnanswered(write.deadlineMillis);

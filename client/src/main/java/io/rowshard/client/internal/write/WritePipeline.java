@@ -6,43 +6,52 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
+import io.rowshard.client.internal.StepTimer;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
-import io.rowshard.runtime.EventLoop;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects the stages of the write path: buffer, router, sender and ledger. Every event ends with
- * {@link #poll}, which moves all work forward and sets the one timer for deadlines and health.
+ * The write path: buffer, router, sender and ledger.
+ *
+ * <p>Events (new writes, replies, timers, map and health changes) only update state and request a
+ * step. One step serves all events of a loop iteration, and only a step routes rows and sends
+ * requests.
  */
 public final class WritePipeline {
+  /** A failure decodes its mutation and builds a message, so a step yields after this many. */
+  private static final int MAX_FAILURES_PER_STEP = 2_048;
+
   private final ClientContext context;
   private final Locator locator;
+  private final HealthMonitor monitor;
   private final WriteBuffer buffer;
   private final WriteLedger ledger;
-  private final HealthMonitor health;
+  private final StallPolicy stalls;
   private final WriteSender sender;
   private final WriteRouter router;
-  private EventLoop.@Nullable Timer timer;
-  private long timerNanos = Long.MAX_VALUE;
+  private final StepTimer timer;
+  private final Runnable stepTask = this::runStep;
+  private boolean isStepRequested;
   private boolean isClosed;
 
   public WritePipeline(
       ClientContext context,
       Cluster cluster,
+      HealthMonitor monitor,
       CallbackDispatcher dispatcher,
       FailureLog failureLog) {
     this.context = context;
+    this.monitor = monitor;
     locator = cluster.locator();
-    buffer = new WriteBuffer(context, this::poll);
-    ledger =
-        new WriteLedger(context, dispatcher, failureLog, cluster.clock(), this::removeIfUnused);
-    health = new HealthMonitor(context, cluster, ledger, this::poll);
-    sender = new WriteSender(context, cluster, ledger, health, this::removeIfUnused, this::poll);
-    router = new WriteRouter(context, locator, ledger, health, sender, this::poll);
+    buffer = new WriteBuffer(context, stepTask);
+    ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
+    stalls = new StallPolicy(context, ledger);
+    sender = new WriteSender(context, cluster, monitor, ledger, stalls, this::requestStep);
+    router = new WriteRouter(context, cluster, ledger, stalls, sender, this::requestStep);
+    timer = new StepTimer(context.loop(), this::requestStep);
   }
 
   /** Returns the thread-safe entry of the pipeline. */
@@ -60,7 +69,7 @@ public final class WritePipeline {
     long sequence = buffer.getLastSequence();
     ledger.addFlush(sequence, listener);
     sender.endLingerThrough(sequence);
-    poll();
+    requestStep();
   }
 
   public CompletableFuture<WriteStatus> resolve(UnknownWrite unknown, Mutation mutation) {
@@ -74,13 +83,8 @@ public final class WritePipeline {
     CompletableFuture<WriteStatus> resolution = new CompletableFuture<>();
     unknown.resolution = resolution;
     sender.endLingerThrough(resolve.sequence);
-    poll();
+    requestStep();
     return resolution;
-  }
-
-  public void handleMapChange() {
-    router.handleMapChange();
-    poll();
   }
 
   /** Fails the pending writes with {@code reason}, and stops. The buffer must be closed. */
@@ -93,12 +97,18 @@ public final class WritePipeline {
     buffer.release(ledger.takeReleasedBytes());
     ledger.finishFlushes();
     sender.close();
-    if (timer != null) {
-      timer.cancel();
+    timer.close();
+  }
+
+  private void requestStep() {
+    if (!isStepRequested) {
+      isStepRequested = true;
+      context.loop().execute(stepTask);
     }
   }
 
-  private void poll() {
+  private void runStep() {
+    isStepRequested = false;
     if (isClosed) {
       ledger.finishFlushes();
       return;
@@ -114,22 +124,29 @@ public final class WritePipeline {
   }
 
   private void advanceStages() {
-    for (PendingWrite write = addBufferedWrites(), next; write != null; write = next) {
-      next = write.next;
+    router.applyMapChanges();
+    for (PendingWrite write = addBufferedWrites(); write != null; write = write.next) {
       router.routeWrite(write);
     }
     long nowNanos = context.getNowNanos();
-    expireWrites(nowNanos);
-    health.checkServers(nowNanos);
     PendingWrite newest = ledger.getNewest();
-    if (buffer.release(ledger.takeReleasedBytes()) && newest != null) {
-      health.recordBackpressure(nowNanos);
+    if (buffer.wasFull() && newest != null) {
       sender.endLingerThrough(newest.sequence);
+      timer.runBy(
+          stalls.handleFullBuffer(
+              sender.getServers(), monitor.getLastPauseEndNanos(nowNanos), nowNanos));
     }
+    if (!expireWrites(nowNanos) || !stalls.failExcessRows(MAX_FAILURES_PER_STEP)) {
+      requestStep();
+    }
+    buffer.release(ledger.takeReleasedBytes());
     sender.sendDueRequests(nowNanos);
     ledger.finishFlushes();
-    scheduleTimer(nowNanos);
-    buffer.endPoll(sender.hasLingerTimer() && !health.isCapping());
+    PendingWrite oldest = ledger.getOldest();
+    if (oldest != null) {
+      timer.runBy(getDeadlineNanos(oldest));
+    }
+    buffer.endStep(sender.hasLingerTimer() && !stalls.isNearLimit());
   }
 
   /** Moves the buffer's new writes to the ledger, and returns the first of them. */
@@ -142,59 +159,37 @@ public final class WritePipeline {
     return first;
   }
 
-  private void expireWrites(long nowNanos) {
+  /** Fails the writes whose deadline has passed, and returns false if more of them remain. */
+  private boolean expireWrites(long nowNanos) {
+    int failureCount = 0;
     for (PendingWrite write;
         (write = ledger.getOldest()) != null && getDeadlineNanos(write) <= nowNanos; ) {
+      if (failureCount++ == MAX_FAILURES_PER_STEP) {
+        return false;
+      }
       String reason = "exceeded " + context.describeDeliveryTimeout() + describeAttempts(write);
       ledger.fail(write, ErrorCode.TIMEOUT, reason);
     }
     ledger.expireUnknownWrites(nowNanos);
+    return true;
   }
 
   private String describeAttempts(PendingWrite write) {
-    if (router.isUnlocated(write)) {
-      return " while locating the table: " + locator.getLastFailure();
+    RangeQueue range = write.queue;
+    if (range == null) {
+      return locator.getRoutes(write.table) == null
+          ? " while locating the table: " + locator.getLastFailure()
+          : "";
     }
-    RangeQueue queue = write.queue;
-    if (queue == null) {
-      return "";
-    }
-    IOException failure = queue.server.lastFailure;
-    String cause = failure == null ? queue.lastRefusal : failure.getMessage();
-    return " on server=%s after attempt_count=%d%s"
-        .formatted(queue.server, write.attemptCount, cause == null ? "" : ": " + cause);
-  }
-
-  /** An earlier timer is left to expire, so prompt replies cost no timer operation. */
-  private void scheduleTimer(long nowNanos) {
-    PendingWrite oldest = ledger.getOldest();
-    long dueNanos =
-        Math.min(
-            health.getNextCheckNanos(), oldest == null ? Long.MAX_VALUE : getDeadlineNanos(oldest));
-    if (dueNanos >= timerNanos) {
-      return;
-    }
-    if (timer != null) {
-      timer.cancel();
-    }
-    timerNanos = dueNanos;
-    timer =
-        context
-            .loop()
-            .schedule(
-                Math.max(0, dueNanos - nowNanos),
-                () -> {
-                  timer = null;
-                  timerNanos = Long.MAX_VALUE;
-                  poll();
-                });
+    String cause = range.server.findWaitReason(range);
+    return " on server="
+        + range.server
+        + " after attempt_count="
+        + write.attemptCount
+        + (cause == null ? "" : ": " + cause);
   }
 
   private long getDeadlineNanos(PendingWrite write) {
     return write.enqueueNanos + context.deliveryTimeoutNanos();
-  }
-
-  private void removeIfUnused(RangeQueue queue) {
-    router.removeIfUnused(queue);
   }
 }

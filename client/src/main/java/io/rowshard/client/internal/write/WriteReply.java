@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * long as the response's buffer.
  */
 final class WriteReply {
+  private static final WriteResult EMPTY_DUPLICATE =
+      new WriteResult(new byte[0][], new long[0], /* isDuplicate= */ true);
   private static final int OUTCOME_OFFSET = Long.BYTES;
   private static final int PAYLOAD_LENGTH_OFFSET = OUTCOME_OFFSET + 1;
 
@@ -84,14 +86,15 @@ final class WriteReply {
   /** Returns the result of a saved write. */
   WriteResult getResult(int index) {
     PendingWrite write = writes.get(index);
+    boolean isDuplicate = outcomes[index] == WriteOutcome.DUPLICATE;
     if (write.type != MutationType.INCREMENT) {
-      return WriteResult.EMPTY;
+      return isDuplicate ? EMPTY_DUPLICATE : WriteResult.EMPTY;
     }
     long[] values = new long[write.columnCount];
     for (int i = 0; i < values.length; i++) {
       values[i] = body.getLong(getPayloadOffset(index) + i * Long.BYTES);
     }
-    return new WriteResult(RowDecoder.getColumns(write.getEncoding()), values);
+    return new WriteResult(RowDecoder.getColumns(write.getEncoding()), values, isDuplicate);
   }
 
   private void readEntries() throws IOException {

@@ -1,178 +1,220 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.client.internal.Operation;
-import io.rowshard.client.internal.health.HealthMonitor;
+import io.rowshard.client.internal.RetrySchedule;
+import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.client.internal.routing.TableRoutes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Puts each write in the queue of its range, and moves the writes when the map changes. */
+/** Puts each write in the queue of its range, and moves the writes of the ranges that change. */
 final class WriteRouter {
+  /** The writes of a table whose routes are being fetched. */
+  private static final class Lookup {
+    final List<PendingWrite> writes = new ArrayList<>();
+
+    /**
+     * The queues of a dropped table of this name. Their replies decide whether their writes may go
+     * to a new table, and later writes must not overtake those.
+     */
+    final ArrayDeque<RangeQueue> droppedRanges = new ArrayDeque<>();
+
+    final long startNanos;
+    boolean isFetched;
+    @Nullable IOException failure;
+
+    Lookup(long startNanos) {
+      this.startNanos = startNanos;
+    }
+
+    boolean isFinished() {
+      while (!droppedRanges.isEmpty()
+          && droppedRanges.element().state != RangeQueue.State.IN_FLIGHT) {
+        droppedRanges.remove();
+      }
+      return isFetched && droppedRanges.isEmpty();
+    }
+  }
+
   private final ClientContext context;
   private final Locator locator;
   private final WriteLedger ledger;
-  private final HealthMonitor health;
+  private final StallPolicy stalls;
   private final WriteSender sender;
-  private final Runnable pollTask;
+  private final Runnable stepRequester;
   private final Long2ObjectMap<RangeQueue> queuesByRangeId = new Long2ObjectOpenHashMap<>();
 
-  /** The writes of each table whose routes are being fetched. */
-  private final Map<String, RangeQueue> unlocatedByTable = new HashMap<>();
-
-  private final ServerQueue unlocatedOwner;
+  private final LongSet changedRangeIds = new LongLinkedOpenHashSet();
+  private final Map<String, Lookup> lookupsByTable = new LinkedHashMap<>();
 
   WriteRouter(
       ClientContext context,
-      Locator locator,
+      Cluster cluster,
       WriteLedger ledger,
-      HealthMonitor health,
+      StallPolicy stalls,
       WriteSender sender,
-      Runnable pollTask) {
+      Runnable stepRequester) {
     this.context = context;
-    this.locator = locator;
     this.ledger = ledger;
-    this.health = health;
+    this.stalls = stalls;
     this.sender = sender;
-    this.pollTask = pollTask;
-    unlocatedOwner = health.createServer(null);
+    this.stepRequester = stepRequester;
+    locator = cluster.locator();
+    cluster.cache().addRangeListener(this::handleRangeChange);
   }
 
-  /** Queues {@code write}. Writes must be routed in sequence order. */
+  /**
+   * Queues {@code write}. Writes must be routed in sequence order, after {@link #applyMapChanges}.
+   */
   void routeWrite(PendingWrite write) {
     String table = write.table;
-    RangeQueue unlocated = unlocatedByTable.get(table);
-    TableRoutes routes = unlocated == null ? locator.getRoutes(table) : null;
+    TableRoutes routes = lookupsByTable.containsKey(table) ? null : locator.getRoutes(table);
     if (routes == null) {
-      (unlocated == null ? startLookup(table) : unlocated).add(write);
-      return;
-    }
-    RangeQueue queue = getQueue(table, routes, routes.findRange(write));
-    queue.add(write);
-    health.enforceShare(write);
-    if (!write.isFinished()) {
-      sender.handleNewWrite(queue, write);
-    }
-  }
-
-  boolean isUnlocated(PendingWrite write) {
-    return write.queue != null && write.queue.server == unlocatedOwner;
-  }
-
-  void removeIfUnused(RangeQueue queue) {
-    if (queue.isUnused() && queuesByRangeId.get(queue.rangeId) == queue) {
-      queuesByRangeId.remove(queue.rangeId);
+      getLookup(table).writes.add(write);
+    } else {
+      RangeQueue range = getQueue(table, routes, write.findRange(routes));
+      range.add(write);
+      sender.handleNewWrite(range, write);
     }
   }
 
   /**
-   * Moves the writes of every range whose location changed. A request in flight to the old location
-   * is not awaited: the range's session state makes the new attempt a duplicate if it was applied.
+   * Routes again the writes of the ranges that have changed and of the lookups that have finished.
    */
-  void handleMapChange() {
+  void applyMapChanges() {
+    if (!changedRangeIds.isEmpty()) {
+      moveChangedRanges();
+    }
+    if (!lookupsByTable.isEmpty()) {
+      new LinkedHashMap<>(lookupsByTable).forEach(this::finishLookup);
+    }
+  }
+
+  private void handleRangeChange(long rangeId) {
+    if (queuesByRangeId.containsKey(rangeId)) {
+      changedRangeIds.add(rangeId);
+      stepRequester.run();
+    }
+  }
+
+  /**
+   * A request in flight to the old location does not delay the move: the range's session state
+   * makes the new attempt a duplicate if the old one was applied.
+   */
+  private void moveChangedRanges() {
+    List<RangeQueue> changedRanges =
+        changedRangeIds
+            .longStream()
+            .mapToObj(queuesByRangeId::remove)
+            .filter(Objects::nonNull)
+            .toList();
+    changedRangeIds.clear();
     List<PendingWrite> displaced = new ArrayList<>();
-    for (RangeQueue queue : List.copyOf(queuesByRangeId.values())) {
-      TableRoutes routes = locator.getRoutes(queue.table);
-      if (routes == null || routes.tableId != queue.tableId) {
-        queuesByRangeId.remove(queue.rangeId);
-        failDroppedWrites(queue);
-      } else if (isCurrent(queue, routes)) {
-        continue;
-      } else {
-        queuesByRangeId.remove(queue.rangeId);
-        for (UnknownWrite unknown : List.copyOf(queue.getUnknownWrites())) {
-          queue.removeUnknownWrite(unknown);
-          getQueue(queue.table, routes, routes.findRange(unknown.key)).addUnknownWrite(unknown);
+    List<PendingWrite> stalled = new ArrayList<>();
+    for (RangeQueue range : changedRanges) {
+      TableRoutes routes = locator.getRoutes(range.table);
+      List<UnknownWrite> unknownWrites = List.copyOf(range.getUnknownWrites());
+      unknownWrites.forEach(range::removeUnknownWrite);
+      if (routes == null || routes.tableId != range.tableId) {
+        if (range.getHead() != null) {
+          Lookup lookup = getLookup(range.table);
+          lookup.droppedRanges.add(range);
+          range.drainTo(lookup.writes);
         }
+        continue;
       }
-      removeWrites(queue, displaced);
+      for (UnknownWrite unknown : unknownWrites) {
+        getQueue(range.table, routes, routes.findRange(unknown.key)).addUnknownWrite(unknown);
+      }
+      range.drainTo(range.share == null ? displaced : stalled);
     }
-    displaced.sort(Comparator.comparingLong(write -> write.sequence));
-    displaced.forEach(this::routeWrite);
+    displaced.addAll(stalled);
+    sortBySequence(displaced);
+    for (PendingWrite write : displaced) {
+      routeWrite(write);
+      requireNonNull(write.queue).server.health.recordAssignment();
+    }
+    stalled.forEach(write -> stalls.markStalled(requireNonNull(write.queue)));
   }
 
-  private boolean isCurrent(RangeQueue queue, TableRoutes routes) {
-    PendingWrite head = queue.getHead();
-    int index;
-    if (head != null) {
-      index = routes.findRange(head);
-    } else if (!queue.getUnknownWrites().isEmpty()) {
-      index = routes.findRange(queue.getUnknownWrites().iterator().next().key);
-    } else {
-      return false;
+  private RangeQueue getQueue(String table, TableRoutes routes, int index) {
+    long rangeId = routes.getRangeId(index);
+    RangeQueue range = queuesByRangeId.get(rangeId);
+    if (range == null) {
+      ServerQueue server = sender.getServer(routes.getServerId(index));
+      range =
+          new RangeQueue(
+              table, routes.tableId, rangeId, routes.getEpoch(index), server, this::removeQueue);
+      queuesByRangeId.put(rangeId, range);
     }
-    return routes.getRangeId(index) == queue.rangeId
-        && routes.getEpoch(index) == queue.epoch
-        && sender.getServer(routes.getServerId(index)) == queue.server;
+    return range;
   }
 
-  /** Leaves only the writes that are known not to have reached the dropped table. */
-  private void failDroppedWrites(RangeQueue queue) {
-    for (PendingWrite write = queue.getHead(), next; write != null; write = next) {
-      next = write.nextInRange;
+  private void removeQueue(RangeQueue range) {
+    queuesByRangeId.remove(range.rangeId, range);
+  }
+
+  private Lookup getLookup(String table) {
+    return lookupsByTable.computeIfAbsent(table, this::startLookup);
+  }
+
+  private Lookup startLookup(String table) {
+    Lookup lookup = new Lookup(context.getNowNanos());
+    context
+        .loop()
+        .observe(
+            locator.refreshMap(table, lookup.startNanos + context.deliveryTimeoutNanos()),
+            unused -> handleFetch(lookup, null),
+            failure -> handleFetch(lookup, failure));
+    return lookup;
+  }
+
+  private void handleFetch(Lookup lookup, @Nullable IOException failure) {
+    lookup.isFetched = true;
+    lookup.failure = failure;
+    stepRequester.run();
+  }
+
+  private void finishLookup(String table, Lookup lookup) {
+    if (!lookup.isFinished()) {
+      return;
+    }
+    lookupsByTable.remove(table);
+    IOException failure = lookup.failure;
+    ErrorCode code = failure == null ? null : RetrySchedule.getPermanentCode(failure);
+    lookup.writes.removeIf(PendingWrite::isFinished);
+    sortBySequence(lookup.writes);
+    for (PendingWrite write : lookup.writes) {
       if (write.unansweredCount > 0 || write.resolveTarget != null) {
         ledger.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,
             "the table was dropped, or this client lost its last grant on it");
-      }
-    }
-    List.copyOf(queue.getUnknownWrites()).forEach(queue::removeUnknownWrite);
-  }
-
-  private RangeQueue getQueue(String table, TableRoutes routes, int index) {
-    long rangeId = routes.getRangeId(index);
-    RangeQueue queue = queuesByRangeId.get(rangeId);
-    if (queue == null) {
-      ServerQueue server = sender.getServer(routes.getServerId(index));
-      queue = new RangeQueue(table, routes.tableId, rangeId, routes.getEpoch(index), server);
-      queuesByRangeId.put(rangeId, queue);
-    }
-    return queue;
-  }
-
-  private RangeQueue startLookup(String table) {
-    RangeQueue unlocated = new RangeQueue(table, 0, 0, 0, unlocatedOwner);
-    unlocatedByTable.put(table, unlocated);
-    long startNanos = context.getNowNanos();
-    context
-        .loop()
-        .observe(
-            locator.refreshMap(table, startNanos + context.deliveryTimeoutNanos()),
-            unused -> finishLookup(unlocated, startNanos, null),
-            failure -> finishLookup(unlocated, startNanos, failure));
-    return unlocated;
-  }
-
-  private void finishLookup(RangeQueue unlocated, long startNanos, @Nullable IOException failure) {
-    unlocatedByTable.remove(unlocated.table);
-    ErrorCode code = failure == null ? null : Operation.getPermanentCode(failure);
-    List<PendingWrite> writes = new ArrayList<>();
-    removeWrites(unlocated, writes);
-    for (PendingWrite write : writes) {
-      // A later write may follow the table's creation, so it gets a lookup of its own.
-      if (failure != null && code != null && write.enqueueNanos <= startNanos) {
+      } else if (failure != null && code != null && write.enqueueNanos <= lookup.startNanos) {
         ledger.fail(write, code, String.valueOf(failure.getMessage()));
       } else {
+        // A later write may follow the table's creation, so it gets a lookup of its own.
         routeWrite(write);
       }
     }
-    pollTask.run();
   }
 
-  private static void removeWrites(RangeQueue queue, List<PendingWrite> target) {
-    for (PendingWrite write; (write = queue.getHead()) != null; ) {
-      queue.remove(write);
-      target.add(write);
-    }
+  private static void sortBySequence(List<PendingWrite> writes) {
+    writes.sort(Comparator.comparingLong(write -> write.sequence));
   }
 }

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.RangeRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -20,10 +22,13 @@ class TableRoutesTest {
   @Property(tries = 200, seed = "1")
   void agreesWithASortedMapAfterAnyUpdates(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    TableRoutes routes = new TableRoutes(1);
+    Set<Long> changedRangeIds = new HashSet<>();
+    TableRoutes routes = new TableRoutes(1, changedRangeIds::add);
     TreeMap<byte[], Long> expected = new TreeMap<>(Arrays::compareUnsigned);
     long rangeId = 0;
     for (int round = 0; round < 10; round++) {
+      Set<Long> replacedRangeIds = new HashSet<>(expected.values());
+      changedRangeIds.clear();
       List<RangeRoute> update = new ArrayList<>();
       for (int i = random.nextInt(20); i >= 0; i--) {
         byte[] startKey = rangeId == 0 ? new byte[0] : createKey(random);
@@ -35,6 +40,10 @@ class TableRoutesTest {
                 .build());
       }
       routes.apply(update);
+
+      changedRangeIds.retainAll(replacedRangeIds); // An update may replace its own entries.
+      expected.values().forEach(replacedRangeIds::remove);
+      assertThat(changedRangeIds).isEqualTo(replacedRangeIds);
 
       assertThat(routes.getRangeCount()).isEqualTo(expected.size());
       for (int i = 0; i < 20; i++) {

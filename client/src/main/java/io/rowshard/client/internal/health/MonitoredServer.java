@@ -1,0 +1,250 @@
+package io.rowshard.client.internal.health;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.RetrySchedule;
+import io.rowshard.client.internal.health.ServerState.Event;
+import io.rowshard.client.internal.routing.Locator;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.ExponentialBackoff;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only owner of one server's {@link ServerState}. It turns observations into events, and sends
+ * the keep-alive requests and probes that the state calls for.
+ */
+public final class MonitoredServer {
+  /** A restart takes over a second, and the map announces it, which expedites the probe. */
+  private static final ExponentialBackoff PROBE_BACKOFF =
+      new ExponentialBackoff(SECONDS.toNanos(2), SECONDS.toNanos(4));
+
+  /** A get of no range, which a running server refuses at once. */
+  private static final GetRequest PROBE =
+      GetRequest.newBuilder().setRowKey(ByteString.copyFromUtf8("probe")).build();
+
+  // Silence is counted in checks, not in elapsed time, so a pause of this process counts once.
+  private static final int CHECKS_BEFORE_KEEP_ALIVE = 2;
+  private static final int CHECKS_BEFORE_SILENT = 10;
+
+  private final ClientContext context;
+  private final HealthMonitor monitor;
+
+  /** Null for the placeholder that owns the unassigned ranges. */
+  private final @Nullable RpcChannel channel;
+
+  private final List<RequestQueue> queues = new ArrayList<>(2);
+  private final RetrySchedule probes;
+  private ServerState state = ServerState.HEALTHY;
+  private long unhealthySinceNanos;
+  private @Nullable String lastFailure;
+  private boolean isWatched;
+  private boolean isProbeInFlight;
+  private long nextProbeNanos;
+  private long lastFrameCount;
+  private long lastPendingBytes;
+  private int silentCheckCount;
+
+  MonitoredServer(ClientContext context, HealthMonitor monitor, @Nullable RpcChannel channel) {
+    this.context = context;
+    this.monitor = monitor;
+    this.channel = channel;
+    probes = new RetrySchedule(context, PROBE_BACKOFF);
+  }
+
+  public void addQueue(RequestQueue queue) {
+    queues.add(queue);
+  }
+
+  public boolean acceptsRequests() {
+    return channel != null && !state.needsProbe();
+  }
+
+  /** Returns the channel of a server that {@link #acceptsRequests}. */
+  public RpcChannel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  /** Returns whether the server is known to make no progress, whatever the load. */
+  public boolean isUnavailable() {
+    return state.isUnavailable();
+  }
+
+  /** Returns the message of the last connection failure since the last reply. */
+  public @Nullable String getLastFailure() {
+    return channel == null ? "the range is unassigned" : lastFailure;
+  }
+
+  /** Includes the server in the monitor's checks until none of its queues has work. */
+  public void recordWork() {
+    if (!isWatched) {
+      isWatched = true;
+      monitor.addWatchedServer(this);
+      if (channel == null) {
+        monitor.checkNow();
+      }
+    }
+  }
+
+  public void recordReply() {
+    lastFailure = null;
+    handleEvent(Event.REPLY);
+  }
+
+  public void recordFailure(IOException failure) {
+    if (!getChannel().isOpen() && RetrySchedule.getPermanentCode(failure) == null) {
+      lastFailure = failure.getMessage();
+      boolean isPortClosed = RpcException.getCode(failure) == Code.REFUSED;
+      if (!state.needsProbe()) {
+        probes.recordProgress();
+        nextProbeNanos = isPortClosed ? probes.recordFailure(failure, context.getNowNanos()) : 0;
+      }
+      handleEvent(isPortClosed ? Event.CONNECT_FAILURE : Event.CONNECTION_LOSS);
+      recordWork();
+      monitor.checkNow();
+    }
+  }
+
+  /** Records that the map has just assigned a range to the server, which suggests that it is up. */
+  public void recordAssignment() {
+    if (state.needsProbe()) {
+      nextProbeNanos = 0;
+      monitor.checkNow();
+    }
+  }
+
+  /**
+   * Returns whether {@link io.rowshard.client.ClientMetrics#getUnhealthyServers} lists the server.
+   */
+  boolean isReportedUnhealthy(long nowNanos) {
+    return channel != null
+        && (isUnavailable()
+            || nowNanos - getOldestRequestNanos() >= context.getStallTimeoutNanos());
+  }
+
+  /**
+   * Counts one check interval. A reply waits for the server's queue, log and disk, so its delay
+   * cannot tell a silent server from a busy one. A keep-alive waits for none of them.
+   */
+  void checkSilence() {
+    boolean isSilent = true;
+    if (channel != null) {
+      long frameCount = channel.getReceivedFrameCount();
+      long pendingBytes = channel.getPendingBytes();
+      // On a slow link, a keep-alive waits behind the requests that the server is still reading.
+      boolean hasProgress =
+          frameCount != lastFrameCount || (channel.isOpen() && pendingBytes < lastPendingBytes);
+      // The time to accept a first connection does depend on the server's load.
+      boolean isFrameExpected =
+          frameCount > 0 && (state.needsProbe() || getOldestRequestNanos() != Long.MAX_VALUE);
+      isSilent = isFrameExpected && !hasProgress;
+      lastFrameCount = frameCount;
+      lastPendingBytes = pendingBytes;
+    }
+    silentCheckCount = isSilent ? silentCheckCount + 1 : 0;
+    if (channel != null && silentCheckCount >= CHECKS_BEFORE_KEEP_ALIVE && !isUnavailable()) {
+      channel.requestKeepAlive();
+    }
+  }
+
+  /**
+   * Updates the state and acts on it. Returns the time of the next check, or {@link Long#MAX_VALUE}
+   * if the server is no longer watched.
+   */
+  long checkState(Locator locator, long nowNanos) {
+    long lateNanos = context.tuning().lateNanos();
+    long oldestRequestNanos = getOldestRequestNanos();
+    isWatched = hasWork();
+    if (!isWatched) {
+      handleEvent(Event.NO_WORK);
+    } else if (silentCheckCount >= CHECKS_BEFORE_SILENT) {
+      handleEvent(Event.SILENCE);
+    } else {
+      boolean isOverdue = channel == null || nowNanos - oldestRequestNanos >= lateNanos;
+      handleEvent(isOverdue ? Event.OVERDUE_REQUEST : Event.ON_TIME);
+    }
+    if (state == ServerState.HEALTHY) {
+      return isWatched ? Math.min(oldestRequestNanos, nowNanos) + lateNanos : Long.MAX_VALUE;
+    }
+    if (channel != null) {
+      locator.avoidServer(channel.getAddress());
+    }
+    locator.watchMap(unhealthySinceNanos);
+    if (state.needsProbe() && !isProbeInFlight) {
+      if (nowNanos < nextProbeNanos) {
+        return Math.min(nextProbeNanos, nowNanos + lateNanos);
+      }
+      sendProbe(nowNanos);
+    }
+    return nowNanos + lateNanos;
+  }
+
+  private void sendProbe(long sendNanos) {
+    isProbeInFlight = true;
+    context.counters().probeRequestCount.incrementAndGet();
+    context
+        .loop()
+        .observe(
+            getChannel().call(Methods.GET, PROBE, probes.getRequestTimeoutNanos()),
+            response -> {
+              isProbeInFlight = false;
+              recordReply();
+            },
+            failure -> handleProbeFailure(failure, sendNanos));
+  }
+
+  private void handleProbeFailure(IOException failure, long sendNanos) {
+    isProbeInFlight = false;
+    if (RetrySchedule.getPermanentCode(failure) != null || getChannel().isOpen()) {
+      recordReply(); // A permanent failure is left for the waiting requests to report.
+    } else if (state.needsProbe()) {
+      lastFailure = failure.getMessage();
+      // The delay counts from the start of the probe, so one that timed out is repeated at once.
+      nextProbeNanos =
+          probes.recordFailure(failure, sendNanos) - (context.getNowNanos() - sendNanos);
+      handleEvent(Event.CONNECT_FAILURE);
+      monitor.checkNow();
+    }
+  }
+
+  private void handleEvent(Event event) {
+    ServerState previous = state;
+    state = state.getSuccessor(event);
+    if (event == Event.REPLY || event == Event.NO_WORK) {
+      silentCheckCount = 0;
+    }
+    if (state != previous) {
+      if (previous == ServerState.HEALTHY) {
+        unhealthySinceNanos = context.getNowNanos();
+      }
+      queues.forEach(RequestQueue::handleStateChange);
+    }
+  }
+
+  private boolean hasWork() {
+    return Iterables.any(queues, RequestQueue::hasWork);
+  }
+
+  private long getOldestRequestNanos() {
+    long oldestNanos = Long.MAX_VALUE;
+    for (RequestQueue queue : queues) {
+      oldestNanos = Math.min(oldestNanos, queue.getOldestRequestNanos());
+    }
+    return oldestNanos;
+  }
+
+  @Override
+  public String toString() {
+    return channel == null ? "none" : channel.getAddress().toString();
+  }
+}

@@ -1,0 +1,98 @@
+package io.rowshard.client.internal.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
+import io.rowshard.protocol.rpc.RpcChannel;
+import java.util.concurrent.CompletableFuture;
+
+/** One map request to one server, and the further pages of its answer. */
+final class MapFetch {
+  final RpcChannel channel;
+  final GetMapRequest request;
+  final long startNanos;
+
+  private final ClientContext context;
+  private final long timeoutNanos;
+
+  /** The frames that the channel had received at the start, or -1 if it was not open. */
+  private final long startFrameCount;
+
+  private final GetMapResponse.Builder pages = GetMapResponse.newBuilder();
+  private final CompletableFuture<GetMapResponse> result = new CompletableFuture<>();
+  private long keepAliveNanos = Long.MAX_VALUE;
+  private boolean isAbandoned;
+
+  MapFetch(ClientContext context, RpcChannel channel, GetMapRequest request, long timeoutNanos) {
+    this.context = context;
+    this.channel = channel;
+    this.request = request;
+    this.timeoutNanos = timeoutNanos;
+    startNanos = context.getNowNanos();
+    startFrameCount = channel.isOpen() ? channel.getReceivedFrameCount() : -1;
+  }
+
+  /** Returns all pages, merged. The future never completes after {@link #abandon}. */
+  CompletableFuture<GetMapResponse> start() {
+    requestPage(request);
+    return result;
+  }
+
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  boolean isLongPoll() {
+    return request.getWaitMillis() > 0;
+  }
+
+  /**
+   * Returns how long the server of this long poll has owed a frame. A server that holds the poll
+   * looks like one that has failed, so one that has sent nothing yet is asked for a keep-alive.
+   */
+  long checkSilenceNanos(long nowNanos) {
+    if (!channel.isOpen()) {
+      return nowNanos - startNanos;
+    }
+    long dueNanos = startNanos + MILLISECONDS.toNanos(request.getWaitMillis());
+    if (channel.getReceivedFrameCount() <= startFrameCount) {
+      if (keepAliveNanos == Long.MAX_VALUE) {
+        keepAliveNanos = nowNanos;
+        channel.requestKeepAlive();
+      }
+      dueNanos = Math.min(dueNanos, keepAliveNanos);
+    }
+    return nowNanos - dueNanos;
+  }
+
+  private void requestPage(GetMapRequest pageRequest) {
+    context.counters().locationRequestCount.incrementAndGet();
+    long waitNanos = MILLISECONDS.toNanos(pageRequest.getWaitMillis());
+    context
+        .loop()
+        .observe(
+            channel.call(Methods.GET_MAP, pageRequest, waitNanos + timeoutNanos),
+            this::handlePage,
+            failure -> {
+              if (!isAbandoned) {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void handlePage(GetMapResponse page) {
+    if (isAbandoned) {
+      return;
+    }
+    pages.mergeFrom(page);
+    if (page.getMap().getComplete()) {
+      result.complete(pages.build());
+    } else {
+      requestPage(
+          request.toBuilder().setVersion(page.getMap().getVersion()).clearWaitMillis().build());
+    }
+  }
+}

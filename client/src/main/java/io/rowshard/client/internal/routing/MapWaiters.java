@@ -1,0 +1,108 @@
+package io.rowshard.client.internal.routing;
+
+import io.rowshard.client.internal.ClientContext;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The callers that wait for a map that is at least as recent as their call. */
+final class MapWaiters {
+  /** A caller that needs the routes of {@code table}, unless that is null. */
+  private record Waiter(
+      @Nullable String table,
+      long startNanos,
+      long deadlineNanos,
+      CompletableFuture<Void> future) {}
+
+  private final ClientContext context;
+  private final LocationCache cache;
+  private final ClusterClock clock;
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  MapWaiters(ClientContext context, LocationCache cache, ClusterClock clock) {
+    this.context = context;
+    this.cache = cache;
+    this.clock = clock;
+  }
+
+  CompletableFuture<Void> add(@Nullable String table, long deadlineNanos) {
+    Waiter waiter =
+        new Waiter(table, context.getNowNanos(), deadlineNanos, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.future();
+  }
+
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
+
+  /** Returns whether a caller that {@code fetch} could have answered still waits. */
+  boolean hasWaiterBefore(MapFetch fetch) {
+    return !waiters.isEmpty() && waiters.get(0).startNanos() <= fetch.startNanos;
+  }
+
+  /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
+  Set<String> findMissingTables() {
+    Set<String> missingTables = new LinkedHashSet<>();
+    for (Waiter waiter : waiters) {
+      String table = waiter.table();
+      if (table != null
+          && cache.getRoutes(table) == null
+          && (cache.getVersion() == 0 || cache.getTable(table) != null)) {
+        missingTables.add(table);
+      }
+    }
+    return missingTables;
+  }
+
+  /** Completes the waiters that {@code fetch} has answered. The cache must reflect its response. */
+  void completeAnswered(MapFetch fetch, List<String> deniedTables) {
+    completeWaiters(waiter -> completeIfAnswered(waiter, fetch, deniedTables));
+  }
+
+  /** Fails the waiters whose deadline is at most {@code deadlineNanos}. */
+  void failThrough(long deadlineNanos, IOException failure) {
+    completeWaiters(
+        waiter -> {
+          if (waiter.deadlineNanos() <= deadlineNanos) {
+            waiter.future().completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void completeWaiters(Consumer<Waiter> completer) {
+    List.copyOf(waiters).forEach(completer); // A callback may add waiters.
+    waiters.removeIf(waiter -> waiter.future().isDone());
+  }
+
+  private void completeIfAnswered(Waiter waiter, MapFetch fetch, List<String> deniedTables) {
+    long freshnessNanos = fetch.startNanos - waiter.startNanos();
+    if (freshnessNanos < 0) {
+      return;
+    }
+    String table = waiter.table();
+    CompletableFuture<Void> future = waiter.future();
+    if (table == null
+        || (clock.isSet()
+            && cache.getRoutes(table) != null
+            && fetch.request.getTableNamesList().contains(table))) {
+      future.complete(null);
+    } else if (deniedTables.contains(table)) {
+      future.completeExceptionally(
+          new RpcException(
+              Code.PERMISSION_DENIED,
+              "this client's certificate has no grant on table '" + table + "'"));
+    } else if (cache.getTable(table) == null
+        && freshnessNanos >= context.tuning().tableGraceNanos()) {
+      future.completeExceptionally(
+          new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
+    }
+  }
+}

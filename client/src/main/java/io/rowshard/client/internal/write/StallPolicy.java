@@ -1,0 +1,199 @@
+package io.rowshard.client.internal.write;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.OverflowPolicy;
+import io.rowshard.client.internal.ClientContext;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Implements {@link OverflowPolicy#FAIL_STALLED}: decides which ranges are stalled, and limits them
+ * to half of the buffer. With {@link OverflowPolicy#BLOCK} no range is ever stalled.
+ *
+ * <p>A range is stalled if its server is unavailable. It is also stalled if the buffer is full, its
+ * oldest row has waited for the stall timeout, and its server has made too little progress in that
+ * time. It stays so, also after a move, until it saves a row on time or its server makes progress.
+ */
+final class StallPolicy {
+  /**
+   * A server that finishes this many bytes of this client within the stall timeout is only busy.
+   */
+  private static final long MIN_PROGRESS_BYTES = 1 << 20;
+
+  /** When one server last finished {@link #MIN_PROGRESS_BYTES} within the stall timeout. */
+  static final class Progress {
+    private long windowStartNanos;
+    private long windowBytes;
+    private long lastNanos = Long.MIN_VALUE;
+  }
+
+  /** The rows of one server's stalled ranges. */
+  final class Share {
+    private final ServerQueue server;
+
+    /** In order of addition. An entry is outdated if its write has finished or left the share. */
+    private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
+
+    private long sizeBytes;
+
+    private Share(ServerQueue server) {
+      this.server = server;
+    }
+
+    void addWrite(PendingWrite write) {
+      while (!writes.isEmpty() && !contains(writes.element())) {
+        writes.remove();
+      }
+      writes.add(write);
+      sizeBytes += write.getSizeBytes();
+      stalledBytes += write.getSizeBytes();
+    }
+
+    void releaseBytes(long releasedBytes) {
+      sizeBytes -= releasedBytes;
+      stalledBytes -= releasedBytes;
+      if (sizeBytes == 0) {
+        shares.remove(server);
+      }
+    }
+
+    private boolean contains(PendingWrite write) {
+      return write.queue != null && write.queue.share == this;
+    }
+  }
+
+  private final ClientContext context;
+  private final WriteLedger ledger;
+  private final boolean isEnabled;
+  private final long stallTimeoutNanos;
+
+  /** Holds no empty share. */
+  private final Map<ServerQueue, Share> shares = new LinkedHashMap<>();
+
+  private long stalledBytes;
+  private long backpressureStartNanos;
+  private long lastFullNanos = Long.MIN_VALUE;
+  private long nextScanNanos;
+
+  StallPolicy(ClientContext context, WriteLedger ledger) {
+    this.context = context;
+    this.ledger = ledger;
+    isEnabled = context.overflowPolicy() == OverflowPolicy.FAIL_STALLED;
+    stallTimeoutNanos = context.getStallTimeoutNanos();
+  }
+
+  /** Returns whether new rows may have to fail, and so must reach the loop at once. */
+  boolean isNearLimit() {
+    return stalledBytes + context.getBatchBytes() > context.bufferBytes() / 2;
+  }
+
+  void markStalled(RangeQueue range) {
+    if (isEnabled && range.share == null && range.getHead() != null) {
+      Share share = shares.computeIfAbsent(range.server, Share::new);
+      range.share = share;
+      for (PendingWrite write = range.getHead(); write != null; write = write.nextInRange) {
+        share.addWrite(write);
+      }
+    }
+  }
+
+  /**
+   * Records that {@code range} finished rows, of which the last was buffered at {@code
+   * enqueueNanos}.
+   */
+  void recordProgress(RangeQueue range, long sizeBytes, long enqueueNanos, long nowNanos) {
+    Progress progress = range.server.progress;
+    if (nowNanos - progress.windowStartNanos > stallTimeoutNanos) {
+      progress.windowStartNanos = nowNanos;
+      progress.windowBytes = 0;
+    }
+    progress.windowBytes += sizeBytes;
+    if (progress.windowBytes >= MIN_PROGRESS_BYTES) {
+      progress.lastNanos = nowNanos;
+    }
+    if (range.share != null
+        && (progress.lastNanos == nowNanos
+            || nowNanos - context.getSendNanos(enqueueNanos) < context.tuning().lateNanos())) {
+      range.share.releaseBytes(range.getSizeBytes());
+      range.share = null;
+    }
+  }
+
+  /** Marks the stalled ranges of a full buffer. Returns when to call again if it stays full. */
+  long handleFullBuffer(Collection<ServerQueue> servers, long lastPauseEndNanos, long nowNanos) {
+    PendingWrite oldest = ledger.getOldest();
+    if (!isEnabled || oldest == null) {
+      return Long.MAX_VALUE;
+    }
+    // Rows that are old when the buffer first fills did not wait because of backpressure.
+    boolean hasJustFilled = lastFullNanos < nowNanos - context.getFillTimeoutNanos();
+    lastFullNanos = nowNanos;
+    if (hasJustFilled) {
+      backpressureStartNanos = nowNanos;
+    } else if (nowNanos < nextScanNanos) {
+      return nextScanNanos;
+    }
+    nextScanNanos = nowNanos + context.getHealthCheckIntervalNanos();
+    long cutoffNanos =
+        nowNanos - (hasJustFilled ? context.getFillTimeoutNanos() : stallTimeoutNanos);
+    if (Math.max(oldest.enqueueNanos, lastPauseEndNanos) <= cutoffNanos) {
+      for (ServerQueue server : servers) {
+        Share share = shares.get(server);
+        if (server.progress.lastNanos <= cutoffNanos
+            && server.sizeBytes > (share == null ? 0 : share.sizeBytes)) {
+          server.forEachRange(range -> markIfDueBefore(range, cutoffNanos));
+        }
+      }
+    }
+    return nextScanNanos;
+  }
+
+  private void markIfDueBefore(RangeQueue range, long cutoffNanos) {
+    PendingWrite head = range.getHead();
+    // A full buffer ends the linger.
+    if (head != null
+        && (context.getSendNanos(head.enqueueNanos) <= cutoffNanos
+            || Math.max(head.enqueueNanos, backpressureStartNanos) <= cutoffNanos)) {
+      markStalled(range);
+    }
+  }
+
+  /**
+   * While stalled ranges hold over half of the buffer, fails the newest rows of the servers that
+   * hold more than an equal part of that half. A row with an unanswered attempt stays.
+   *
+   * @return false if the work stopped after {@code maxRowCount} rows
+   */
+  boolean failExcessRows(int maxRowCount) {
+    long limitBytes = context.bufferBytes() / 2;
+    if (stalledBytes <= limitBytes) {
+      return true;
+    }
+    long shareLimitBytes = limitBytes / shares.size();
+    int rowCount = 0;
+    for (Share share : List.copyOf(shares.values())) {
+      while (stalledBytes > limitBytes
+          && share.sizeBytes > shareLimitBytes
+          && !share.writes.isEmpty()) {
+        if (rowCount++ == maxRowCount) {
+          return false;
+        }
+        PendingWrite write = share.writes.removeLast();
+        if (share.contains(write) && write.unansweredCount == 0 && write.resolveTarget == null) {
+          ledger.fail(
+              write,
+              ErrorCode.BUFFER_FULL,
+              "the range is stalled on server="
+                  + share.server
+                  + ", whose share of buffer_bytes="
+                  + context.bufferBytes()
+                  + " is full");
+        }
+      }
+    }
+    return true;
+  }
+}

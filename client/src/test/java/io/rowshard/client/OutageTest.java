@@ -1,0 +1,147 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createIncrement;
+import static io.rowshard.client.ClientSimulation.encode;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.WriteOutcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A cluster that is down, recovering or overloaded must get fewer requests, not more. */
+class OutageTest {
+  private static final int SERVER_COUNT = 6;
+  private static final int RANGE_COUNT = 600;
+
+  private final ClientSimulation test = new ClientSimulation(SERVER_COUNT);
+  private final ClientCore client =
+      test.warmUp(test.connect(test.configure().linger(ofMillis(200))));
+  private final ClientMetrics metrics = client.getMetrics();
+  private final List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+
+  @BeforeEach
+  void createTable() {
+    test.cluster.createTable(
+        "wide", IntStream.range(1, RANGE_COUNT).mapToObj("%03d"::formatted).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "killed, 10",
+    "killed, 500",
+    "paused, 10",
+    "paused, 500",
+    "OVERLOADED, 10",
+    "RETRY, 500",
+    "OVERLOADED, 500"
+  })
+  void outageLowersTheRequestRateAndEveryWriteEndsAtItsDeadline(String fault, int rowsPerSecond) {
+    long usualRequestCount = writeAndCountRequests(rowsPerSecond, 20);
+    for (int i = 0; i < SERVER_COUNT; i++) {
+      test.getServer(i).retryAfterMillis = 500;
+      switch (fault) {
+        case "killed" -> test.getProcess(i).kill();
+        case "paused" -> test.getProcess(i).pause();
+        default -> test.getServer(i).refusal = WriteOutcome.valueOf(fault);
+      }
+    }
+
+    assertThat(writeAndCountRequests(rowsPerSecond, 20)).isLessThan(usualRequestCount);
+    assertThat(Collections.max(latencies.stream().map(test::await).toList()))
+        .isBetween(ofSeconds(30), ofMillis(30_005));
+  }
+
+  @Test
+  void deadServerGetsOnlyProbesHoweverManyWritesAndReadsWait() {
+    test.getProcess(0).kill();
+    var write = client.write(createIncrement("a"));
+    test.simulation.runFor(ofSeconds(1));
+    long dataRequestCount = metrics.getWriteRequestCount() + metrics.getReadRequestCount();
+
+    var reads = IntStream.range(0, 1_000).mapToObj(i -> client.get("t", encode("a"))).toList();
+    test.simulation.runFor(ofSeconds(20));
+
+    assertThat(metrics.getWriteRequestCount() + metrics.getReadRequestCount())
+        .isEqualTo(dataRequestCount);
+    assertThat(metrics.getProbeRequestCount()).isBetween(5L, 20L);
+    test.cluster.failOver(test.getServer(0));
+    assertThat(test.measureWait(write)).isLessThan(ofMillis(100));
+    reads.forEach(test::await);
+  }
+
+  @Test
+  void resetConnectionIsReplacedAtOnce() {
+    test.getServer(0).replyDelay = ofMillis(10);
+    var write = client.write(createIncrement("a"));
+    test.simulation.runUntil(() -> test.getCounter("a") == 1);
+
+    test.simulation.getNetwork().resetConnections(test.getProcess(0).getMachine());
+
+    assertThat(test.measureWait(write)).isLessThan(ofMillis(50));
+    assertThat(write.join().getLong("n")).isEqualTo(1);
+    assertThat(metrics.getProbeRequestCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RETRY", "OVERLOADED"})
+  void retryWaitsForTheServersHint(WriteOutcome refusal) {
+    FakeServer server = test.getServer(0);
+    server.refusal = refusal;
+    server.retryAfterMillis = 3_000;
+    var write = client.write(createIncrement("a"));
+    test.simulation.runUntil(() -> !server.requests.isEmpty());
+
+    server.refusal = null;
+
+    assertThat(test.measureWait(write)).isBetween(ofMillis(3_000), ofMillis(3_800));
+  }
+
+  @Test
+  void longWaitFetchesManyMapChangesAtOnce() {
+    test.getProcess(0).kill();
+    var unused = client.write(createIncrement("a"));
+    test.simulation.runFor(ofSeconds(15));
+    long startCount = metrics.getLocationRequestCount();
+
+    for (int i = 0; i < 500; i++) {
+      test.cluster.moveRange("t", "b", 2 + i % 2);
+      test.simulation.runFor(ofMillis(20));
+    }
+
+    assertThat(metrics.getLocationRequestCount() - startCount).isBetween(4L, 10L);
+  }
+
+  private long writeAndCountRequests(int rowsPerSecond, int seconds) {
+    long startCount = countRequests();
+    for (int i = 0; i < rowsPerSecond * seconds; i++) {
+      long startNanos = test.simulation.getNowNanos();
+      byte[] key = encode("%03d".formatted(test.simulation.getRandom().nextInt(RANGE_COUNT)));
+      latencies.add(
+          client
+              .write(new Put("wide", key).add("c", key))
+              .handle(
+                  (result, failure) ->
+                      Duration.ofNanos(test.simulation.getNowNanos() - startNanos)));
+      test.simulation.runFor(ofSeconds(1).dividedBy(rowsPerSecond));
+    }
+    return countRequests() - startCount;
+  }
+
+  private long countRequests() {
+    return metrics.getWriteRequestCount()
+        + metrics.getLocationRequestCount()
+        + metrics.getProbeRequestCount();
+  }
+}

@@ -1,0 +1,50 @@
+package io.rowshard.client.internal.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.OverflowPolicy;
+import io.rowshard.client.WriteResult;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class WriteLedgerTest {
+  private final WriteFixture fixture = new WriteFixture(OverflowPolicy.BLOCK);
+  private final WriteLedger ledger = fixture.ledger;
+  private final RangeQueue range = fixture.createRange(fixture.createServer(), 1);
+
+  @Test
+  void onlyAWriteWithAnUnansweredAttemptFailsAsUnknownAndStaysListed() {
+    fixture.startCall(range.server);
+    fixture.addRows(range, 1);
+    PendingWrite sent = ledger.getOldest();
+    PendingWrite unsent = ledger.getNewest();
+
+    ledger.fail(sent, ErrorCode.TIMEOUT, "expired");
+    ledger.fail(unsent, ErrorCode.TIMEOUT, "expired");
+    fixture.simulation.runUntil(unsent::isDone);
+
+    assertThatThrownBy(sent::join).hasMessageContaining("UNKNOWN");
+    assertThatThrownBy(unsent::join).hasMessageContaining("NOT_APPLIED");
+    assertThat(range.getUnknownWrites())
+        .extracting(write -> write.sequence)
+        .containsExactly(sent.sequence);
+    assertThat(ledger.takeReleasedBytes()).isEqualTo(2L * WriteFixture.ROW_BYTES);
+  }
+
+  @Test
+  void flushWaitsForExactlyTheEarlierWrites() {
+    AtomicBoolean isFlushed = new AtomicBoolean();
+    fixture.addRows(range, 2);
+    ledger.addFlush(2, () -> isFlushed.set(true));
+
+    ledger.completeAsSaved(ledger.getOldest().next, WriteResult.EMPTY);
+    ledger.finishFlushes();
+    assertThat(isFlushed).isFalse();
+
+    ledger.completeAsSaved(ledger.getOldest(), WriteResult.EMPTY);
+    ledger.finishFlushes();
+    assertThat(isFlushed).isTrue();
+  }
+}
