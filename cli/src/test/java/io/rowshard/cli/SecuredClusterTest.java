@@ -1,5 +1,10 @@
 package io.rowshard.cli;
 
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.GetMapRequest;
+import java.util.concurrent.Callable;
+import com.google.protobuf.ByteString;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class SecuredClusterTest {
   private static final byte[] ROW_KEY = {1};
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private final Map<String, TlsCredentials> identities = new HashMap<>();
   private Path tlsDirectory;
@@ -212,6 +218,34 @@ final class SecuredClusterTest {
     }
   }
 
+  @Test
+  void everyPageOfALargeRowNeedsTheGrant() throws IOException {
+    try (RowshardClient admin = connect("admin");
+        NettyRuntime runtime = createRuntime()) {
+      admin.admin().createTable("paged", List.of());
+      admin.admin().grant("paged", "client", Set.of(Permission.READ));
+      byte[] value = new byte[3 << 20];
+      admin.write(new Put("paged", ROW_KEY).add("a", value).add("b", value).add("c", value)).join();
+      GetMapRequest mapRequest = GetMapRequest.newBuilder().addTableNames("paged").build();
+      int ownerPort = Address.parse(admin.admin().listRanges("paged").get(0).serverAddress()).port();
+      RpcChannel owner = openChannel(runtime, identities.get("client"), ownerPort);
+      RangeRoute route =
+          runtime.call(() -> owner.call(Methods.GET_MAP, mapRequest, CALL_TIMEOUT_NANOS)).join().getMap().getRoutes(0);
+      GetRequest.Builder request =
+          GetRequest.newBuilder().setRangeId(route.getRangeId()).setEpoch(route.getEpoch()).setRowKey(ByteString.copyFrom(ROW_KEY));
+      Callable<CompletableFuture<Long>> readPage =
+          () -> owner.call(Methods.GET, request.build(), CALL_TIMEOUT_NANOS).thenApply(ByteBuf::readLong);
+      long readId = runtime.call(readPage).join();
+      request.setReadId(readId).setPageIndex(1);
+      assertThat(runtime.call(readPage).join()).isNotZero().isEqualTo(readId);
+
+      admin.admin().revoke("paged", "client", Set.of(Permission.READ));
+
+      request.setPageIndex(2);
+      assertThatThrownBy(runtime.call(readPage)::join).hasMessageContaining("has no read grant");
+    }
+  }
+
   private static ErrorCode findErrorCode(ThrowingCallable operation) {
     Throwable failure = catchThrowable(operation);
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -236,17 +270,15 @@ final class SecuredClusterTest {
       throws IOException {
     Method<ByteBuf, ByteBuf> raw =
         new Method<>(method.id(), method.name(), Role.CLIENT, Codec.RAW, Codec.RAW);
-    CompletableFuture<ByteBuf> response =
-        runtime.call(
-            () ->
-                new RpcChannel(
-                        runtime.getEventLoop(),
-                        ClusterNetwork.createForClient(runtime.createNetwork(credentials)),
-                        new Address("127.0.0.1", port))
-                    .call(raw, Unpooled.EMPTY_BUFFER, SECONDS.toNanos(30)));
+    RpcChannel channel = openChannel(runtime, credentials, port);
+    CompletableFuture<ByteBuf> response = runtime.call(() -> channel.call(raw, Unpooled.EMPTY_BUFFER, CALL_TIMEOUT_NANOS));
     Throwable failure = catchThrowable(response::join);
     assertThat(failure).as(method.name()).hasCauseInstanceOf(RpcException.class);
     return (RpcException) failure.getCause();
+  }
+
+  private static RpcChannel openChannel(NettyRuntime runtime, TlsCredentials credentials, int port) throws IOException {
+    return runtime.call(() -> new RpcChannel(runtime.getEventLoop(), ClusterNetwork.createForClient(runtime.createNetwork(credentials)), new Address("127.0.0.1", port)));
   }
 
   private static NettyRuntime createRuntime() {
