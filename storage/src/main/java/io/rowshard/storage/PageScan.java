@@ -226,7 +226,7 @@ final class PageScan {
   }
 
   private void readLargeRow(List<FragmentSource> versions) {
-    if (rowCount > 0 && Footprint.sum(versions).versionBytes() > config.getRowPageBytes()) {
+    if (rowCount > 0 && Footprint.sum(versions).versionBytes() > config.rowPageBytes()) {
       // The client can use the earlier rows, or stop, before it has to read this one.
       handleStep(endPage(cursor.getKey()));
       return;

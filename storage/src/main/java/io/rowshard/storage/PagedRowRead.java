@@ -59,6 +59,7 @@ final class PagedRowRead {
   private static final int CELL_COPY_COUNT = 3;
 
   private final EventLoop loop;
+  private final StorageMetrics metrics;
   private final long id;
   private final int pageBytes;
   private final FragmentMerger merger;
@@ -85,9 +86,10 @@ final class PagedRowRead {
       long cutoffMillis,
       Runnable onEnd) {
     loop = engine.loop();
+    metrics = engine.metrics();
     this.id = id;
     this.onEnd = onEnd;
-    pageBytes = engine.config().getRowPageBytes();
+    pageBytes = engine.config().rowPageBytes();
     merger = new FragmentMerger(versions, VersionMerger.Mode.READ, cutoffMillis);
     Footprint total = Footprint.sum(versions);
     // A read of one page never waits for a read whose duration depends on its client.
@@ -113,6 +115,7 @@ final class PagedRowRead {
   /** Returns the latest page again or the one after it, or null for any other {@code index}. */
   @Nullable CompletableFuture<Page> readPage(int index) {
     if (index == pageIndex + 1 && page.isDone()) {
+      metrics.continuedPages.increment();
       pageIndex = index;
       page = new CompletableFuture<>();
       mergeCells();

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param blockBytes the size of a run's data block before compression
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once
  * @param ioBytes the size of one append to a run, and twice that of one sequential read
+ * @param rowPageBytes the size at which one response of a large row ends
  * @param compactionFanIn how many runs of similar size are merged into one
  * @param minRunBytes smaller runs count as this size when they are grouped for compaction
  * @param maxRunCount above this many runs a range is compacted whatever their sizes, with no rate
@@ -34,6 +35,7 @@ public record StorageConfig(
     int blockBytes,
     int partitionBytes,
     int ioBytes,
+    int rowPageBytes,
     int compactionFanIn,
     long minRunBytes,
     int maxRunCount,
@@ -49,6 +51,7 @@ public record StorageConfig(
     checkAtLeast("blockBytes", blockBytes, 1);
     checkAtLeast("partitionBytes", partitionBytes, 1);
     checkAtLeast("ioBytes", ioBytes, 2);
+    checkAtLeast("rowPageBytes", rowPageBytes, 1);
     checkAtLeast("compactionFanIn", compactionFanIn, 2);
     checkAtLeast("minRunBytes", minRunBytes, 1);
     checkAtLeast("maxRunCount", maxRunCount, compactionFanIn);
@@ -72,11 +75,6 @@ public record StorageConfig(
     return 16 * blockBytes;
   }
 
-  /** Returns the size at which one response of a large row ends. */
-  int getRowPageBytes() {
-    return 4 * ioBytes;
-  }
-
   /** Returns the production defaults, with a cache of {@code cacheBytes}. */
   public static StorageConfig forMemory(long cacheBytes) {
     return builder(cacheBytes).build();
@@ -90,6 +88,7 @@ public record StorageConfig(
         .blockBytes(16 << 10)
         .partitionBytes(16 << 10)
         .ioBytes(512 << 10)
+        .rowPageBytes(2 << 20)
         .compactionFanIn(10)
         .minRunBytes(64 << 10)
         .maxRunCount(30)
@@ -114,6 +113,8 @@ public record StorageConfig(
     Builder partitionBytes(int value);
 
     Builder ioBytes(int value);
+
+    Builder rowPageBytes(int value);
 
     Builder compactionFanIn(int value);
 

@@ -16,6 +16,7 @@ final class StorageMetrics {
   final Counter replayedRecords;
   final Counter reads;
   final Counter readBytes;
+  final Counter continuedPages;
 
   private final MeterRegistry registry;
 
@@ -29,6 +30,7 @@ final class StorageMetrics {
     replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");
     reads = registerCounter("run.reads", "Reads of run files");
     readBytes = registerCounter("run.read.bytes", "Bytes read from run files");
+    continuedPages = registerCounter("continued.pages", "Pages of large rows after their first");
   }
 
   private JobCounters registerJob(String job) {

@@ -104,7 +104,7 @@ class LargeRowTest {
 
     assertThat(fixture.files.readBytes).isLessThanOrEqualTo(fixture.store.getStoredBytes());
     assertThat(readFirstPage().cells().keySet())
-        .hasSize(CONFIG.getRowPageBytes() / VALUE_BYTES + 1);
+        .hasSize(CONFIG.rowPageBytes() / VALUE_BYTES + 1);
   }
 
   @Test

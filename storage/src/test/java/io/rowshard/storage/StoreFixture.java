@@ -78,6 +78,7 @@ final class StoreFixture {
         .blockBytes(128)
         .partitionBytes(64)
         .ioBytes(1024)
+        .rowPageBytes(4096)
         .compactionFanIn(3)
         .maxRunCount(8)
         .minRunBytes(256);
