@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -47,8 +48,14 @@ final class PagedRowRead {
   /** As {@link #IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** Long enough to outlast an abandoned read. A waiting read retains its memtables. */
-  private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  /**
+   * Shorter than a client's request timeout. A read that started after its client had given up would
+   * hold its memory until the idle timeout, and make the next client give up too.
+   */
+  private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Every waiting read sees at least one check of the idle reads. */
+  private static final long IDLE_CHECK_INTERVAL_NANOS = QUEUE_TIMEOUT_NANOS / 2;
 
   private static final int MAX_WAITING_COUNT = 32;
 
@@ -145,22 +152,18 @@ final class PagedRowRead {
     if (isLast || isCancelled) {
       end();
     } else {
-      scheduleIdleCheck(IDLE_TIMEOUT_NANOS);
+      long deadlineNanos = loop.getMonotonicNanos() + IDLE_TIMEOUT_NANOS;
+      timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
     }
     page.complete(new Page(isLast ? ColumnPage.NO_READ_ID : id, pageIndex, cells, examinedBytes));
   }
 
-  private void scheduleIdleCheck(long remainingNanos) {
-    timer =
-        loop.schedule(
-            CONTENDED_IDLE_TIMEOUT_NANOS,
-            () -> {
-              if (remainingNanos <= CONTENDED_IDLE_TIMEOUT_NANOS || queue.getWaitingCount() > 0) {
-                end();
-              } else {
-                scheduleIdleCheck(remainingNanos - CONTENDED_IDLE_TIMEOUT_NANOS);
-              }
-            });
+  private void checkIdleRead(long deadlineNanos) {
+    if (queue.getWaitingCount() > 0 || loop.getMonotonicNanos() >= deadlineNanos) {
+      end();
+    } else {
+      timer = loop.schedule(IDLE_CHECK_INTERVAL_NANOS, () -> checkIdleRead(deadlineNanos));
+    }
   }
 
   /** Ends the read, after the page in progress if there is one. */

@@ -1,5 +1,6 @@
 package io.rowshard.storage.entry;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.VersionMerger.Mode;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class FragmentMerger {
 
   private final Mode mode;
   private final long cutoffMillis;
+  private final long inputBytes;
   private final PriorityQueue<Input> ready = new PriorityQueue<>();
 
   /** The inputs that must advance before the next column is known, newest first. */
@@ -50,7 +52,7 @@ public final class FragmentMerger {
 
   private int versionFlags;
   private long timestampMillis = Long.MIN_VALUE;
-  private ByteBuilder output = startFragment();
+  private ByteBuilder output = new ByteBuilder();
   private boolean hasCellFlags;
   private long examinedBytes;
 
@@ -58,15 +60,16 @@ public final class FragmentMerger {
   public FragmentMerger(List<FragmentSource> sources, Mode mode, long cutoffMillis) {
     this.mode = mode;
     this.cutoffMillis = cutoffMillis;
+    inputBytes = FragmentSource.Footprint.sum(sources).versionBytes();
     for (FragmentSource source : sources) {
       consumed.add(new Input(source, consumed.size()));
     }
   }
 
-  private static ByteBuilder startFragment() {
-    ByteBuilder fragment = new ByteBuilder();
-    fragment.extend(Version.HEADER_BYTES);
-    return fragment;
+  /** Allocates the output at once, with a margin for its last cell, and skips its header. */
+  private void startFragment(int fragmentBytes) {
+    output.extend(Version.HEADER_BYTES + (int) Longs.constrainToRange(inputBytes, 0, fragmentBytes * 9L / 8));
+    output.truncate(Version.HEADER_BYTES);
   }
 
   /**
@@ -77,6 +80,9 @@ public final class FragmentMerger {
    *     Status#EXHAUSTED} if it is the last
    */
   public Status mergeCells(int fragmentBytes, long maxExaminedBytes) throws IOException {
+    if (output.getLength() == 0) {
+      startFragment(fragmentBytes);
+    }
     while (advanceConsumedInputs()) {
       if (ready.isEmpty()) {
         return Status.EXHAUSTED;
@@ -173,7 +179,7 @@ public final class FragmentMerger {
     output.truncate(0);
     Version.appendHeader(
         output, versionFlags | (hasCellFlags ? Version.HAS_CELL_FLAGS : 0), timestampMillis);
-    output = startFragment();
+    output = new ByteBuilder();
     hasCellFlags = false;
     examinedBytes = 0;
     return fragment;

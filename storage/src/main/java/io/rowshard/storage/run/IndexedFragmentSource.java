@@ -13,6 +13,9 @@ final class IndexedFragmentSource implements FragmentSource {
   /** One fetch, which may exceed its size by a block, and one decoded block. */
   private static final int BUFFERED_FETCH_COUNT = 3;
 
+  /** An entry of up to this many fetches is read in one. */
+  private static final int MAX_MERGED_FETCH_COUNT = 4;
+
   private final ColumnIndex index;
   private final int fetchBytes;
   private final RunSource blocks;
@@ -22,8 +25,9 @@ final class IndexedFragmentSource implements FragmentSource {
 
   IndexedFragmentSource(RunReader reader, ColumnIndex index, int fetchBytes, Priority priority) {
     this.index = index;
-    this.fetchBytes = fetchBytes;
-    blocks = RunSource.openBlocks(reader, index.fragments(), fetchBytes, priority);
+    long versionBytes = index.getVersionBytes();
+    this.fetchBytes = versionBytes > 0 && versionBytes <= (long) MAX_MERGED_FETCH_COUNT * fetchBytes ? (int) versionBytes : fetchBytes;
+    blocks = RunSource.openBlocks(reader, index.fragments(), this.fetchBytes, priority);
   }
 
   @Override
