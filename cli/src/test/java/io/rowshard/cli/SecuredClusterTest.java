@@ -1,15 +1,11 @@
 package io.rowshard.cli;
 
-import io.rowshard.protocol.proto.RangeRoute;
-import io.rowshard.protocol.proto.GetRequest;
-import io.rowshard.protocol.proto.GetMapRequest;
-import java.util.concurrent.Callable;
-import com.google.protobuf.ByteString;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.cli.certs.CertificateAuthority;
@@ -21,6 +17,9 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TlsSettings;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;
@@ -42,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLException;
@@ -227,14 +227,25 @@ final class SecuredClusterTest {
       byte[] value = new byte[3 << 20];
       admin.write(new Put("paged", ROW_KEY).add("a", value).add("b", value).add("c", value)).join();
       GetMapRequest mapRequest = GetMapRequest.newBuilder().addTableNames("paged").build();
-      int ownerPort = Address.parse(admin.admin().listRanges("paged").get(0).serverAddress()).port();
+      int ownerPort =
+          Address.parse(admin.admin().listRanges("paged").get(0).serverAddress()).port();
       RpcChannel owner = openChannel(runtime, identities.get("client"), ownerPort);
       RangeRoute route =
-          runtime.call(() -> owner.call(Methods.GET_MAP, mapRequest, CALL_TIMEOUT_NANOS)).join().getMap().getRoutes(0);
+          runtime
+              .call(() -> owner.call(Methods.GET_MAP, mapRequest, CALL_TIMEOUT_NANOS))
+              .join()
+              .getMap()
+              .getRoutes(0);
       GetRequest.Builder request =
-          GetRequest.newBuilder().setRangeId(route.getRangeId()).setEpoch(route.getEpoch()).setRowKey(ByteString.copyFrom(ROW_KEY));
+          GetRequest.newBuilder()
+              .setRangeId(route.getRangeId())
+              .setEpoch(route.getEpoch())
+              .setRowKey(ByteString.copyFrom(ROW_KEY));
       Callable<CompletableFuture<Long>> readPage =
-          () -> owner.call(Methods.GET, request.build(), CALL_TIMEOUT_NANOS).thenApply(ByteBuf::readLong);
+          () ->
+              owner
+                  .call(Methods.GET, request.build(), CALL_TIMEOUT_NANOS)
+                  .thenApply(ByteBuf::readLong);
       long readId = runtime.call(readPage).join();
       request.setReadId(readId).setPageIndex(1);
       assertThat(runtime.call(readPage).join()).isNotZero().isEqualTo(readId);
@@ -271,14 +282,21 @@ final class SecuredClusterTest {
     Method<ByteBuf, ByteBuf> raw =
         new Method<>(method.id(), method.name(), Role.CLIENT, Codec.RAW, Codec.RAW);
     RpcChannel channel = openChannel(runtime, credentials, port);
-    CompletableFuture<ByteBuf> response = runtime.call(() -> channel.call(raw, Unpooled.EMPTY_BUFFER, CALL_TIMEOUT_NANOS));
+    CompletableFuture<ByteBuf> response =
+        runtime.call(() -> channel.call(raw, Unpooled.EMPTY_BUFFER, CALL_TIMEOUT_NANOS));
     Throwable failure = catchThrowable(response::join);
     assertThat(failure).as(method.name()).hasCauseInstanceOf(RpcException.class);
     return (RpcException) failure.getCause();
   }
 
-  private static RpcChannel openChannel(NettyRuntime runtime, TlsCredentials credentials, int port) throws IOException {
-    return runtime.call(() -> new RpcChannel(runtime.getEventLoop(), ClusterNetwork.createForClient(runtime.createNetwork(credentials)), new Address("127.0.0.1", port)));
+  private static RpcChannel openChannel(NettyRuntime runtime, TlsCredentials credentials, int port)
+      throws IOException {
+    return runtime.call(
+        () ->
+            new RpcChannel(
+                runtime.getEventLoop(),
+                ClusterNetwork.createForClient(runtime.createNetwork(credentials)),
+                new Address("127.0.0.1", port)));
   }
 
   private static NettyRuntime createRuntime() {

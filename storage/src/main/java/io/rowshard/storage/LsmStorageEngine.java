@@ -47,8 +47,8 @@ final class LsmStorageEngine implements StorageEngine {
             new ChunkPool(config.memtableChunkBytes(), allocator.isDirectBufferPooled()),
             new Memtable.Workspace(),
             new ReadLimiter(),
-            new ReadQueue(loop, config.cacheBytes() / 8),
-            new ReadQueue(loop, config.cacheBytes() / 2));
+            new ReadQueue(loop, config.pagedReadBytes() / 4),
+            new ReadQueue(loop, config.pagedReadBytes()));
     cache = new RunCache(config.cacheBytes());
     unindexedReads = new ReadQueue(loop, 0);
     evaluator = new MutationEvaluator(context.workspace());

@@ -49,8 +49,8 @@ final class PagedRowRead {
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /**
-   * Shorter than a client's request timeout. A read that started after its client had given up would
-   * hold its memory until the idle timeout, and make the next client give up too.
+   * Shorter than a client's request timeout. A read that started after its client had given up
+   * would hold its memory until the idle timeout, and make the next client give up too.
    */
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once
  * @param ioBytes the size of one append to a run, and twice that of one sequential read
  * @param rowPageBytes the size at which one response of a large row ends
+ * @param pagedReadBytes the memory for reads of rows that take several responses; large rows that
+ *     take one have a quarter as much again
  * @param compactionFanIn how many runs of similar size are merged into one
  * @param minRunBytes smaller runs count as this size when they are grouped for compaction
  * @param maxRunCount above this many runs a range is compacted whatever their sizes, with no rate
@@ -36,6 +38,7 @@ public record StorageConfig(
     int partitionBytes,
     int ioBytes,
     int rowPageBytes,
+    long pagedReadBytes,
     int compactionFanIn,
     long minRunBytes,
     int maxRunCount,
@@ -52,6 +55,7 @@ public record StorageConfig(
     checkAtLeast("partitionBytes", partitionBytes, 1);
     checkAtLeast("ioBytes", ioBytes, 2);
     checkAtLeast("rowPageBytes", rowPageBytes, 1);
+    checkAtLeast("pagedReadBytes", pagedReadBytes, 0);
     checkAtLeast("compactionFanIn", compactionFanIn, 2);
     checkAtLeast("minRunBytes", minRunBytes, 1);
     checkAtLeast("maxRunCount", maxRunCount, compactionFanIn);
@@ -89,6 +93,7 @@ public record StorageConfig(
         .partitionBytes(16 << 10)
         .ioBytes(512 << 10)
         .rowPageBytes(2 << 20)
+        .pagedReadBytes(cacheBytes / 2)
         .compactionFanIn(10)
         .minRunBytes(64 << 10)
         .maxRunCount(30)
@@ -115,6 +120,8 @@ public record StorageConfig(
     Builder ioBytes(int value);
 
     Builder rowPageBytes(int value);
+
+    Builder pagedReadBytes(long value);
 
     Builder compactionFanIn(int value);
 

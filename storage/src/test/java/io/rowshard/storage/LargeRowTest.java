@@ -103,8 +103,7 @@ class LargeRowTest {
     assertSameCells(fixture.get(ROW), expected);
 
     assertThat(fixture.files.readBytes).isLessThanOrEqualTo(fixture.store.getStoredBytes());
-    assertThat(readFirstPage().cells().keySet())
-        .hasSize(CONFIG.rowPageBytes() / VALUE_BYTES + 1);
+    assertThat(readFirstPage().cells().keySet()).hasSize(CONFIG.rowPageBytes() / VALUE_BYTES + 1);
   }
 
   @Test

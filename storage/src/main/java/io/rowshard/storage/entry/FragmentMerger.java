@@ -68,7 +68,8 @@ public final class FragmentMerger {
 
   /** Allocates the output at once, with a margin for its last cell, and skips its header. */
   private void startFragment(int fragmentBytes) {
-    output.extend(Version.HEADER_BYTES + (int) Longs.constrainToRange(inputBytes, 0, fragmentBytes * 9L / 8));
+    output.extend(
+        Version.HEADER_BYTES + (int) Longs.constrainToRange(inputBytes, 0, fragmentBytes * 9L / 8));
     output.truncate(Version.HEADER_BYTES);
   }
 

@@ -26,7 +26,10 @@ final class IndexedFragmentSource implements FragmentSource {
   IndexedFragmentSource(RunReader reader, ColumnIndex index, int fetchBytes, Priority priority) {
     this.index = index;
     long versionBytes = index.getVersionBytes();
-    this.fetchBytes = versionBytes > 0 && versionBytes <= (long) MAX_MERGED_FETCH_COUNT * fetchBytes ? (int) versionBytes : fetchBytes;
+    this.fetchBytes =
+        versionBytes > 0 && versionBytes <= (long) MAX_MERGED_FETCH_COUNT * fetchBytes
+            ? (int) versionBytes
+            : fetchBytes;
     blocks = RunSource.openBlocks(reader, index.fragments(), this.fetchBytes, priority);
   }
 
