@@ -31,6 +31,34 @@ groups:
         annotations:
           summary: "{{ $value }} ranges are unavailable"
 
+      - alert: RowshardRecoveryBlocked
+        expr: rowshard_coordinator_recoveries_blocked > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs cannot be recovered; 'rowshard status' names the missing replicas"
+
+      - alert: RowshardFilesUnreadable
+        expr: rowshard_coordinator_files_unreadable > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} log segments or runs have no intact replica"
+
+      - alert: RowshardReplicasMissing
+        expr: rowshard_coordinator_replicas_missing + rowshard_coordinator_replicas_corrupt > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas are missing or corrupt; take no machine away"
+
+      - alert: RowshardReplicasUnverified
+        expr: rowshard_coordinator_replicas_unverified > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas are not confirmed by their servers; take no machine away"
+
       - alert: RowshardSlowServers
         expr: rowshard_coordinator_servers_slow > 0
         for: 5m

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.RangeCommand;
+import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
 import io.rowshard.cli.admin.StatusCommand;
 import io.rowshard.cli.admin.TableCommand;
@@ -59,6 +60,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerStateCommands.DrainCommand.class,
       ServerStateCommands.UndrainCommand.class,
       ServerStateCommands.DecommissionCommand.class,
+      ReplicaCommands.WaitReplicatedCommand.class,
+      ReplicaCommands.DeclareLostCommand.class,
+      ReplicaCommands.AcceptLossCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
       WaitReadyCommand.class,

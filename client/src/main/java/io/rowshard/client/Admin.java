@@ -1,6 +1,7 @@
 package io.rowshard.client;
 
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.LossReport;
 import java.util.List;
 import java.util.Set;
 
@@ -65,6 +66,31 @@ public interface Admin {
 
   /** Moves all ranges and all replicas off a server, so that it can be removed permanently. */
   void decommissionServer(String serverAddress);
+
+  /**
+   * Returns once one machine can be taken away: checks that began after this call have verified
+   * three replicas of every log segment and run, and all coordinators replicate the metadata.
+   */
+  void waitUntilReplicated();
+
+  /** Returns the ranges that may lose saved writes through {@link #declareReplicasLost}. */
+  LossReport previewReplicaLoss(String serverAddress);
+
+  /**
+   * Stops recoveries from waiting for the replicas that a running server lacks, or for all replicas
+   * of a server that does not respond. Such a server must be stopped, not merely cut off. The
+   * newest writes are lost if the other replicas are old or damaged too.
+   */
+  void declareReplicasLost(String serverAddress);
+
+  /** Returns the ranges that have saved writes of which no replica is left. */
+  LossReport findDataLoss();
+
+  /**
+   * Opens the ranges in a result of {@link #findDataLoss} without their lost writes, permanently.
+   * Fails with {@link ErrorCode#INVALID_ARGUMENT} if the loss has changed since.
+   */
+  void acceptDataLoss(LossReport report);
 
   /** Returns the active coordinator's view of servers, tables and ranges. */
   ClusterStatus getClusterStatus();

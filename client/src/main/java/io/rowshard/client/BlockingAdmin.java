@@ -2,6 +2,7 @@ package io.rowshard.client;
 
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.LossReport;
 import java.util.List;
 import java.util.Set;
 
@@ -81,6 +82,31 @@ final class BlockingAdmin implements Admin {
   @Override
   public void decommissionServer(String serverAddress) {
     Blocking.await(admin.decommissionServer(serverAddress));
+  }
+
+  @Override
+  public void waitUntilReplicated() {
+    Blocking.await(admin.waitUntilReplicated());
+  }
+
+  @Override
+  public LossReport previewReplicaLoss(String serverAddress) {
+    return Blocking.await(admin.previewReplicaLoss(serverAddress));
+  }
+
+  @Override
+  public void declareReplicasLost(String serverAddress) {
+    Blocking.await(admin.declareReplicasLost(serverAddress));
+  }
+
+  @Override
+  public LossReport findDataLoss() {
+    return Blocking.await(admin.findDataLoss());
+  }
+
+  @Override
+  public void acceptDataLoss(LossReport report) {
+    Blocking.await(admin.acceptDataLoss(report));
   }
 
   @Override

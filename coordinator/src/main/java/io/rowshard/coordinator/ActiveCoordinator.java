@@ -11,6 +11,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.placement.Drainer;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
@@ -54,6 +55,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final HealthMonitor healthMonitor;
   private final FailureDetector failureDetector;
   private final OpenFailurePolicy openFailurePolicy;
+  private final ReplicaService replicas;
   private final Drainer drainer;
   private final Balancer balancer;
   private final MembershipService membership;
@@ -85,17 +87,42 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     failureDetector =
         new FailureDetector(loop, config, metadata, this::evaluateHealth, channelFactory);
     openFailurePolicy = new OpenFailurePolicy(loop, config, metadata, assigner, metrics);
+    replicas =
+        new ReplicaService(
+            loop,
+            metadata,
+            assigner,
+            channelFactory,
+            () ->
+                activation.term().listMissingMembers().stream()
+                    .map(config.coordinators()::get)
+                    .toList());
     drainer = new Drainer(metadata, assigner);
     healthMonitor = new HealthMonitor(loop, config, metadata, assigner, drainer);
     balancer = new Balancer(loop, config, metadata, assigner);
     membership =
         new MembershipService(
-            metadata, committer, assigner, failureDetector, openFailurePolicy, clocks, expiryTime);
+            metadata,
+            committer,
+            assigner,
+            failureDetector,
+            openFailurePolicy,
+            clocks,
+            expiryTime,
+            replicas);
     commits = new CommitService(metadata, committer, assigner, metrics);
     watches = new WatchService(loop, config, metadata, committer);
     admin =
         new AdminService(
-            loop, network, clocks, config, metadata, committer, assigner, activation.term());
+            loop,
+            network,
+            clocks,
+            config,
+            metadata,
+            committer,
+            assigner,
+            replicas,
+            activation.term());
   }
 
   void start(MetadataStore.Term term) {
@@ -112,10 +139,12 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     drainer.drainServers();
     balancer.balanceIfDue();
     tableChanges.enforceChanges();
+    replicas.auditReplicas();
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());
     metrics.updateClockGauges(clocks.getStatus());
+    metrics.updateReplicaGauges(replicas.buildStatus());
     committer.scheduleBatch();
     loop.schedule(tickNanos, this::runTick);
   }

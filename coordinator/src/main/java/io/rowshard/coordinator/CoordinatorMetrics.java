@@ -10,6 +10,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
 import io.rowshard.protocol.proto.ClockStatus;
+import io.rowshard.protocol.proto.ReplicaStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.function.ToDoubleFunction;
 
@@ -40,6 +41,7 @@ public final class CoordinatorMetrics {
   }
 
   private volatile Snapshot snapshot = Snapshot.STANDBY;
+  private volatile ReplicaStatus replicas = ReplicaStatus.getDefaultInstance();
   private volatile ClockStatus clocks = ClockStatus.getDefaultInstance();
 
   CoordinatorMetrics(MeterRegistry registry) {
@@ -85,6 +87,31 @@ public final class CoordinatorMetrics {
         "clocks.majority.missing",
         "1 while no majority of the machines agrees on the time",
         unused -> clocks.getMajorityMissing() ? 1 : 0);
+    createGauge(
+        registry,
+        "replicas.missing",
+        "Referenced replicas that their server lacks, or that are declared lost",
+        unused -> replicas.getCounts().getMissingCount());
+    createGauge(
+        registry,
+        "replicas.corrupt",
+        "Referenced replicas that cannot be read",
+        unused -> replicas.getCounts().getCorruptCount());
+    createGauge(
+        registry,
+        "replicas.unverified",
+        "Referenced replicas that their server has not confirmed",
+        unused -> replicas.getCounts().getUnverifiedCount());
+    createGauge(
+        registry,
+        "files.unreadable",
+        "Files whose replicas are all missing or corrupt",
+        unused -> replicas.getUnreadableFileCount());
+    createGauge(
+        registry,
+        "recoveries.blocked",
+        "Closed logs that cannot be recovered",
+        unused -> replicas.getBlockedRecoveriesCount());
   }
 
   private static Counter createCounter(MeterRegistry registry, String name, String description) {
@@ -129,11 +156,16 @@ public final class CoordinatorMetrics {
             metadata.getMap().getVersion());
   }
 
+  void updateReplicaGauges(ReplicaStatus status) {
+    replicas = status;
+  }
+
   void updateClockGauges(ClockStatus status) {
     clocks = status;
   }
 
   void clearGauges() {
+    replicas = ReplicaStatus.getDefaultInstance();
     clocks = ClockStatus.getDefaultInstance();
     snapshot = Snapshot.STANDBY;
   }

@@ -3,6 +3,8 @@ package io.rowshard.protocol;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.CheckReplicasRequest;
+import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.Empty;
@@ -153,6 +155,14 @@ public final class Methods {
           Role.NODE,
           Codec.of(ProbeRequest.parser()),
           Codec.of(ProbeResponse.parser()));
+
+  public static final Method<CheckReplicasRequest, CheckReplicasResponse> CHECK_REPLICAS =
+      new Method<>(
+          48,
+          "CheckReplicas",
+          Role.NODE,
+          Codec.of(CheckReplicasRequest.parser()),
+          Codec.of(CheckReplicasResponse.parser()));
 
   public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
       new Method<>(

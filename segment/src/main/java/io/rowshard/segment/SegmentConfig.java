@@ -21,13 +21,11 @@ import io.rowshard.runtime.Disk;
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
  * @param rpcTimeoutNanos the timeout of a call to a replica; bulk transfers get three times as long
  * @param avoidNanos how long a late or failed server is avoided
- * @param quorumWaitNanos how long recovery waits for a third replica when two restarted ones have
- *     answered
  * @param reprotectDelayNanos the time from the loss of a log replica to the request for a flush
  * @param repairDelayNanos how long a server may be down before its runs are copied
- * @param checkIntervalNanos the interval between checks of a run's replicas, and between scrub
+ * @param checkIntervalNanos the interval between checks of a file's replicas, and between scrub
  *     passes
- * @param scrubBytesPerSecond the read rate of the background scrub
+ * @param scrubBytesPerSecond the read rate of the scrub of runs, and of that of logs
  * @param reserveBytes the free space, at most a tenth of the disk, below which the disk is full
  * @param recoveryCacheBytes the memory for segments that other servers are recovering
  */
@@ -42,7 +40,6 @@ public record SegmentConfig(
     long hedgeNanos,
     long rpcTimeoutNanos,
     long avoidNanos,
-    long quorumWaitNanos,
     long reprotectDelayNanos,
     long repairDelayNanos,
     long checkIntervalNanos,
@@ -61,7 +58,7 @@ public record SegmentConfig(
     checkPositive("hedgeNanos", hedgeNanos);
     checkPositive("rpcTimeoutNanos", rpcTimeoutNanos);
     checkPositive("avoidNanos", avoidNanos);
-    checkPositive("quorumWaitNanos", quorumWaitNanos);
+
     checkPositive("reprotectDelayNanos", reprotectDelayNanos);
     checkPositive("repairDelayNanos", repairDelayNanos);
     checkPositive("checkIntervalNanos", checkIntervalNanos);
@@ -87,7 +84,6 @@ public record SegmentConfig(
         .hedgeNanos(MILLISECONDS.toNanos(20))
         .rpcTimeoutNanos(SECONDS.toNanos(5))
         .avoidNanos(SECONDS.toNanos(10))
-        .quorumWaitNanos(SECONDS.toNanos(1))
         .reprotectDelayNanos(SECONDS.toNanos(5))
         .repairDelayNanos(SECONDS.toNanos(60))
         .checkIntervalNanos(SECONDS.toNanos(30))
@@ -136,8 +132,6 @@ public record SegmentConfig(
     Builder rpcTimeoutNanos(long value);
 
     Builder avoidNanos(long value);
-
-    Builder quorumWaitNanos(long value);
 
     Builder reprotectDelayNanos(long value);
 

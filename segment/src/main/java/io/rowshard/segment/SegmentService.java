@@ -2,6 +2,7 @@ package io.rowshard.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.ReplicaReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,6 +55,9 @@ public interface SegmentService {
   void deleteFile(long fileId);
 
   DiskStatus getDiskStatus();
+
+  /** Returns what the coordinator must know about local replicas and recoveries. */
+  ReplicaReport getReplicaReport();
 
   /** Returns the servers whose replicas were late against their peers in the last seconds. */
   List<Integer> getLateServerIds();

@@ -6,29 +6,37 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.segment.SegmentService.DiskStatus;
+import io.rowshard.segment.SegmentService.ReplayFilter;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Placement;
 import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.recovery.BlockedRecoveries;
 import io.rowshard.segment.recovery.LogRecovery;
+import io.rowshard.segment.replica.DamagedReplicas;
 import io.rowshard.segment.replica.LocalDisk;
 import io.rowshard.segment.replica.LogReplicaStore;
+import io.rowshard.segment.replica.ReplicaInventory;
 import io.rowshard.segment.replica.RunReplicaStore;
-import io.rowshard.segment.replica.RunScrubber;
+import io.rowshard.segment.replica.Scrubber;
 import io.rowshard.segment.writer.FileIdAllocator;
 import io.rowshard.segment.writer.ReplicatedFileWriter;
 import io.rowshard.segment.writer.WriterContext;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +50,8 @@ public final class Segments implements SegmentService {
   private final Peers peers;
   private final Placement placement;
   private final LocalDisk disk;
+  private final DamagedReplicas damage;
+  private final BlockedRecoveries blockedRecoveries;
   private final LogReplicaStore logReplicas;
   private final RunReplicaStore runReplicas;
   private final List<ReplicatedFileWriter> writers = new ArrayList<>();
@@ -56,8 +66,10 @@ public final class Segments implements SegmentService {
     this.peers = peers;
     this.placement = new Placement(context, map);
     this.disk = new LocalDisk(context, files);
-    this.logReplicas = new LogReplicaStore(context, disk, existingFiles);
-    this.runReplicas = new RunReplicaStore(context, disk, existingFiles);
+    this.damage = new DamagedReplicas(context);
+    this.blockedRecoveries = new BlockedRecoveries(context);
+    this.logReplicas = new LogReplicaStore(context, disk, damage, existingFiles);
+    this.runReplicas = new RunReplicaStore(context, disk, damage, existingFiles);
   }
 
   /**
@@ -82,7 +94,7 @@ public final class Segments implements SegmentService {
     Segments segments = new Segments(context, incarnation, peers, map, disk);
     segments.registerLogMethods();
     segments.registerRunMethods();
-    new RunScrubber(context, segments.runReplicas).schedulePass();
+    segments.startVerification();
     Gauge.builder("rowshard.segment.disk.free.bytes", () -> segments.getDiskStatus().freeBytes())
         .description("Free space on the data volume")
         .register(registry);
@@ -111,7 +123,10 @@ public final class Segments implements SegmentService {
   @Override
   public CompletableFuture<List<List<ByteBuf>>> recover(
       LogRecord closedLog, List<ReplayFilter> filters) {
-    return new LogRecovery(closedLog, filters).start(context, peers);
+    return new LogRecovery(closedLog, filters)
+        .start(context, peers)
+        .whenComplete(
+            (records, failure) -> blockedRecoveries.recordAttempt(closedLog.getLogId(), failure));
   }
 
   @Override
@@ -139,6 +154,15 @@ public final class Segments implements SegmentService {
   public void deleteFile(long fileId) {
     logReplicas.delete(fileId);
     runReplicas.delete(fileId);
+    damage.remove(fileId);
+  }
+
+  @Override
+  public ReplicaReport getReplicaReport() {
+    return ReplicaReport.newBuilder()
+        .setDamageVersion(damage.getVersion())
+        .addAllBlockedRecoveries(blockedRecoveries.listRecoveries())
+        .build();
   }
 
   @Override
@@ -149,6 +173,15 @@ public final class Segments implements SegmentService {
   @Override
   public List<Integer> getLateServerIds() {
     return placement.getLateServerIds();
+  }
+
+  private void startVerification() {
+    ReplicaInventory inventory =
+        new ReplicaInventory(context, incarnation, disk, logReplicas, runReplicas, damage);
+    peers.register(Methods.CHECK_REPLICAS, inventory::checkReplicas);
+    inventory.scheduleListing();
+    new Scrubber(context, logReplicas).schedulePass();
+    new Scrubber(context, runReplicas).schedulePass();
   }
 
   private void registerLogMethods() {
@@ -177,8 +210,7 @@ public final class Segments implements SegmentService {
           return runReplicas.write(request);
         });
     peers.register(SegmentMethods.READ_RUN, runReplicas::read);
-    peers.register(
-        SegmentMethods.CHECK_RUNS, request -> completedFuture(runReplicas.findDamaged(request)));
+
     peers.register(
         SegmentMethods.DISCARD,
         request -> {

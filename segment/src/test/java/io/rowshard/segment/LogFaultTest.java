@@ -54,6 +54,10 @@ class LogFaultTest {
     scenario.runLoad();
     scenario.heal();
     if (!recovery.isDone() || recovery.isCompletedExceptionally()) {
+
+      // Without a running replica, an erased disk blocks the recovery until an operator acts.
+      log.declareReplicasLost(scenario.unreliableServer);
+
       recovery = log.recover(scenario.pickFollower(), 0);
     }
     List<Long> recoveredLsns = scenario.simulation.await(recovery);

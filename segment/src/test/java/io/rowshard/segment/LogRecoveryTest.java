@@ -131,13 +131,15 @@ class LogRecoveryTest {
   }
 
   @Test
-  void takesTheLongestReplicaWhenOneDiskIsOldAndOneIsEmpty() {
+  void takesTheLongestReplicaOnceAnEmptyDiskIsDeclaredLost() {
     Snapshot oldDisk = holders.get(1).getDisk().createSnapshot();
     log.commitGroups(5);
-
     holders.get(0).restart();
     holders.get(1).restart(() -> holders.get(1).getDisk().restore(oldDisk));
     holders.get(2).restart(holders.get(2).getDisk()::erase);
+    assertRecoveryWaitsFor(holders.get(2));
+
+    log.declareReplicasLost(holders.get(2));
 
     log.assertRecoverable(newOwner);
   }
@@ -155,11 +157,14 @@ class LogRecoveryTest {
   }
 
   @Test
-  void acceptsTwoRestartedReplicasAfterAWait() {
+  void acceptsTwoRestartedReplicasOnlyOnceTheThirdIsDeclaredLost() {
     log.commitGroups(5);
     holders.get(0).machine.cutPower();
     holders.get(1).restart();
     holders.get(2).restart();
+    assertRecoveryWaitsFor(holders.get(0));
+
+    log.declareReplicasLost(holders.get(0));
 
     log.assertRecoverable(newOwner);
     assertThat(newOwner.getCounter("recovery.quorum")).isPositive();
@@ -176,6 +181,7 @@ class LogRecoveryTest {
     assertRecoveryFails("its length is unknown", "MISSING", "no response");
 
     holders.get(0).start();
+    log.declareReplicasLost(holders.get(2));
     log.assertRecoverable(newOwner);
   }
 
@@ -230,8 +236,71 @@ class LogRecoveryTest {
     log.commitGroups(5);
     holders.forEach(this::corruptThirdGroup);
 
-    assertRecoveryFails("no replica can be read");
-    assertRecoveryFails("its length is unknown", "has valid groups 1 to 2, expected 1 to 6");
+    assertRecoveryFails("no replica can be read", "has valid groups 1 to 2, expected 1 to 6");
+    assertRecoveryWaitsFor(holders.toArray(Server[]::new));
+  }
+
+  @Test
+  void waitsForAMissingReplicaOfASpare() {
+    Server spareHolder =
+        log.manifest.getSegmentsList().stream()
+            .flatMap(spare -> log.getHolders(spare).stream())
+            .filter(server -> !holders.contains(server))
+            .findFirst()
+            .orElseThrow();
+    cluster.servers.forEach(Server::restart);
+    spareHolder.restart(spareHolder.getDisk()::erase);
+
+    assertRecoveryWaitsFor(spareHolder);
+  }
+
+  @Test
+  void usesASlowReplicaThatReturnsAfterItWasDeclaredLost() {
+    log.commitGroups(5);
+    holders.subList(0, 2).forEach(this::corruptThirdGroup);
+    holders.forEach(Server::restart);
+    log.declareReplicasLost(holders.get(2));
+    holders.get(2).machine.setSendDelay(ofSeconds(1));
+
+    log.assertRecoverable(newOwner);
+  }
+
+  @Test
+  void endsBelowTheCommittedLsnOnlyOnceTheLossIsAccepted() {
+    log.commitGroups(5);
+    simulation.runFor(ofSeconds(1));
+    holders.forEach(this::corruptThirdGroup);
+    holders.forEach(Server::restart);
+    holders.forEach(log::declareReplicasLost);
+    assertRecoveryFails("no segment holds lsn=3, but lsn=6 is committed");
+
+    log.lossAccepted = true;
+
+    assertThat(simulation.await(log.recover(newOwner, 0))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void acceptedLossKeepsTheGroupsAfterACorruptSegment() {
+    log.commitGroups(19);
+    simulation.runFor(ofSeconds(1));
+    holders.forEach(this::corruptThirdGroup);
+    log.lossAccepted = true;
+
+    assertThat(simulation.await(log.recover(newOwner, 0)))
+        .containsExactly(1L, 2L, 17L, 18L, 19L, 20L);
+  }
+
+  @Test
+  void registersTheCommittedLsnOnlyWhenItChanges() {
+    log.commitGroups(5);
+    simulation.runFor(ofSeconds(1));
+    assertThat(log.manifest.getCommittedLsn()).isEqualTo(6);
+    int commitCount = log.manifestCommitCount;
+
+    simulation.await(log.confirmOwnership());
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(log.manifestCommitCount).isEqualTo(commitCount);
   }
 
   @Test
@@ -274,6 +343,13 @@ class LogRecoveryTest {
 
     assertThat(confirmation).isNotDone();
     assertThat(log.committedLsn).isEqualTo(committedLsn);
+  }
+
+  private void assertRecoveryWaitsFor(Server... servers) {
+    assertRecoveryFails("cannot recover segment");
+    assertThat(newOwner.service.getReplicaReport().getBlockedRecoveries(0).getMissingReplicasList())
+        .extracting(replica -> cluster.getServer(replica.getServerId()))
+        .containsOnly(servers);
   }
 
   private void assertRecoveryFails(String... messageParts) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.segment.SegmentService.ReplayFilter;
@@ -42,12 +43,15 @@ final class TestLog implements ReplicatedLog.Listener {
   long maxCommitNanos;
   boolean fenced;
   boolean metadataAvailable = true;
+  boolean lossAccepted;
+  int manifestCommitCount;
 
   private final TestCluster cluster;
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final int logId;
   private final List<CompletableFuture<Void>> pendingRegistrations = new ArrayList<>();
+  private final List<ReplicaId> lostReplicas = new ArrayList<>();
   private LogManifest pendingManifest;
   private boolean closed;
 
@@ -142,6 +146,16 @@ final class TestLog implements ReplicatedLog.Listener {
         .toList();
   }
 
+  void declareReplicasLost(Server server) {
+    for (SegmentInfo segment : manifest.getSegmentsList()) {
+      lostReplicas.add(
+          ReplicaId.newBuilder()
+              .setFileId(segment.getFileId())
+              .setServerId(server.serverId)
+              .build());
+    }
+  }
+
   /** Closes the log in metadata, without telling its owner. */
   LogRecord close() {
     closed = true;
@@ -150,6 +164,8 @@ final class TestLog implements ReplicatedLog.Listener {
         .setServerId(owner.serverId)
         .setClosed(true)
         .setManifest(manifest)
+        .addAllLostReplicas(lostReplicas)
+        .setLossAccepted(lossAccepted)
         .build();
   }
 
@@ -183,6 +199,7 @@ final class TestLog implements ReplicatedLog.Listener {
       return;
     }
     manifest = pendingManifest;
+    manifestCommitCount++;
     List<CompletableFuture<Void>> registrations = List.copyOf(pendingRegistrations);
     pendingRegistrations.clear();
     process.execute(() -> registrations.forEach(registration -> registration.complete(null)));

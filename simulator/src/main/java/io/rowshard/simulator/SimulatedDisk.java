@@ -106,6 +106,12 @@ public final class SimulatedDisk {
     inode.flipBit(offset, random.nextInt(Byte.SIZE));
   }
 
+  /** Deletes a file durably, as another program might, without a call of the interceptor. */
+  public void deleteFile(String name) {
+    directory.delete(name);
+    directory.sync();
+  }
+
   public Snapshot createSnapshot() {
     return new Snapshot(Directory.copyFiles(directory.getFiles()));
   }

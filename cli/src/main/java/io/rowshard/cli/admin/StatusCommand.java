@@ -2,6 +2,7 @@ package io.rowshard.cli.admin;
 
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
+import io.rowshard.node.http.ReplicaSummary;
 import io.rowshard.node.http.StatusReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     StatusReport report = StatusReport.create(options.query(Admin::getClusterStatus));
     List<String> sections = new ArrayList<>(List.of(formatSummary(report), formatServers(report)));
+    if (!report.replicas().actions().isEmpty()) {
+      sections.add(String.join("\n", report.replicas().actions()));
+    }
     if (!report.busiestRanges().isEmpty()) {
       sections.add(formatRanges(report));
     }
@@ -33,6 +37,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatSummary(StatusReport report) {
+    ReplicaSummary.Counts replicas = report.replicas().counts();
     return String.format(
         Locale.ROOT,
         """
@@ -40,6 +45,7 @@ public final class StatusCommand implements Callable<Integer> {
         coordinators  %s (active: %s)
         tables        %,d
         ranges        %,d (%,d unavailable, %,d moving)
+        replicas      %,d (%,d missing, %,d corrupt, %,d unverified)
         writes        %,d rows/s""",
         report.clusterId(),
         report.problems().isEmpty()
@@ -51,13 +57,26 @@ public final class StatusCommand implements Callable<Integer> {
         report.rangeCount(),
         report.unavailableRangeCount(),
         report.movingRangeCount(),
+        replicas.total(),
+        replicas.missing(),
+        replicas.corrupt(),
+        replicas.unverified(),
         report.rowsPerSecond());
   }
 
   private static String formatServers(StatusReport report) {
     return Output.formatTable(
         List.of(
-            "SERVER", "STATE", "RANGES", "ROWS/S", "MAX LATENCY", "DISK FREE", "RUNS TO REPAIR"),
+            "SERVER",
+            "STATE",
+            "RANGES",
+            "ROWS/S",
+            "MAX LATENCY",
+            "DISK FREE",
+            "MISSING",
+            "CORRUPT",
+            "UNVERIFIED",
+            "RUNS TO REPAIR"),
         report.servers().stream()
             .map(
                 server ->
@@ -71,6 +90,9 @@ public final class StatusCommand implements Callable<Integer> {
                             ? "-"
                             : String.format(
                                 Locale.ROOT, "%.1f GiB", server.diskFreeBytes() / BYTES_PER_GIB),
+                        server.replicas().missing(),
+                        server.replicas().corrupt(),
+                        server.replicas().unverified(),
                         server.repairBacklogRunCount()))
             .toList());
   }

@@ -10,6 +10,7 @@ import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.RegistrationRecord;
@@ -345,9 +346,7 @@ public final class Metadata {
     RangeRecord oldRecord = range.decodeRecord();
     Log oldOwner = range.getOwner();
     range.setRecord(record, writeRange(record), logs.get(record.getOwnerLogId()));
-    files.replaceFiles(
-        FileReferences.listFiles(oldRecord.getManifest()),
-        FileReferences.listFiles(record.getManifest()));
+    files.replaceManifest(oldRecord.getManifest(), record.getManifest());
     if (record.getEpoch() != oldRecord.getEpoch()) {
       oldOwner.ranges.remove(range);
       publishAssignment(range, record);
@@ -364,7 +363,7 @@ public final class Metadata {
     ranges.remove(range.id);
     range.table.ranges.remove(range);
     range.getOwner().ranges.remove(range);
-    files.replaceFiles(FileReferences.listFiles(record.getManifest()), List.of());
+    files.replaceManifest(record.getManifest(), RangeManifest.getDefaultInstance());
     countRange(range.table, record, -1);
     writeEntry(MetadataKeys.RANGE + range.id, null);
   }
@@ -378,7 +377,7 @@ public final class Metadata {
             logs.get(record.getOwnerLogId()));
     ranges.put(range.id, range);
     range.table.ranges.add(range);
-    files.replaceFiles(List.of(), FileReferences.listFiles(record.getManifest()));
+    files.replaceManifest(RangeManifest.getDefaultInstance(), record.getManifest());
     publishAssignment(range, record);
     countRange(range.table, record, 1);
     return range;

@@ -11,9 +11,13 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
+import io.rowshard.coordinator.replica.ReplicaOperation;
+import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
@@ -35,6 +39,11 @@ public final class AdminService {
 
     /** Runs if the command stops waiting before it is complete. */
     default void cancel() {}
+
+    /** Returns the response to a complete command. */
+    default AdminResponse.Builder buildResponse() {
+      return AdminResponse.newBuilder();
+    }
   }
 
   private static final Operation COMPLETE = () -> null;
@@ -49,6 +58,7 @@ public final class AdminService {
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final Assigner assigner;
+  private final ReplicaService replicas;
   private final MetadataStore.Term term;
   private final TableCommands tables;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
@@ -61,6 +71,7 @@ public final class AdminService {
       Metadata metadata,
       GroupCommitter committer,
       Assigner assigner,
+      ReplicaService replicas,
       MetadataStore.Term term) {
     this.loop = loop;
     this.network = network;
@@ -70,23 +81,19 @@ public final class AdminService {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
+    this.replicas = replicas;
     this.tables = new TableCommands(metadata, assigner);
   }
 
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
     if (request.hasGetStatus()) {
-      respond(
-          responder,
-          AdminResponse.newBuilder()
-              .setStatus(
-                  ClusterReport.buildStatus(
-                          config,
-                          network,
-                          metadata,
-                          assigner.getMoveCount(),
-                          term.listMissingMembers())
-                      .toBuilder()
-                      .setClocks(clocks.getStatus())));
+      ClusterStatus.Builder status =
+          ClusterReport.buildStatus(
+                  config, network, metadata, assigner.getMoveCount(), term.listMissingMembers())
+              .toBuilder()
+              .setClocks(clocks.getStatus());
+      replicas.addToStatus(status);
+      respond(responder, AdminResponse.newBuilder().setStatus(status));
       return;
     }
     if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
@@ -124,7 +131,7 @@ public final class AdminService {
     try {
       String waitReason = command.operation().advanceCommand();
       if (waitReason == null) {
-        respond(command.responder(), AdminResponse.newBuilder());
+        respond(command.responder(), command.operation().buildResponse());
       } else if (loop.getMonotonicNanos() >= command.deadlineNanos()) {
         command.operation().cancel();
         command.responder().fail(Code.UNAVAILABLE, waitReason);
@@ -157,6 +164,9 @@ public final class AdminService {
       case SET_SERVER_STATE -> {
         return setServerState(request.getSetServerState());
       }
+      case REPLICA_COMMAND -> {
+        return startReplicaCommand(request.getReplicaCommand());
+      }
       case ALTER_TABLE -> tables.alterTable(request.getAlterTable(), baseVersion);
       case SET_GRANT -> tables.setGrant(request.getSetGrant(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
@@ -173,6 +183,21 @@ public final class AdminService {
             ? null
             : "%d of the %d ranges of table '%s' are not open yet"
                 .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
+  }
+
+  private Operation startReplicaCommand(ReplicaCommand command) throws RpcException {
+    ReplicaOperation operation = replicas.startOperation(command);
+    return new Operation() {
+      @Override
+      public @Nullable String advanceCommand() throws RpcException {
+        return operation.advanceCommand();
+      }
+
+      @Override
+      public AdminResponse.Builder buildResponse() {
+        return AdminResponse.newBuilder().setLossReport(operation.getReport());
+      }
+    };
   }
 
   private Operation startSplit(AdminRequest.SplitRange command) throws RpcException {

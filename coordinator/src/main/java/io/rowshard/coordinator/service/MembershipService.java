@@ -12,6 +12,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.RangeLoad;
@@ -41,6 +42,7 @@ public final class MembershipService {
   private final OpenFailurePolicy openFailurePolicy;
   private final ClockMonitor clocks;
   private final ExpiryTime expiryTime;
+  private final ReplicaService replicas;
 
   public MembershipService(
       Metadata metadata,
@@ -49,7 +51,8 @@ public final class MembershipService {
       FailureDetector detector,
       OpenFailurePolicy openFailurePolicy,
       ClockMonitor clocks,
-      ExpiryTime expiryTime) {
+      ExpiryTime expiryTime,
+      ReplicaService replicas) {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -57,6 +60,7 @@ public final class MembershipService {
     this.openFailurePolicy = openFailurePolicy;
     this.clocks = clocks;
     this.expiryTime = expiryTime;
+    this.replicas = replicas;
   }
 
   /** Returns whether the request is valid, and otherwise fails it. */
@@ -114,22 +118,26 @@ public final class MembershipService {
   public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     Log log = metadata.getOpenLog(request.getLogId());
-    if (log != null) {
-      Server server = log.server;
-      detector.recordHeartbeat(server, request);
-      detector.watchConnection(server, responder);
-      openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
-      if (request.getRangeLoadsCount() > 0) {
-        recordLoads(log, request.getRangeLoadsList());
-      }
-      if (request.getDiskFull() != server.info.getDiskFull()) {
-        metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
-      }
-      expiryTime.addTimes(response, log, clocks.getTime());
-      // Only committed transactions add to this list, so the response need not wait.
-      response.addAllGarbageFileIds(server.garbageFileIds);
-      server.garbageFileIds.clear();
+    if (log == null) {
+      committer.respondAfterCommit(
+          responder, version -> HeartbeatResponse.newBuilder().setLogClosed(true).build());
+      return;
     }
+    Server server = log.server;
+    detector.recordHeartbeat(server, request);
+    detector.watchConnection(server, responder);
+    openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
+    replicas.recordHeartbeat(server, request.getReplicas());
+    if (request.getRangeLoadsCount() > 0) {
+      recordLoads(log, request.getRangeLoadsList());
+    }
+    if (request.getDiskFull() != server.info.getDiskFull()) {
+      metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
+    }
+    expiryTime.addTimes(response, log, clocks.getTime());
+    // Only committed transactions add to this list, so the response need not wait.
+    response.addAllGarbageFileIds(server.garbageFileIds);
+    server.garbageFileIds.clear();
     responder.respond(
         response
             .setMetadataVersion(

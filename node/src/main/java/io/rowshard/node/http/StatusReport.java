@@ -1,5 +1,7 @@
 package io.rowshard.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -31,7 +33,8 @@ public record StatusReport(
     int movingRangeCount,
     long rowsPerSecond,
     List<Server> servers,
-    List<Range> busiestRanges) {
+    List<Range> busiestRanges,
+    ReplicaSummary replicas) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -49,6 +52,7 @@ public record StatusReport(
       int maxWriteLatencyMillis,
       long diskTotalBytes,
       long diskFreeBytes,
+      ReplicaSummary.Counts replicas,
       int repairBacklogRunCount,
       long compactionBacklogBytes) {}
 
@@ -94,7 +98,9 @@ public record StatusReport(
                         addresses.getOrDefault(range.getRoute().getServerId(), "(unassigned)"),
                         Math.round(range.getRowsPerSecond()),
                         range.getStoredBytes()))
-            .toList());
+            .toList(),
+        ReplicaSummary.create(
+            status.getReplicas(), serverId -> requireNonNull(addresses.get(serverId))));
   }
 
   public JsonNode toJson() {
@@ -113,6 +119,7 @@ public record StatusReport(
         status.getMaxWriteLatencyMillis(),
         status.getDiskTotalBytes(),
         status.getDiskFreeBytes(),
+        ReplicaSummary.Counts.create(status.getReplicas()),
         status.getRepairBacklogRunCount(),
         status.getCompactionBacklogBytes());
   }
@@ -169,6 +176,7 @@ public record StatusReport(
         .getMissingCoordinatorAddressesList()
         .forEach(address -> problems.add("coordinator " + address + " down"));
     problems.addAll(ClockProblems.listProblems(status.getClocks()));
+    problems.addAll(ReplicaSummary.findProblems(status.getReplicas()));
     return problems;
   }
 }

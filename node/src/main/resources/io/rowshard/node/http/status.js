@@ -7,11 +7,14 @@ const REQUEST_TIMEOUT_MILLIS = 8000;
 const CHART_MILLIS = 120_000;
 const PROBLEM_STATES = ["down", "slow", "disk full"];
 
+const REPLICA_DEFECTS = [["Missing", "missing"], ["Corrupt", "corrupt"], ["Unverified", "unverified"]];
+
 let samples = [];
 
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatMillis = (millis) => `${formatCount(millis)} ms`;
 const hasProblem = (server) => PROBLEM_STATES.includes(server.state);
+const needsAttention = (server) => hasProblem(server) || REPLICA_DEFECTS.some(([, key]) => server.replicas[key] > 0);
 
 function formatBytes(bytes) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
@@ -64,6 +67,8 @@ function renderTotals(status) {
     ["Ranges", formatCount(status.range_count)],
     ["Unavailable", formatCount(status.unavailable_range_count), status.unavailable_range_count > 0],
     ["Moving", formatCount(status.moving_range_count)],
+    ...REPLICA_DEFECTS.map(([name, key]) =>
+      [`${name} replicas`, formatCount(status.replicas.counts[key]), status.replicas.counts[key] > 0]),
     ["Runs to repair", formatCount(repairCount)],
   ];
   document.getElementById("totals").replaceChildren(
@@ -85,9 +90,11 @@ function renderServers(servers) {
     ["Rows/s", whileUp((server) => formatCount(server.rows_per_second)), "number"],
     ["Highest latency", whileUp((server) => formatMillis(server.max_write_latency_millis)), "number"],
     ["Disk free", whileUp((server) => formatBytes(server.disk_free_bytes)), "number"],
+    ...REPLICA_DEFECTS.map(([name, key]) =>
+      [name, (server) => formatCount(server.replicas[key]), "number", (server) => server.replicas[key] > 0]),
     ["Runs to repair", whileUp((server) => formatCount(server.repair_backlog_run_count)), "number"],
     ["To compact", whileUp((server) => formatBytes(server.compaction_backlog_bytes)), "number"],
-  ], servers.toSorted((left, right) => hasProblem(right) - hasProblem(left)), "No server has registered.");
+  ], servers.toSorted((left, right) => needsAttention(right) - needsAttention(left)), "No server has registered.");
 }
 
 function renderHealth(text, isHealthy, isStale) {
@@ -104,6 +111,8 @@ function renderStatus(status) {
   document.getElementById("cluster").textContent =
     `Cluster ${status.cluster_id} · active coordinator ${status.active_coordinator}` +
     ` · updated ${new Date().toLocaleTimeString()}`;
+  document.getElementById("actions").replaceChildren(
+    ...status.replicas.actions.map((action) => createElement("p", action, "bad")));
   renderTotals(status);
   const millis = performance.now();
   const latencies = status.servers.map((server) => (server.state === "down" ? 0 : server.max_write_latency_millis));

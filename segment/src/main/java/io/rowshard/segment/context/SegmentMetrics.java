@@ -46,8 +46,7 @@ public final class SegmentMetrics {
     hedgedReads = registerCounter("reads.hedged", "Reads that asked another replica after a delay");
     failedReads = registerCounter("reads.failed", "Reads that one replica failed");
     corruptReplicas = registerCounter("corrupt.replicas", "Local replicas found corrupt");
-    scrubbedBytes =
-        registerCounter("scrub.bytes", "Bytes of local run replicas verified by the scrub");
+    scrubbedBytes = registerCounter("scrub.bytes", "Bytes of local replicas verified by the scrub");
   }
 
   private Counter registerCounter(String name, String description) {

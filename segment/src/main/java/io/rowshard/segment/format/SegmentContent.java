@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The valid prefix of a log replica, in memory: consecutive groups with correct checksums. */
 public final class SegmentContent {
@@ -34,6 +35,11 @@ public final class SegmentContent {
     }
   }
 
+  private interface GroupVisitor {
+    /** Borrows {@code payload}, and returns whether it is valid. */
+    boolean visit(long lsn, GroupPayload payload) throws IOException;
+  }
+
   private final List<Group> groups = new ArrayList<>();
   private long firstLsn;
   private long byteCount;
@@ -45,16 +51,30 @@ public final class SegmentContent {
       Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
       throws IOException {
     SegmentContent content = new SegmentContent();
-    ByteBuffer buffer = buffers.acquire((int) Math.min(READ_BYTES, file.getLength()));
     try {
-      content.readGroups(new Cursor(file, buffer), name, allocator);
+      readGroups(
+          file,
+          name,
+          buffers,
+          allocator,
+          (lsn, payload) -> content.addGroup(lsn, payload.decode(allocator)));
       return content;
     } catch (IOException e) {
       content.release();
       throw e;
-    } finally {
-      buffers.release(buffer);
     }
+  }
+
+  /** Returns the last LSN of the valid prefix, or 0, without decompressing any group. Blocks. */
+  public static long readLastLsn(
+      Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
+      throws IOException {
+    return readGroups(
+        file,
+        name,
+        buffers,
+        allocator,
+        (lsn, payload) -> GroupPayload.computeChecksum(payload.bytes()) == payload.checksum());
   }
 
   /** Returns 0 if there is no group. */
@@ -81,31 +101,49 @@ public final class SegmentContent {
     groups.clear();
   }
 
-  private void readGroups(Cursor cursor, ReplicaName name, ByteBufAllocator allocator)
+  private boolean addGroup(long lsn, @Nullable ByteBuf records) {
+    if (records == null) {
+      return false;
+    }
+    if (groups.isEmpty()) {
+      firstLsn = lsn;
+    }
+    groups.add(Group.indexRecords(records));
+    byteCount += records.readableBytes();
+    return true;
+  }
+
+  /** Visits consecutive groups up to the first invalid one, and returns the last valid LSN or 0. */
+  private static long readGroups(
+      Disk.File file,
+      ReplicaName name,
+      AlignedBufferPool buffers,
+      ByteBufAllocator allocator,
+      GroupVisitor visitor)
       throws IOException {
-    while (cursor.fillBuffer()) {
-      GroupFormat.Header header = GroupFormat.readHeader(cursor.buffer, name);
-      if (header == null || (!groups.isEmpty() && header.lsn() != getLastLsn() + 1)) {
-        return;
+    Cursor cursor = new Cursor(file, buffers.acquire((int) Math.min(READ_BYTES, file.getLength())));
+    long lastLsn = 0;
+    try {
+      while (cursor.fillBuffer()) {
+        GroupFormat.Header header = GroupFormat.readHeader(cursor.buffer, name);
+        if (header == null || (lastLsn != 0 && header.lsn() != lastLsn + 1)) {
+          break;
+        }
+        ByteBuf payload = allocator.ioBuffer(header.length());
+        try {
+          if (!cursor.readPayload(payload, header.length())
+              || !visitor.visit(
+                  header.lsn(), new GroupPayload(payload, header.payloadChecksum()))) {
+            break;
+          }
+        } finally {
+          payload.release();
+        }
+        lastLsn = header.lsn();
       }
-      ByteBuf payload = allocator.ioBuffer(header.length());
-      ByteBuf records;
-      try {
-        records =
-            cursor.readPayload(payload, header.length())
-                ? new GroupPayload(payload, header.payloadChecksum()).decode(allocator)
-                : null;
-      } finally {
-        payload.release();
-      }
-      if (records == null) {
-        return;
-      }
-      if (groups.isEmpty()) {
-        firstLsn = header.lsn();
-      }
-      groups.add(Group.indexRecords(records));
-      byteCount += records.readableBytes();
+      return lastLsn;
+    } finally {
+      buffers.release(cursor.buffer);
     }
   }
 

@@ -133,11 +133,17 @@ public final class Placement {
     return server == null ? 0 : server.getIncarnation();
   }
 
-  /** Returns whether a server is being decommissioned, or has been down for the repair delay. */
+  /**
+   * Returns whether a server is being decommissioned, is declared lost, or has been down for the
+   * repair delay.
+   */
   public boolean needsEvacuation(int serverId) {
     ServerInfo server = map.getServer(serverId);
-    if (server != null && (server.getLive() || isLeaving(server))) {
-      return isLeaving(server);
+    if (server != null && (isLeaving(server) || server.getDeclaredLost())) {
+      return true;
+    }
+    if (isLive(serverId)) {
+      return false;
     }
     long nowNanos = context.getNowNanos();
     downSinceNanos.putIfAbsent(serverId, nowNanos);

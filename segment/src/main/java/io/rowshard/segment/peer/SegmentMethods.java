@@ -11,7 +11,6 @@ import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.ReadRunRequest;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
-import io.rowshard.protocol.proto.RunIdList;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.runtime.PeerIdentity.Role;
@@ -45,9 +44,6 @@ public final class SegmentMethods {
   /** The response is the verified content. */
   public static final Method<ReadRunRequest, ByteBuf> READ_RUN =
       defineMethod(70, "ReadRun", ReadRunRequest.parser(), Codec.RAW);
-
-  public static final Method<RunIdList, RunIdList> CHECK_RUNS =
-      defineMethod(71, "CheckRuns", RunIdList.parser(), Codec.of(RunIdList.parser()));
 
   /** Deletes a file that its creator has abandoned without introducing it to metadata. */
   public static final Method<FileRequest, Empty> DISCARD =

@@ -13,7 +13,6 @@ import io.rowshard.segment.LogRecords;
 import io.rowshard.segment.SegmentService.ReplayFilter;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
-import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.recovery.SegmentRecovery.Result;
 import io.rowshard.segment.recovery.SegmentRecovery.Selection;
@@ -28,7 +27,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads some ranges' records from a closed log. It recovers all segments in parallel, then takes
- * each LSN once, up to the first one that no segment holds.
+ * each LSN once, up to the first one that no segment holds. It never ends below an LSN that
+ * metadata records as committed, unless an operator has accepted that loss.
  */
 public final class LogRecovery {
   private interface RecordVisitor {
@@ -52,7 +52,7 @@ public final class LogRecovery {
     long minFlushedLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElse(0);
     this.selection =
         new Selection(
-            log.getServerId(),
+            log,
             Math.max(minFlushedLsn, log.getManifest().getReleasedLsn()),
             filters.stream().map(LogRecovery::toMessage).toList());
   }
@@ -65,6 +65,7 @@ public final class LogRecovery {
             .map(segment -> SegmentRecovery.recover(context, peers, segment, selection))
             .toList();
     return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(mergeFailures(segments)))
         .thenCompose(
             recovered -> {
               List<Result> results = segments.stream().map(CompletableFuture::join).toList();
@@ -72,11 +73,37 @@ public final class LogRecovery {
             });
   }
 
+  /** Names the missing replicas of all segments, so that an operator sees them at once. */
+  private static Throwable mergeFailures(List<CompletableFuture<Result>> segments) {
+    List<RecoveryBlockedException> failures = new ArrayList<>();
+    for (CompletableFuture<Result> segment : segments) {
+      if (segment.handle((result, failure) -> failure).join()
+          instanceof RecoveryBlockedException blocked) {
+        failures.add(blocked);
+      }
+    }
+    return new RecoveryBlockedException(
+        String.valueOf(failures.get(0).getMessage()),
+        failures.stream().flatMap(failure -> failure.getMissingReplicas().stream()).toList());
+  }
+
+  /** Returns the highest LSN that metadata records as committed. */
+  private long findCommittedLsn() {
+    return log.getManifest().getSegmentsList().stream()
+        .filter(segment -> segment.getSealed() && segment.getFirstLsn() <= segment.getLastLsn())
+        .mapToLong(SegmentInfo::getLastLsn)
+        .reduce(log.getManifest().getCommittedLsn(), Math::max);
+  }
+
   /** Consumes the groups of {@code segments}, so that little is in memory twice. */
   private List<List<ByteBuf>> mergeSegments(List<Result> segments) throws IOException {
+    long committedLsn = findCommittedLsn();
     long endLsn = selection.baseLsn();
     for (Result segment : segments.stream().sorted(comparingLong(Result::firstLsn)).toList()) {
-      if (segment.firstLsn() > endLsn + 1) {
+      // Clients retry the mutations of an uncommitted group. A later group would advance their
+      // sessions past them, so even an accepted loss skips only committed groups.
+      boolean gapAccepted = log.getLossAccepted() && segment.firstLsn() <= committedLsn + 1;
+      if (segment.firstLsn() > endLsn + 1 && !gapAccepted) {
         break;
       }
       long mergedLsn = endLsn;
@@ -85,18 +112,11 @@ public final class LogRecovery {
       segment.groups().clear();
       endLsn = Math.max(endLsn, segment.lastLsn());
     }
-    for (SegmentInfo segment : log.getManifest().getSegmentsList()) {
-      if (segment.getSealed()
-          && segment.getFirstLsn() <= segment.getLastLsn()
-          && segment.getLastLsn() > endLsn) {
-        throw new IOException(
-            "log %d is corrupt: no segment holds lsn=%d, but segment %s is sealed at lsn=%d"
-                .formatted(
-                    log.getLogId(),
-                    endLsn + 1,
-                    ReplicaName.formatId(segment.getFileId()),
-                    segment.getLastLsn()));
-      }
+    if (endLsn < committedLsn && !log.getLossAccepted()) {
+      throw new RecoveryBlockedException(
+          "log %d has lost groups: no segment holds lsn=%d, but lsn=%d is committed"
+              .formatted(log.getLogId(), endLsn + 1, committedLsn),
+          List.of());
     }
     return List.copyOf(recordsByRangeId.values());
   }

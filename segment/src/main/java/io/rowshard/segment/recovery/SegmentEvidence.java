@@ -1,10 +1,9 @@
 package io.rowshard.segment.recovery;
 
 import io.rowshard.protocol.proto.FenceResponse;
-import io.rowshard.protocol.proto.FenceResponse.State;
-import io.rowshard.segment.peer.Placement;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Decides the length of an unsealed segment from its replicas' responses to a fence. */
@@ -19,21 +18,27 @@ final class SegmentEvidence {
    *
    * <p>A commit needs all replicas, so any authoritative response suffices, and the shortest is the
    * one that most replicas can serve. Other responses are lower bounds, because the disk may be old
-   * or damaged. The longest of them is right unless every one of them has lost data.
-   *
-   * @param responses at most one from each replica; a failed call is not a response
-   * @param waited whether the third replica has had its time to respond
+   * or damaged. A replica that has not returned its file may be the only intact one, whether its
+   * holder is silent, fails or lacks the file. Only an operator can rule that out.
    */
-  static Optional<FenceResponse> decideLength(List<FenceResponse> responses, boolean waited) {
+  static Optional<FenceResponse> decideLength(List<Holder> holders) {
+    List<FenceResponse> responses =
+        holders.stream().map(holder -> holder.response).filter(Objects::nonNull).toList();
     Optional<FenceResponse> authoritative =
-        responses.stream().filter(each -> each.getState() == State.AUTHORITATIVE).min(BY_LENGTH);
-    if (authoritative.isPresent()) {
+        responses.stream()
+            .filter(each -> each.getState() == FenceResponse.State.AUTHORITATIVE)
+            .min(BY_LENGTH);
+    if (authoritative.isPresent() || !holders.stream().allMatch(SegmentEvidence::hasEvidence)) {
       return authoritative;
     }
-    List<FenceResponse> lowerBounds =
-        responses.stream().filter(each -> each.getState() == State.LOWER_BOUND).toList();
-    boolean sufficient =
-        responses.size() == Placement.REPLICA_COUNT || (waited && lowerBounds.size() >= 2);
-    return sufficient ? lowerBounds.stream().max(BY_LENGTH) : Optional.empty();
+    return Optional.of(
+        responses.stream().max(BY_LENGTH).orElse(FenceResponse.getDefaultInstance()));
+  }
+
+  /**
+   * A replica that is declared lost is still asked once, because its groups count if it is back.
+   */
+  private static boolean hasEvidence(Holder holder) {
+    return holder.hasFile() || (holder.declaredLost && holder.hasOutcome());
   }
 }

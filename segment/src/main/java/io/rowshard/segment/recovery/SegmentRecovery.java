@@ -7,11 +7,12 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FenceResponse.State;
+import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
-import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
 import io.rowshard.segment.format.ReplicaName;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class SegmentRecovery {
   private static final int HEDGE_FACTOR = 12;
 
   /** What one server needs from a log: matching records above {@code baseLsn}. */
-  record Selection(int ownerServerId, long baseLsn, List<RecordFilter> filters) {}
+  record Selection(LogRecord log, long baseLsn, List<RecordFilter> filters) {}
 
   /**
    * The selected records of the groups {@code firstLsn} to {@code lastLsn}, in order. The receiver
@@ -52,30 +52,14 @@ final class SegmentRecovery {
    */
   record Result(long firstLsn, long lastLsn, List<ReplayPage.Group> groups) {}
 
-  private static final class Holder {
-    final int serverId;
-    @Nullable FenceResponse response;
-    @Nullable IOException failure;
-    boolean readStarted;
-
-    Holder(int serverId) {
-      this.serverId = serverId;
-    }
-
-    @Override
-    public String toString() {
-      String state = response == null ? "no response" : response.getState().toString();
-      return "server %d: %s%s"
-          .formatted(serverId, state, failure == null ? "" : " (" + failure.getMessage() + ")");
-    }
-  }
-
   private final SegmentContext context;
   private final Peers peers;
   private final SegmentInfo segment;
   private final Selection selection;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
-  private final long startNanos;
+
+  /** Whether metadata decides the length. After an accepted loss the replicas do, as they are. */
+  private final boolean lengthFixed;
 
   /** In an order of preference that all recovering servers share, so one holder reads the disk. */
   private final List<Holder> holders = new ArrayList<>();
@@ -90,14 +74,20 @@ final class SegmentRecovery {
     this.peers = peers;
     this.segment = segment;
     this.selection = selection;
-    this.startNanos = context.getNowNanos();
-    this.lastResponseNanos = startNanos;
-    this.lastProgressNanos = startNanos;
+    this.lengthFixed = segment.getSealed() && !selection.log.getLossAccepted();
+    this.lastResponseNanos = context.getNowNanos();
+    this.lastProgressNanos = lastResponseNanos;
     for (SegmentReplica replica : segment.getReplicasList()) {
-      holders.add(new Holder(replica.getServerId()));
+      ReplicaId id =
+          ReplicaId.newBuilder()
+              .setFileId(segment.getFileId())
+              .setServerId(replica.getServerId())
+              .build();
+      holders.add(new Holder(id, selection.log.getLostReplicasList().contains(id)));
     }
     // The owner is probably down. Its followers take turns.
-    holders.sort(Comparator.comparing(holder -> holder.serverId == selection.ownerServerId));
+    holders.sort(
+        Comparator.comparing(holder -> holder.getServerId() == selection.log.getServerId()));
     if (Long.bitCount(segment.getFileId()) % 2 == 1) {
       Collections.swap(holders, 0, 1);
     }
@@ -118,10 +108,11 @@ final class SegmentRecovery {
     FenceRequest request =
         FenceRequest.newBuilder()
             .setFileId(segment.getFileId())
-            .setSealed(segment.getSealed())
+            .setSealed(lengthFixed)
+            .setVerify(holder.declaredLost || selection.log.getLossAccepted())
             .build();
     peers.call(
-        holder.serverId,
+        holder.getServerId(),
         Traffic.INTERACTIVE,
         SegmentMethods.FENCE,
         request,
@@ -133,12 +124,7 @@ final class SegmentRecovery {
         },
         failure -> {
           holder.failure = failure;
-          if (RpcException.getCode(failure) == RpcException.Code.CORRUPT) {
-            // The replica is fenced and has lost groups, so waiting for it adds no evidence.
-            holder.response = FenceResponse.newBuilder().setState(State.MISSING).build();
-          } else {
-            context.loop().schedule(FENCE_RETRY_NANOS, () -> fenceReplica(holder));
-          }
+          context.loop().schedule(FENCE_RETRY_NANOS, () -> fenceReplica(holder));
           advanceRecovery();
         });
   }
@@ -155,7 +141,7 @@ final class SegmentRecovery {
       return;
     }
     long nowNanos = context.getNowNanos();
-    Optional<FenceResponse> extent = decideExtent(nowNanos);
+    Optional<FenceResponse> extent = decideExtent();
     if (extent.isPresent() && !hasSelectedGroups(extent.get())) {
       complete(extent.get(), new ArrayList<>());
       return;
@@ -165,7 +151,11 @@ final class SegmentRecovery {
     if (holder == null) {
       boolean exhausted =
           activeReadCount == 0 && holders.stream().allMatch(each -> each.response != null);
-      if (exhausted || (activeReadCount == 0 && idleNanos > context.config().rpcTimeoutNanos())) {
+      boolean timedOut =
+          activeReadCount == 0
+              && idleNanos > context.config().rpcTimeoutNanos()
+              && holders.stream().allMatch(Holder::hasOutcome);
+      if (exhausted || timedOut) {
         fail(extent.isEmpty() ? "its length is unknown" : "no replica can be read");
       }
     } else if (activeReadCount == 0 || idleNanos > HEDGE_FACTOR * context.config().lateRunNanos()) {
@@ -184,30 +174,33 @@ final class SegmentRecovery {
   }
 
   /** Returns the first and last LSN to replay, if they are known. */
-  private Optional<FenceResponse> decideExtent(long nowNanos) {
-    if (segment.getSealed()) {
+  private Optional<FenceResponse> decideExtent() {
+    if (lengthFixed
+        || (segment.getSealed()
+            && holders.stream().anyMatch(holder -> hasGroup(holder, segment.getLastLsn())))) {
       return Optional.of(
           FenceResponse.newBuilder()
               .setFirstLsn(segment.getFirstLsn())
               .setLastLsn(segment.getLastLsn())
               .build());
     }
-    return SegmentEvidence.decideLength(
-        holders.stream().map(holder -> holder.response).filter(Objects::nonNull).toList(),
-        nowNanos - startNanos >= context.config().quorumWaitNanos());
+    return SegmentEvidence.decideLength(holders);
+  }
+
+  private static boolean hasGroup(Holder holder, long lsn) {
+    return holder.response != null && holder.response.getLastLsn() >= lsn;
   }
 
   private @Nullable Holder chooseHolder(FenceResponse extent, long nowNanos) {
     for (Holder holder : holders) {
-      FenceResponse response = holder.response;
-      if (response == null) {
+      if (holder.response == null) {
         if (holder.failure == null
             && nowNanos - lastResponseNanos < 2 * context.config().lateLogNanos()) {
           return null; // A preferred holder is not late against the others yet.
         }
       } else if (!holder.readStarted
-          && response.getState() != State.MISSING
-          && (segment.getSealed() || response.getLastLsn() >= extent.getLastLsn())) {
+          && holder.hasFile()
+          && (lengthFixed || hasGroup(holder, extent.getLastLsn()))) {
         return holder;
       }
     }
@@ -224,7 +217,7 @@ final class SegmentRecovery {
             .addAllFilters(selection.filters)
             .build();
     peers.call(
-        holder.serverId,
+        holder.getServerId(),
         Traffic.BULK,
         SegmentMethods.READ_SEGMENT,
         request,
@@ -276,11 +269,19 @@ final class SegmentRecovery {
 
   private void fail(String reason) {
     result.completeExceptionally(
-        new IOException(
+        new RecoveryBlockedException(
             "cannot recover segment %s, because %s: %s"
                 .formatted(
                     ReplicaName.formatId(segment.getFileId()),
                     reason,
-                    holders.stream().map(Holder::toString).collect(joining("; ")))));
+                    holders.stream().map(Holder::toString).collect(joining("; "))),
+            holders.stream()
+                .filter(SegmentRecovery::isBlocking)
+                .map(holder -> holder.replica)
+                .toList()));
+  }
+
+  private static boolean isBlocking(Holder holder) {
+    return !holder.declaredLost && (!holder.hasFile() || holder.failure != null);
   }
 }

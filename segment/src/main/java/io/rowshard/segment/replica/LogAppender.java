@@ -75,6 +75,11 @@ final class LogAppender {
     return lastAcknowledgedLsn;
   }
 
+  /** Returns the size of the groups that are written or being written. */
+  long getGroupBytes() {
+    return writeOffset;
+  }
+
   long getFileBytes() {
     return fileBytes;
   }

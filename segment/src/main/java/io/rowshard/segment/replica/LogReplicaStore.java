@@ -24,43 +24,36 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The log replicas on the local disk, of any server's log, and the files kept for recycling. */
-public final class LogReplicaStore {
+public final class LogReplicaStore implements Scrubber.Store {
   private static final Logger LOG = LoggerFactory.getLogger(LogReplicaStore.class);
   private static final int MAX_FREE_FILE_COUNT = 48;
   private static final long PREWRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
-  private static final class Replica {
-    final ReplicaName name;
-
-    /** Null if an earlier process created the file. */
-    final @Nullable LogAppender appender;
-
-    /** Whether a recovery has failed to read groups that the appender acknowledged. */
-    boolean unreadable;
-
-    Replica(ReplicaName name, @Nullable LogAppender appender) {
-      this.name = name;
-      this.appender = appender;
-    }
-  }
+  /** {@code appender} is null if an earlier process created the file. */
+  private record Replica(ReplicaName name, @Nullable LogAppender appender) {}
 
   private final SegmentContext context;
   private final LocalDisk disk;
+  private final DamagedReplicas damage;
   private final SegmentCache cache;
   private final Long2ObjectLinkedOpenHashMap<Replica> replicas =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
   private boolean prewriting;
 
-  public LogReplicaStore(SegmentContext context, LocalDisk disk, List<ReplicaName> existingFiles) {
+  public LogReplicaStore(
+      SegmentContext context,
+      LocalDisk disk,
+      DamagedReplicas damage,
+      List<ReplicaName> existingFiles) {
     this.context = context;
     this.disk = disk;
+    this.damage = damage;
     this.cache = new SegmentCache(context, disk);
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.LOG) {
@@ -73,6 +66,47 @@ public final class LogReplicaStore {
 
   public LongCollection getFileIds() {
     return replicas.keySet();
+  }
+
+  /** Returns whether the replica exists, but this process cannot know whether it is complete. */
+  boolean isFromEarlierProcess(long fileId) {
+    Replica replica = replicas.get(fileId);
+    return replica != null && replica.appender == null;
+  }
+
+  @Override
+  public List<ReplicaName> listNames() {
+    return replicas.values().stream().map(Replica::name).toList();
+  }
+
+  /**
+   * Verifies, in one part, that a replica still holds every group that it acknowledged. Replicas of
+   * earlier processes are skipped: they count as unverified until their logs have released them.
+   */
+  @Override
+  public CompletableFuture<Long> verifyPart(ReplicaName name, long offset) {
+    Replica replica = replicas.get(name.fileId());
+    LogAppender appender = replica == null ? null : replica.appender;
+    if (offset > 0 || appender == null || appender.getLastLsn() == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    long expectedLsn = appender.getLastLsn();
+    long byteCount = appender.getGroupBytes();
+    return context
+        .loop()
+        .submit(
+            Pool.REPLICA,
+            () -> {
+              verifyGroups(name, expectedLsn);
+              return byteCount;
+            });
+  }
+
+  @Override
+  public void markCorrupt(ReplicaName name, Throwable cause) {
+    if (replicas.containsKey(name.fileId())) {
+      damage.markCorrupt(name, cause);
+    }
   }
 
   public CompletableFuture<Empty> create(long fileId) throws IOException {
@@ -124,20 +158,16 @@ public final class LogReplicaStore {
       return CompletableFuture.completedFuture(createResponse(State.LOWER_BOUND, 0, 0));
     }
     LogAppender appender = replica.appender;
-    if (appender == null) {
-      return cache
-          .load(replica.name)
-          .thenApply(
-              content ->
-                  createResponse(State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
+    if (appender != null && !request.getVerify()) {
+      return CompletableFuture.completedFuture(describeAcknowledgedGroups(appender));
     }
-    FenceResponse response =
-        createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
-    // A length that no replica can serve would block recovery, so a damaged replica gives none.
-    return replica.unreadable && response.getLastLsn() > 0
-        ? loadGroups(
-            replica.name, response.getFirstLsn(), response.getLastLsn(), content -> response)
-        : CompletableFuture.completedFuture(response);
+    return loadContent(replica.name)
+        .thenApply(
+            content ->
+                appender != null && content.getLastLsn() >= appender.getLastLsn()
+                    ? describeAcknowledgedGroups(appender)
+                    : createResponse(
+                        State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
   }
 
   public CompletableFuture<ByteBuf> read(ReadSegmentRequest request) throws IOException {
@@ -152,12 +182,8 @@ public final class LogReplicaStore {
           "first_lsn=%d must be from 1 to last_lsn=%d"
               .formatted(request.getFirstLsn(), request.getLastLsn()));
     }
-    return loadGroups(
-            replica.name,
-            request.getFirstLsn(),
-            request.getLastLsn(),
-            content -> ReplayPage.encode(content, request, context.allocator()))
-        .whenComplete((page, failure) -> replica.unreadable |= failure != null);
+    return loadContent(replica.name)
+        .thenCompose(content -> encodePage(replica.name, content, request));
   }
 
   public void delete(long fileId) {
@@ -255,23 +281,52 @@ public final class LogReplicaStore {
     return replica;
   }
 
-  /** Applies {@code reader} to a replica's content, or fails if any of the groups is not in it. */
-  private <T> CompletableFuture<T> loadGroups(
-      ReplicaName name, long firstLsn, long lastLsn, Function<SegmentContent, T> reader) {
+  /** Blocks. */
+  private void verifyGroups(ReplicaName name, long expectedLsn) throws IOException {
+    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+      long lastLsn = SegmentContent.readLastLsn(file, name, disk.buffers, context.allocator());
+      if (lastLsn < expectedLsn) {
+        throw new IOException(
+            "%s is valid up to lsn=%d, expected %d".formatted(name, lastLsn, expectedLsn));
+      }
+    }
+  }
+
+  private CompletableFuture<SegmentContent> loadContent(ReplicaName name) {
     return cache
         .load(name)
-        .thenCompose(
-            content -> {
-              if (firstLsn >= content.getFirstLsn() && lastLsn <= content.getLastLsn()) {
-                return CompletableFuture.completedFuture(reader.apply(content));
+        .whenComplete(
+            (content, failure) -> {
+              if (failure != null) {
+                markCorrupt(name, failure);
               }
-              context.metrics().corruptReplicas.increment();
-              String message =
-                  "%s has valid groups %d to %d, expected %d to %d"
-                      .formatted(
-                          name, content.getFirstLsn(), content.getLastLsn(), firstLsn, lastLsn);
-              return CompletableFuture.failedFuture(new RpcException(Code.CORRUPT, message));
             });
+  }
+
+  /** Fails if any of the requested groups is not in {@code content}. */
+  private CompletableFuture<ByteBuf> encodePage(
+      ReplicaName name, SegmentContent content, ReadSegmentRequest request) {
+    if (request.getFirstLsn() >= content.getFirstLsn()
+        && request.getLastLsn() <= content.getLastLsn()) {
+      return CompletableFuture.completedFuture(
+          ReplayPage.encode(content, request, context.allocator()));
+    }
+    RpcException failure =
+        new RpcException(
+            Code.CORRUPT,
+            "%s has valid groups %d to %d, expected %d to %d"
+                .formatted(
+                    name,
+                    content.getFirstLsn(),
+                    content.getLastLsn(),
+                    request.getFirstLsn(),
+                    request.getLastLsn()));
+    markCorrupt(name, failure);
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  private static FenceResponse describeAcknowledgedGroups(LogAppender appender) {
+    return createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
   }
 
   private static FenceResponse createResponse(State state, long firstLsn, long lastLsn) {

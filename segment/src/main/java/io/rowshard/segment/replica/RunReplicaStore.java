@@ -7,7 +7,6 @@ import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadRunRequest;
-import io.rowshard.protocol.proto.RunIdList;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
@@ -23,19 +22,16 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The run replicas on the local disk, of any server's ranges. */
-public final class RunReplicaStore {
+public final class RunReplicaStore implements Scrubber.Store {
   private static final Logger LOG = LoggerFactory.getLogger(RunReplicaStore.class);
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
@@ -43,12 +39,17 @@ public final class RunReplicaStore {
   private final LocalDisk disk;
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
-  private final LongSet corruptFileIds = new LongOpenHashSet();
+  private final DamagedReplicas damage;
   private long queuedBytes;
 
-  public RunReplicaStore(SegmentContext context, LocalDisk disk, List<ReplicaName> existingFiles) {
+  public RunReplicaStore(
+      SegmentContext context,
+      LocalDisk disk,
+      DamagedReplicas damage,
+      List<ReplicaName> existingFiles) {
     this.context = context;
     this.disk = disk;
+    this.damage = damage;
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.RUN) {
         runs.put(name.fileId(), name);
@@ -65,9 +66,9 @@ public final class RunReplicaStore {
     return fileIds;
   }
 
-  /** Returns the complete runs, as a view. */
-  Collection<ReplicaName> getRuns() {
-    return runs.values();
+  @Override
+  public List<ReplicaName> listNames() {
+    return List.copyOf(runs.values());
   }
 
   boolean hasRun(long fileId) {
@@ -113,31 +114,27 @@ public final class RunReplicaStore {
         name, context.loop().submit(pool, () -> readContent(name, offset, length)));
   }
 
-  /** Verifies the checksums of some blocks, and remembers a mismatch for {@link #findDamaged}. */
-  CompletableFuture<Void> verifyBlocks(ReplicaName name, long firstBlockIndex, int blockCount) {
-    LocalDisk.Task task = () -> disk.buffers.release(readBlocks(name, firstBlockIndex, blockCount));
-    return recordCorruption(name, disk.submit(Pool.REPLICA, task));
+  @Override
+  public CompletableFuture<Long> verifyPart(ReplicaName name, long offset) {
+    long byteCount = Math.min(name.tag() * BLOCK_BYTES - offset, context.config().runChunkBytes());
+    if (byteCount == 0 || !hasRun(name.fileId())) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    LocalDisk.Task task =
+        () ->
+            disk.buffers.release(
+                readBlocks(name, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
+    return disk.submit(Pool.REPLICA, task).thenApply(verified -> byteCount);
   }
 
-  void markCorrupt(ReplicaName name, Throwable cause) {
-    if (runs.containsKey(name.fileId()) && corruptFileIds.add(name.fileId())) {
-      context.metrics().corruptReplicas.increment();
-      LOG.warn("Run replica {} needs repair: {}", name, cause.toString());
+  @Override
+  public void markCorrupt(ReplicaName name, Throwable cause) {
+    if (hasRun(name.fileId())) {
+      damage.markCorrupt(name, cause);
     }
-  }
-
-  public RunIdList findDamaged(RunIdList request) {
-    RunIdList.Builder response = RunIdList.newBuilder();
-    for (long fileId : request.getFileIdsList()) {
-      if (!runs.containsKey(fileId) || corruptFileIds.contains(fileId)) {
-        response.addFileIds(fileId);
-      }
-    }
-    return response.build();
   }
 
   public void delete(long fileId) {
-    corruptFileIds.remove(fileId);
     ReplicaName name = runs.remove(fileId);
     if (name != null) {
       disk.deleteFile(name);

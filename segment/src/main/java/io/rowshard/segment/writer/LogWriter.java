@@ -36,7 +36,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Only runs are scrubbed, so an idle log must not be the only copy of a record for long. */
+  /** Expiry and compaction reclaim only runs, so even an idle range is flushed at this age. */
   private static final long MAX_AGE_NANOS = MINUTES.toNanos(30);
 
   /** Without a spare, a segment may grow to this multiple of its normal size. */
@@ -50,6 +50,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   private final SegmentContext context;
   private final WriterContext writer;
+  private final ReplicaHealthMonitor healthMonitor;
   private final ReplicatedLog.Listener listener;
   private final SegmentCatalog catalog;
   private final SparePool spares;
@@ -84,12 +85,17 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private boolean barrierScheduled;
   private boolean closed;
 
-  LogWriter(SegmentContext context, WriterContext writer, ReplicatedLog.Listener listener) {
+  LogWriter(
+      SegmentContext context,
+      WriterContext writer,
+      ReplicaHealthMonitor healthMonitor,
+      ReplicatedLog.Listener listener) {
     this.context = context;
     this.writer = writer;
+    this.healthMonitor = healthMonitor;
     this.listener = listener;
     this.sampleNanos = context.getNowNanos();
-    this.catalog = new SegmentCatalog(context, writer.placement(), listener);
+    this.catalog = new SegmentCatalog(context, healthMonitor, () -> committedLsn, listener);
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
     this.latenessTimer =
@@ -168,11 +174,10 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     if (closed) {
       return;
     }
-    spares.removeLostSpares();
+    spares.removeSpares(healthMonitor::isDegraded);
     if (current == null) {
       tryRoll(IntList.of());
-    } else if (writer.placement().hasLostReplica(current.getReplicas())
-        && trySwitch(IntList.of())) {
+    } else if (healthMonitor.isDegraded(current.getInfo()) && trySwitch(IntList.of())) {
       context.metrics().failureSwitches.increment();
     }
     sendGroups();
@@ -230,7 +235,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private void maintainPeriodically() {
     if (!closed) {
       maintainSegments();
-      catalog.updateRequiredFlushLsn();
+      catalog.maintainManifest();
       updateAgedLsn();
       context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
     }

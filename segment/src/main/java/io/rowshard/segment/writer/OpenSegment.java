@@ -66,6 +66,10 @@ final class OpenSegment {
     this.durableLsn = firstLsn - 1;
   }
 
+  SegmentInfo getInfo() {
+    return info;
+  }
+
   long getFileId() {
     return info.getFileId();
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.segment.context.SegmentContext;
 import java.io.IOException;
@@ -16,7 +17,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final SegmentContext context;
   private final WriterContext writer;
   private final RunReader runReader;
-  private final RunHealthMonitor healthMonitor;
+  private final ReplicaHealthMonitor healthMonitor;
   private final LogWriter log;
   private final RunFiles runFiles = new ReplicatedRunFiles();
   private final LatenessPolicy runLatenessPolicy;
@@ -28,9 +29,9 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
       SegmentContext context, WriterContext writer, ReplicatedLog.Listener listener) {
     this.context = context;
     this.writer = writer;
-    this.healthMonitor = new RunHealthMonitor(context, writer.peers(), writer.placement());
+    this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
-    this.log = new LogWriter(context, writer, listener);
+    this.log = new LogWriter(context, writer, healthMonitor, listener);
     this.runLatenessPolicy = new LatenessPolicy(context.config().lateRunNanos());
   }
 

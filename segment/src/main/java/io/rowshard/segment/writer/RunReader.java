@@ -37,11 +37,14 @@ final class RunReader {
   private final SegmentContext context;
   private final Peers peers;
   private final Placement placement;
-  private final RunHealthMonitor healthMonitor;
+  private final ReplicaHealthMonitor healthMonitor;
   private final Suspects slowServers;
 
   RunReader(
-      SegmentContext context, Peers peers, Placement placement, RunHealthMonitor healthMonitor) {
+      SegmentContext context,
+      Peers peers,
+      Placement placement,
+      ReplicaHealthMonitor healthMonitor) {
     this.context = context;
     this.peers = peers;
     this.placement = placement;

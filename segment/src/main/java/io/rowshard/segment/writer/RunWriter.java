@@ -5,6 +5,7 @@ import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;
@@ -220,7 +221,11 @@ final class RunWriter implements RunFiles.Writer {
       blockedAppends.removeFirst().complete(null);
     }
     if (failure == null && lastRequestSent && calls.isEmpty()) {
-      FileInfo.Builder file = FileInfo.newBuilder().setFileId(fileId).setLength(length);
+      FileInfo.Builder file =
+          FileInfo.newBuilder()
+              .setFileId(fileId)
+              .setLength(length)
+              .setIncarnationHash(Replicas.hashIncarnations(replicas));
       replicas.forEach(replica -> file.addServerIds(replica.getServerId()));
       result.complete(file.build());
     }

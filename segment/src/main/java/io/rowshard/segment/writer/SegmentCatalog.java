@@ -6,10 +6,10 @@ import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.peer.Placement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** The owner's copy of its log's manifest. Every change is passed on to metadata. */
 final class SegmentCatalog {
@@ -25,15 +25,22 @@ final class SegmentCatalog {
   }
 
   private final SegmentContext context;
-  private final Placement placement;
+  private final ReplicaHealthMonitor healthMonitor;
+  private final LongSupplier committedLsn;
   private final ReplicatedLog.Listener listener;
   private final Long2ObjectMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
   private long releasedLsn;
   private long requiredFlushLsn;
+  private long registeredCommittedLsn;
 
-  SegmentCatalog(SegmentContext context, Placement placement, ReplicatedLog.Listener listener) {
+  SegmentCatalog(
+      SegmentContext context,
+      ReplicaHealthMonitor healthMonitor,
+      LongSupplier committedLsn,
+      ReplicatedLog.Listener listener) {
     this.context = context;
-    this.placement = placement;
+    this.healthMonitor = healthMonitor;
+    this.committedLsn = committedLsn;
     this.listener = listener;
   }
 
@@ -77,11 +84,23 @@ final class SegmentCatalog {
   }
 
   /**
+   * Does the periodic work. The committed LSN is a lower bound for a recovery from disks that are
+   * all old. It changes only with an append, so an idle log causes no transaction.
+   */
+  void maintainManifest() {
+    entries.values().forEach(entry -> healthMonitor.requestChecks(entry.info));
+    updateRequiredFlushLsn();
+    if (committedLsn.getAsLong() > registeredCommittedLsn) {
+      registerLater();
+    }
+  }
+
+  /**
    * Computes the LSN that the server should flush past. That covers segments that lost a replica a
    * while ago, which leaves the first seconds after a failure to recovery. It also covers the older
    * half of too many segments, because small groups fill files without filling memtables.
    */
-  void updateRequiredFlushLsn() {
+  private void updateRequiredFlushLsn() {
     long nowNanos = context.getNowNanos();
     long requiredLsn = 0;
     int sealedCount = 0;
@@ -90,7 +109,7 @@ final class SegmentCatalog {
         continue;
       }
       sealedCount++;
-      if (!placement.hasLostReplica(entry.info.getReplicasList())) {
+      if (!healthMonitor.isDegraded(entry.info)) {
         entry.lostSinceNanos = 0;
       } else if (entry.lostSinceNanos == 0) {
         entry.lostSinceNanos = nowNanos;
@@ -118,7 +137,11 @@ final class SegmentCatalog {
   }
 
   private CompletableFuture<Void> registerManifest(boolean urgent) {
-    LogManifest.Builder manifest = LogManifest.newBuilder().setReleasedLsn(releasedLsn);
+    registeredCommittedLsn = committedLsn.getAsLong();
+    LogManifest.Builder manifest =
+        LogManifest.newBuilder()
+            .setReleasedLsn(releasedLsn)
+            .setCommittedLsn(registeredCommittedLsn);
     entries.values().forEach(entry -> manifest.addSegments(entry.info));
     return listener.registerManifest(manifest.build(), urgent);
   }

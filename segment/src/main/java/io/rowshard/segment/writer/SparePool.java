@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,9 +103,9 @@ final class SparePool {
     return best.get().info;
   }
 
-  void removeLostSpares() {
+  void removeSpares(Predicate<SegmentInfo> filter) {
     for (Spare spare : List.copyOf(spares)) {
-      if (placement.hasLostReplica(spare.info.getReplicasList())) {
+      if (filter.test(spare.info)) {
         abandonSpare(spare);
       }
     }

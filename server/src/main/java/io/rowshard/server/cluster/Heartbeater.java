@@ -21,6 +21,8 @@ public final class Heartbeater {
   private final int logId;
   private final ReplicatedLog log;
   private final GarbageCollector garbageCollector;
+  private final Runnable onLogClosed;
+
   private List<RangeLoad> unsentLoads = List.of();
   private boolean outstanding;
   private long lastSendNanos;
@@ -28,11 +30,17 @@ public final class Heartbeater {
   private long roundTripNanos;
 
   public Heartbeater(
-      ServerContext context, int logId, ReplicatedLog log, GarbageCollector garbageCollector) {
+      ServerContext context,
+      int logId,
+      ReplicatedLog log,
+      GarbageCollector garbageCollector,
+      Runnable onLogClosed) {
     this.context = context;
     this.logId = logId;
     this.log = log;
     this.garbageCollector = garbageCollector;
+    this.onLogClosed = onLogClosed;
+
     lastRowCount = context.metrics().writeRows.count();
   }
 
@@ -60,6 +68,7 @@ public final class Heartbeater {
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
             .setDiskFull(disk.full())
+            .setReplicas(context.segments().getReplicaReport())
             .setRoundTripMillis(toMillis(roundTripNanos))
             .addAllRangeLoads(unsentLoads)
             .addAllFailedRangeIds(
@@ -81,6 +90,10 @@ public final class Heartbeater {
             TIMEOUT_NANOS,
             response -> {
               outstanding = false;
+              if (response.getLogClosed()) {
+                onLogClosed.run();
+                return;
+              }
               roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
               context.clock().applyHeartbeat(response, roundTripNanos);
               garbageCollector.deleteFiles(

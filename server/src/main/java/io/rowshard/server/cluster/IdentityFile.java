@@ -95,7 +95,16 @@ public final class IdentityFile {
       return;
     }
     metadataVersion = Math.max(metadataVersion, version);
-    waiters.add(new Waiter(version, action));
+    awaitWrite(new Waiter(version, action));
+  }
+
+  /** Runs {@code action} once a write of the file has succeeded. */
+  public void verifyWritable(Runnable action) {
+    awaitWrite(new Waiter(metadataVersion, action));
+  }
+
+  private void awaitWrite(Waiter waiter) {
+    waiters.add(waiter);
     if (!writing) {
       writing = true;
       writeStartNanos = loop.getMonotonicNanos();

@@ -73,7 +73,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     opener = new RangeOpener(context, serverId, files.getRunFiles(), committer, recoveries);
     releaser = new RangeReleaser(context, flusher, committer);
     garbageCollector = new GarbageCollector(context);
-    heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector);
+    heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector, onLogClosed);
     windowStartNanos = context.loop().getMonotonicNanos();
     context.loop().execute(this::runTick);
   }

@@ -51,6 +51,7 @@ public final class Membership {
     this.network = network;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
+
     context.loop().observe(context.clock().awaitTime(), unused -> applyPendingAssignments());
   }
 
@@ -195,7 +196,8 @@ public final class Membership {
       if (closedHost != null) {
         closedHost.close();
       }
-      register();
+      // A live server attracts ranges and replicas, so one with a failed disk must stay out.
+      context.identity().verifyWritable(Membership.this::register);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.rowshard.testing.process;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.rowshard.cli.LocalNode;
@@ -8,6 +7,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
@@ -34,9 +34,6 @@ final class FaultRun implements AutoCloseable {
   private static final int PROGRESS_WRITE_COUNT = 500;
   private static final WorkloadConfig WORKLOAD =
       new WorkloadConfig(List.of("first", "second"), 512, 1_024);
-
-  /** Owners take some time to notice a lost replica, during which their backlog is still zero. */
-  private static final Duration REPAIR_DETECTION_TIME = Duration.ofSeconds(5);
 
   /** With these settings, flushes, compactions and splits overlap the faults. */
   private static final Map<String, String> SMALL_SIZES =
@@ -81,7 +78,11 @@ final class FaultRun implements AutoCloseable {
     settings.putAll(options.settings());
     try (TestCluster cluster =
             TestCluster.start(
-                directory, options.basePort(), SERVER_COUNT, scenario.getRouting(), settings);
+                directory,
+                options.basePort(),
+                scenario.isIdle() ? Limits.REPLICA_COUNT : SERVER_COUNT,
+                scenario.getRouting(),
+                settings);
         FaultRun run = new FaultRun(cluster, options.seed(), options.requestsPerSecond())) {
       return run.execute(scenario);
     }
@@ -94,9 +95,14 @@ final class FaultRun implements AutoCloseable {
       waitForWrites();
       flushTables();
       waitForWrites();
-      scenario.injectFaults(this);
-      waitUntilAvailable();
-      report = load.finishAndCheck();
+      if (scenario.isIdle()) {
+        report = load.finishAndCheck();
+        scenario.injectFaults(this);
+      } else {
+        scenario.injectFaults(this);
+        waitUntilAvailable();
+        report = load.finishAndCheck();
+      }
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(
           failure.getMessage() + "\nHistory so far: " + load.checkPartialHistory(), failure);
@@ -228,17 +234,7 @@ final class FaultRun implements AutoCloseable {
 
   /** Waits until every file has three replicas again. */
   void waitUntilRepaired() {
-    flushTables();
-    Stopwatch idleTime = Stopwatch.createStarted();
-    Waits.waitUntil(
-        "no server has runs to repair",
-        () -> {
-          if (getAdmin().getClusterStatus().getServersList().stream()
-              .anyMatch(server -> server.getRepairBacklogRunCount() > 0)) {
-            idleTime.reset().start();
-          }
-          return idleTime.elapsed().compareTo(REPAIR_DETECTION_TIME) > 0;
-        });
+    Waits.retryUntilSuccess("all replicas are verified", getAdmin()::waitUntilReplicated);
   }
 
   /** Lets a fault last for a time between the two bounds. */

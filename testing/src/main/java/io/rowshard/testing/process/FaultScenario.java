@@ -3,6 +3,7 @@ package io.rowshard.testing.process;
 import static io.rowshard.testing.process.TestCluster.Routing.DIRECT;
 import static io.rowshard.testing.process.TestCluster.Routing.PROXIED;
 
+import io.rowshard.testing.process.ReplicaFaults.Damage;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,16 @@ enum FaultScenario {
   LOSE_EVERY_DISK_IN_TURN(DIRECT, ServerFaults::loseEveryDiskInTurn),
   KILL_CLUSTER(DIRECT, ServerFaults::killCluster),
   KILL_CLUSTER_WITH_FULL_LOGS(DIRECT, ServerFaults::killClusterWithFullLogs),
+
+  OLD_DISK_AND_TWO_UNMOUNTED(run -> new ReplicaFaults(run).unmountTwoDisks(Damage.OLD_COPY)),
+  CORRUPT_LOG_AND_TWO_UNMOUNTED(run -> new ReplicaFaults(run).unmountTwoDisks(Damage.FLIPPED_BIT)),
+  OLD_DISK_AND_TWO_EMPTY(run -> new ReplicaFaults(run).emptyTwoDisks(Damage.OLD_COPY)),
+  CORRUPT_LOG_AND_TWO_EMPTY(run -> new ReplicaFaults(run).emptyTwoDisks(Damage.FLIPPED_BIT)),
+  TWO_OLD_DISKS_AND_PAUSE(run -> new ReplicaFaults(run).pauseTheIntactReplica(Damage.OLD_COPY)),
+  TWO_CORRUPT_LOGS_AND_PAUSE(
+      run -> new ReplicaFaults(run).pauseTheIntactReplica(Damage.FLIPPED_BIT)),
+  EMPTY_EACH_DISK_WHEN_HEALTHY(run -> new ReplicaFaults(run).emptyEachDiskWhenHealthy()),
+  TWO_CORRUPT_RUNNING_REPLICAS(run -> new ReplicaFaults(run).corruptTwoRunningReplicas()),
 
   SLOW_LINKS(PROXIED, NetworkFaults::delayServer),
   DROP_REPLIES(PROXIED, NetworkFaults::dropReplies),
@@ -52,10 +63,27 @@ enum FaultScenario {
 
   private final TestCluster.Routing routing;
   private final Consumer<FaultRun> faults;
+  private final boolean idle;
 
   FaultScenario(TestCluster.Routing routing, Consumer<FaultRun> faults) {
     this.routing = routing;
     this.faults = faults;
+    this.idle = false;
+  }
+
+  /** Creates an {@link #isIdle idle} scenario. */
+  FaultScenario(Consumer<FaultRun> faults) {
+    this.routing = DIRECT;
+    this.faults = faults;
+    this.idle = true;
+  }
+
+  /**
+   * Returns whether the scenario runs on three servers after the load has ended, and verifies its
+   * own rows.
+   */
+  boolean isIdle() {
+    return idle;
   }
 
   TestCluster.Routing getRouting() {

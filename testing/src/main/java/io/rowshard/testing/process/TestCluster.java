@@ -4,12 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Bytes;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.cli.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +211,37 @@ public final class TestCluster implements AutoCloseable {
     callUnchecked(() -> copyDirectory(node.getDataDirectory(), copy));
     resume(node);
     return copy;
+  }
+
+  /**
+   * Leaves a stopped node without its directory, and returns the argument for {@link #restoreDisk}.
+   */
+  Path unmountDisk(LocalNode node) {
+    checkState(!isRunning(node), "%s is running", node);
+    return callUnchecked(
+        () ->
+            Files.move(
+                node.getDataDirectory(), cluster.getDirectory().resolve(node + "-unmounted")));
+  }
+
+  /** Flips one bit of {@code content} in each of the node's log replicas that hold it. */
+  void corruptLogs(LocalNode node, byte[] content) {
+    int corruptCount = 0;
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(node.getDataDirectory(), "*.log")) {
+      for (Path log : logs) {
+        int offset = Bytes.indexOf(Files.readAllBytes(log), content);
+        if (offset >= 0) {
+          try (FileChannel file =
+              FileChannel.open(log, StandardOpenOption.WRITE, StandardOpenOption.SYNC)) {
+            corruptCount +=
+                file.write(ByteBuffer.wrap(new byte[] {(byte) (content[0] ^ 1)}), offset);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    checkState(corruptCount > 0, "no log replica of %s holds the content", node);
   }
 
   public void restoreDisk(LocalNode node, Path copy) {

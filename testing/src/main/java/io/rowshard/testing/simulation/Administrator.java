@@ -57,6 +57,7 @@ final class Administrator {
     this.admin = client.getAdmin();
     this.drainTarget = cluster.getServers().get(0);
     this.decommissionTarget = cluster.getServers().get(1);
+    new LostDiskOperator(cluster, admin).pollStatus();
   }
 
   CompletableFuture<Void> createTable(String table, int rangeCount) {

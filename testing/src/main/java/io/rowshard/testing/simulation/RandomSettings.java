@@ -72,7 +72,6 @@ final class RandomSettings {
         .hedgeNanos(choices.chooseNanos(2, 20))
         .rpcTimeoutNanos(choices.chooseNanos(1_000, 5_000))
         .avoidNanos(choices.chooseNanos(500, 10_000))
-        .quorumWaitNanos(choices.chooseNanos(100, 1_000))
         .reprotectDelayNanos(choices.chooseNanos(500, 5_000))
         .repairDelayNanos(choices.chooseNanos(1_000, 10_000))
         .checkIntervalNanos(choices.chooseNanos(2_000, 10_000))

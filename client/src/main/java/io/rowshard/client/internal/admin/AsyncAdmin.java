@@ -24,6 +24,8 @@ import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
@@ -241,6 +243,34 @@ public final class AsyncAdmin {
     return setServerState("decommissionServer", serverAddress, ServerInfo.State.DECOMMISSIONED);
   }
 
+  public CompletableFuture<Void> waitUntilReplicated() {
+    return runReplicaCommand(
+            "waitUntilReplicated",
+            ReplicaCommand.newBuilder().setWaitUntilReplicated(Empty.getDefaultInstance()))
+        .thenAccept(unused -> {});
+  }
+
+  public CompletableFuture<LossReport> previewReplicaLoss(String serverAddress) {
+    return runDeclareLost("previewReplicaLoss", serverAddress, /* confirmed= */ false);
+  }
+
+  public CompletableFuture<Void> declareReplicasLost(String serverAddress) {
+    return runDeclareLost("declareReplicasLost", serverAddress, /* confirmed= */ true)
+        .thenAccept(unused -> {});
+  }
+
+  public CompletableFuture<LossReport> findDataLoss() {
+    return runReplicaCommand(
+        "findDataLoss",
+        ReplicaCommand.newBuilder().setAcceptLoss(ReplicaCommand.AcceptLoss.getDefaultInstance()));
+  }
+
+  public CompletableFuture<Void> acceptDataLoss(LossReport report) {
+    ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
+    command.getAcceptLossBuilder().setFingerprint(report.getFingerprint());
+    return runReplicaCommand("acceptDataLoss", command).thenAccept(unused -> {});
+  }
+
   public CompletableFuture<ClusterStatus> getClusterStatus() {
     AdminRequest request =
         AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()).build();
@@ -349,6 +379,28 @@ public final class AsyncAdmin {
           if (isKnownServer(operation, target)) {
             sendCommand(operation, request);
           }
+        });
+  }
+
+  private CompletableFuture<LossReport> runDeclareLost(
+      String verb, String serverAddress, boolean confirmed) {
+    Address target = Address.parse(serverAddress);
+    ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
+    command.getDeclareLostBuilder().setServerAddress(target.toString()).setConfirmed(confirmed);
+    return runReplicaCommand(verb + " of server=" + target, command);
+  }
+
+  private CompletableFuture<LossReport> runReplicaCommand(
+      String description, ReplicaCommand.Builder command) {
+    return runOperation(
+        description,
+        operation -> {
+          if (command.getToken() == 0) {
+            command.setToken(context.loop().getRandom().nextLong() | 1);
+          }
+          operation.await(
+              callCoordinator(operation, AdminRequest.newBuilder().setReplicaCommand(command)),
+              response -> operation.complete(response.getLossReport()));
         });
   }
 

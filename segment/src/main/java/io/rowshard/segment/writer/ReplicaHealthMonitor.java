@@ -2,13 +2,15 @@ package io.rowshard.segment.writer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.RunIdList;
+import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.Placement;
-import io.rowshard.segment.peer.SegmentMethods;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -19,11 +21,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
- * Learns which replicas of the local ranges' runs are missing or corrupt. It asks each holder in
- * batches, periodically and after each of the holder's restarts. It keeps no list of runs: callers
- * name them repeatedly, and what they stop naming is removed.
+ * Learns which replicas of the local log's segments and the local ranges' runs are missing or
+ * corrupt. It asks each holder in batches, periodically and after each of the holder's restarts. It
+ * keeps no list of files: callers name them repeatedly, and what they stop naming is removed.
  */
-final class RunHealthMonitor {
+final class ReplicaHealthMonitor {
   private static final long BATCH_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   /** A report outlives this many check intervals, each of which would renew it. */
@@ -42,7 +44,7 @@ final class RunHealthMonitor {
   private final Placement placement;
   private final Int2ObjectMap<Holder> holders = new Int2ObjectOpenHashMap<>();
 
-  RunHealthMonitor(SegmentContext context, Peers peers, Placement placement) {
+  ReplicaHealthMonitor(SegmentContext context, Peers peers, Placement placement) {
     this.context = context;
     this.peers = peers;
     this.placement = placement;
@@ -53,12 +55,24 @@ final class RunHealthMonitor {
     boolean needed = false;
     for (int i = 0; i < file.getServerIdsCount(); i++) {
       int serverId = file.getServerIds(i);
-      if (placement.isLive(serverId)) {
-        requestCheck(file.getFileId(), serverId);
-      }
+      requestCheck(file.getFileId(), serverId);
       needed |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
     }
     return needed && placement.hasDiskSpaceForRun();
+  }
+
+  /** Returns whether a replica is damaged, or its process has ended or must give up its files. */
+  boolean isDegraded(SegmentInfo segment) {
+    return placement.hasLostReplica(segment.getReplicasList())
+        || segment.getReplicasList().stream()
+            .anyMatch(replica -> isDamaged(segment.getFileId(), replica.getServerId()));
+  }
+
+  /** Starts the checks that are due. All replicas of {@code segment} must have been created. */
+  void requestChecks(SegmentInfo segment) {
+    segment
+        .getReplicasList()
+        .forEach(replica -> requestCheck(segment.getFileId(), replica.getServerId()));
   }
 
   boolean isDamaged(long fileId, int serverId) {
@@ -86,6 +100,9 @@ final class RunHealthMonitor {
   }
 
   private void requestCheck(long fileId, int serverId) {
+    if (!placement.isLive(serverId)) {
+      return;
+    }
     Holder holder = getHolder(serverId);
     if (holder.checkedFileIds.add(fileId)) {
       if (holder.nextBatch.isEmpty()) {
@@ -101,9 +118,11 @@ final class RunHealthMonitor {
     peers.call(
         serverId,
         Traffic.BULK,
-        SegmentMethods.CHECK_RUNS,
-        RunIdList.newBuilder().addAllFileIds(batch).build(),
-        damaged -> damaged.getFileIdsList().forEach(fileId -> reportDamage(fileId, serverId)),
+        Methods.CHECK_REPLICAS,
+        CheckReplicasRequest.newBuilder().addAllFileIds(batch).build(),
+        response ->
+            Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
+                .forEach(fileId -> reportDamage(fileId, serverId)),
         failure -> batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId)));
   }
 }

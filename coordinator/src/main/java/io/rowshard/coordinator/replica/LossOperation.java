@@ -1,0 +1,59 @@
+package io.rowshard.coordinator.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.rpc.RpcException;
+import java.util.Collection;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A command that checks servers, surveys the ranges that it would affect, and may then apply. */
+final class LossOperation implements ReplicaOperation {
+  /** Runs once, when the survey is complete. */
+  interface Conclusion {
+    LossReport conclude() throws RpcException;
+  }
+
+  record Plan(LossSurvey survey, Conclusion conclusion) {}
+
+  private final ReplicaAuditor auditor;
+  private final Collection<Server> servers;
+  private final long checkSequence;
+  private final Supplier<Plan> planner;
+  private @Nullable Plan plan;
+  private @Nullable LossReport report;
+
+  /** {@code planner} runs once each responsive one of {@code servers} has been checked again. */
+  LossOperation(ReplicaAuditor auditor, Collection<Server> servers, Supplier<Plan> planner) {
+    this.auditor = auditor;
+    this.servers = servers;
+    this.checkSequence = auditor.requestChecks(servers);
+    this.planner = planner;
+  }
+
+  @Override
+  public @Nullable String advanceCommand() throws RpcException {
+    if (plan == null) {
+      for (Server server : servers) {
+        if (server.isResponsive() && !auditor.isCheckedSince(server, checkSequence)) {
+          return auditor.describePendingCheck(server);
+        }
+      }
+      plan = planner.get();
+    }
+    if (report == null) {
+      if (!plan.survey.advanceSurvey()) {
+        return "the survey of the affected ranges has not finished yet";
+      }
+      report = plan.conclusion.conclude();
+    }
+    return null;
+  }
+
+  @Override
+  public LossReport getReport() {
+    return requireNonNull(report);
+  }
+}

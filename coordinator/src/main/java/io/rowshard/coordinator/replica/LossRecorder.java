@@ -1,0 +1,149 @@
+package io.rowshard.coordinator.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SegmentInfo;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes an operator's decisions about lost replicas and lost data to metadata. */
+final class LossRecorder {
+  private static final Logger LOG = LoggerFactory.getLogger(LossRecorder.class);
+
+  private final Metadata metadata;
+  private final Assigner assigner;
+  private final ReplicaAuditor auditor;
+
+  LossRecorder(Metadata metadata, Assigner assigner, ReplicaAuditor auditor) {
+    this.metadata = metadata;
+    this.assigner = assigner;
+    this.auditor = auditor;
+  }
+
+  /**
+   * Stops recoveries from waiting for the replicas of {@code fileIds} on {@code server}. Each one
+   * is recorded by its file ID, so the declaration never covers a file that the server receives
+   * later.
+   */
+  void declareReplicasLost(Server server, LongSet fileIds) {
+    LOG.warn("An operator declares {} replicas on server {} lost", fileIds.size(), server);
+    if (!server.isResponsive() && !server.info.getDeclaredLost()) {
+      metadata.putServer(server.info.toBuilder().setDeclaredLost(true));
+    }
+    Set<Log> changedLogs = new HashSet<>();
+    for (Log log : metadata.getLogs()) {
+      Set<ReplicaId> replicas = new LinkedHashSet<>(log.record.getLostReplicasList());
+      for (SegmentInfo segment : log.record.getManifest().getSegmentsList()) {
+        if (fileIds.contains(segment.getFileId())) {
+          replicas.add(
+              ReplicaId.newBuilder().setFileId(segment.getFileId()).setServerId(server.id).build());
+        }
+      }
+      if (replicas.size() > log.record.getLostReplicasCount()) {
+        setLostReplicas(log, replicas);
+        changedLogs.add(log);
+      }
+    }
+    restartRecoveries(changedLogs);
+    auditor.auditServers();
+  }
+
+  /**
+   * Withdraws the declarations about servers and replicas that have returned, or are unreferenced.
+   */
+  void withdrawObsoleteDeclarations() {
+    for (Server server : metadata.getServers()) {
+      if (server.info.getDeclaredLost() && auditor.hasEvidence(server)) {
+        metadata.putServer(server.info.toBuilder().clearDeclaredLost());
+      }
+    }
+    for (Log log : metadata.getLogs()) {
+      List<ReplicaId> replicas = log.record.getLostReplicasList();
+      if (!replicas.stream().allMatch(this::isStillLost)) {
+        setLostReplicas(log, replicas.stream().filter(this::isStillLost).toList());
+      }
+    }
+  }
+
+  /** Lets the ranges of {@code survey} open without its runs, and with what is left of its logs. */
+  void acceptLoss(LossSurvey survey) {
+    for (Log log : survey.getLogs()) {
+      if (metadata.getLog(log.id) != null) {
+        LOG.warn("An operator accepts that log {} has lost committed groups", log.id);
+        metadata.putLog(log.record.toBuilder().setLossAccepted(true).build());
+      }
+    }
+    restartRecoveries(survey.getLogs());
+    for (Range range : survey.getRanges()) {
+      if (metadata.getRange(range.id) != null) {
+        removeRuns(range, survey.getRunFileIds());
+      }
+    }
+  }
+
+  private void removeRuns(Range range, LongSet fileIds) {
+    List<RunInfo> runs = range.decodeRecord().getManifest().getRunsList();
+    List<RunInfo> remainingRuns =
+        runs.stream().filter(run -> !fileIds.contains(run.getFile().getFileId())).toList();
+    if (remainingRuns.size() == runs.size()) {
+      return;
+    }
+    LOG.warn(
+        "An operator accepts that range {} has lost {} runs",
+        range.id,
+        runs.size() - remainingRuns.size());
+    if (range.isOpen()) {
+      // An open range's manifest belongs to its owner, which would commit the runs again.
+      assigner.restartLog(range.getOwner().server);
+    }
+    RangeRecord.Builder record = range.decodeRecord().toBuilder();
+    record.getManifestBuilder().clearRuns().addAllRuns(remainingRuns);
+    reassignToOwner(range, record);
+  }
+
+  /** An owner reads a closed log's record once for each epoch of a range. */
+  private void restartRecoveries(Set<Log> logs) {
+    List<Range> unopenedRanges =
+        metadata.getServers().stream()
+            .filter(server -> server.getOpeningRangeCount() > 0)
+            .flatMap(server -> server.getRanges().stream())
+            .filter(range -> !range.isOpen())
+            .toList();
+    for (Range range : unopenedRanges) {
+      RangeRecord record = range.decodeRecord();
+      if (logs.contains(metadata.getLog(record.getDataLogId()))) {
+        reassignToOwner(range, record.toBuilder());
+      }
+    }
+  }
+
+  private void reassignToOwner(Range unopenedRange, RangeRecord.Builder record) {
+    assigner.setRequest(unopenedRange, null);
+    metadata.assignRange(unopenedRange, record, unopenedRange.getOwner());
+  }
+
+  private boolean isStillLost(ReplicaId replica) {
+    Server holder = requireNonNull(metadata.getServer(replica.getServerId()));
+    return metadata.getFiles().getFileIds(holder.id).contains(replica.getFileId())
+        && (!auditor.hasEvidence(holder) || auditor.isGone(holder, replica.getFileId()));
+  }
+
+  private void setLostReplicas(Log log, Collection<ReplicaId> replicas) {
+    metadata.putLog(
+        log.record.toBuilder().clearLostReplicas().addAllLostReplicas(replicas).build());
+  }
+}

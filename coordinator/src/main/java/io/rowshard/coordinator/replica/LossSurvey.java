@@ -1,0 +1,109 @@
+package io.rowshard.coordinator.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.LossReport.AffectedRange;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Finds the ranges that depend on certain logs and runs, a bounded number of them in each step. */
+final class LossSurvey {
+  private static final int RANGES_PER_STEP = 2048;
+  private static final int MAX_LISTED_RANGE_COUNT = 1000;
+
+  private final Metadata metadata;
+  private final Set<Log> logs;
+  private final Predicate<FileInfo> runFilter;
+  private final Iterator<Range> remainingRanges;
+  private final Map<Range, AffectedRange> affectedRanges = new LinkedHashMap<>();
+  private final LongSet runFileIds = new LongOpenHashSet();
+
+  LossSurvey(Metadata metadata, Collection<Log> logs, Predicate<FileInfo> runFilter) {
+    this.metadata = metadata;
+    this.logs = new LinkedHashSet<>(logs);
+    this.runFilter = runFilter;
+    this.remainingRanges =
+        metadata.getTables().stream().flatMap(table -> table.ranges.stream()).toList().iterator();
+  }
+
+  /** Takes one step, and returns whether the survey is complete. */
+  boolean advanceSurvey() {
+    Iterators.limit(remainingRanges, RANGES_PER_STEP).forEachRemaining(this::examineRange);
+    return !remainingRanges.hasNext();
+  }
+
+  Set<Log> getLogs() {
+    return logs;
+  }
+
+  /** Returns the affected ranges. Some may have been split or dropped since. */
+  Set<Range> getRanges() {
+    return affectedRanges.keySet();
+  }
+
+  LongSet getRunFileIds() {
+    return runFileIds;
+  }
+
+  LossReport.Builder buildReport() {
+    Collection<AffectedRange> ranges = affectedRanges.values();
+    Comparator<AffectedRange> order =
+        Comparator.comparing(AffectedRange::getTableName)
+            .thenComparing(
+                AffectedRange::getStartKey, ByteString.unsignedLexicographicalComparator());
+    return LossReport.newBuilder()
+        .addAllTableNames(
+            ranges.stream().map(AffectedRange::getTableName).distinct().sorted().toList())
+        .setRangeCount(ranges.size())
+        .addAllRanges(ranges.stream().collect(Comparators.least(MAX_LISTED_RANGE_COUNT, order)))
+        .setFingerprint(
+            LongStream.concat(runFileIds.longStream(), logs.stream().mapToLong(log -> log.id))
+                .map(HashCommon::murmurHash3)
+                .sum());
+  }
+
+  private void examineRange(Range range) {
+    RangeRecord record = range.decodeRecord();
+    boolean logAffected = logs.contains(metadata.getLog(record.getDataLogId()));
+    List<FileInfo> runs =
+        record.getManifest().getRunsList().stream()
+            .map(RunInfo::getFile)
+            .filter(runFilter)
+            .toList();
+    if (logAffected || !runs.isEmpty()) {
+      runs.forEach(run -> runFileIds.add(run.getFileId()));
+      affectedRanges.put(
+          range,
+          AffectedRange.newBuilder()
+              .setTableName(
+                  requireNonNull(metadata.getTable(record.getTableId())).getInfo().getName())
+              .setStartKey(record.getStartKey())
+              .setEndKey(record.getEndKey())
+              .setLogAffected(logAffected)
+              .setRunCount(runs.size())
+              .setRunBytes(runs.stream().mapToLong(FileInfo::getLength).sum())
+              .build());
+    }
+  }
+}

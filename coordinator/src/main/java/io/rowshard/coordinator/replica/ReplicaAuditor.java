@@ -1,0 +1,309 @@
+package io.rowshard.coordinator.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.replica.ReplicaDefects.Defect;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.proto.CheckReplicasRequest;
+import io.rowshard.protocol.proto.CheckReplicasResponse;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects positive evidence that each server holds the replicas that metadata references.
+ *
+ * <p>A check sends a server the IDs of all those files. Its result holds while the same process
+ * sends heartbeats and they report no new damage, so a healthy cluster needs no further check. A
+ * file that metadata references later counts as verified if the current processes of its holders
+ * wrote it.
+ */
+final class ReplicaAuditor implements FileReferences.Listener {
+  private static final int MAX_CONCURRENT_CHECK_COUNT = 32;
+  private static final int PAGE_FILE_COUNT = 65_536;
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** What is known about one server. Events are ordered by {@link #lastSequence}. */
+  private static final class Audit {
+    /** The start of the last successful check, and the process that answered it. */
+    long checkSequence;
+
+    long incarnation;
+
+    /** A check that started before this is no evidence. */
+    long invalidationSequence;
+
+    /** A command waits for a check that starts after this. */
+    long requestSequence;
+
+    long damageVersion;
+    boolean checking;
+    long retryNanos;
+    @Nullable String lastFailure;
+
+    /** Whether all replicas are recorded as missing, because the server is declared lost. */
+    boolean lost;
+  }
+
+  private final EventLoop loop;
+  private final Metadata metadata;
+  private final Function<Address, RpcChannel> channelFactory;
+  private final ReplicaDefects defects = new ReplicaDefects();
+  private final Int2ObjectMap<Audit> auditsByServerId = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<Server> dueServers = new ArrayDeque<>();
+  private long lastSequence;
+  private int runningCheckCount;
+
+  ReplicaAuditor(EventLoop loop, Metadata metadata, Function<Address, RpcChannel> channelFactory) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.channelFactory = channelFactory;
+    metadata.getFiles().setListener(this);
+  }
+
+  /**
+   * Discards the evidence about servers that do not respond, and starts the checks that are due.
+   */
+  void auditServers() {
+    dueServers.clear();
+    for (Server server : metadata.getServers()) {
+      Audit audit = getAudit(server);
+      if (!server.isResponsive()) {
+        invalidateEvidence(server);
+        if (server.info.getDeclaredLost() && !audit.lost) {
+          audit.lost = true;
+          defects.removeAll(server.id);
+          metadata
+              .getFiles()
+              .getFileIds(server.id)
+              .forEach((long fileId) -> defects.add(server.id, fileId, Defect.MISSING));
+        }
+      } else if (!audit.checking
+          && !isCheckedSince(server, audit.requestSequence)
+          && loop.getMonotonicNanos() >= audit.retryNanos) {
+        dueServers.add(server);
+      }
+    }
+    startChecks();
+  }
+
+  /** Takes the {@code damage_version} of a heartbeat. */
+  void recordDamageVersion(Server server, long damageVersion) {
+    Audit audit = getAudit(server);
+    if (audit.damageVersion != damageVersion) {
+      audit.damageVersion = damageVersion;
+      invalidateEvidence(server);
+    }
+  }
+
+  @Override
+  public void onReferenced(FileInfo file) {
+    List<Server> holders = listHolders(file);
+    int currentHash =
+        Replicas.hashIncarnations(
+            holders.stream().mapToLong(holder -> holder.info.getIncarnation()));
+    for (Server holder : holders) {
+      if (file.getIncarnationHash() != currentHash) {
+        invalidateEvidence(holder);
+      }
+      if (getAudit(holder).lost) {
+        defects.add(holder.id, file.getFileId(), Defect.MISSING);
+      }
+    }
+  }
+
+  @Override
+  public void onUnreferenced(FileInfo file) {
+    file.getServerIdsList().forEach(serverId -> defects.remove(serverId, file.getFileId()));
+  }
+
+  ReplicaCounts countReplicas(Server server) {
+    int totalCount = metadata.getFiles().getFileCount(server.id);
+    int missingCount = defects.countReplicas(server.id, Defect.MISSING);
+    int corruptCount = defects.countReplicas(server.id, Defect.CORRUPT);
+    return ReplicaCounts.newBuilder()
+        .setTotalCount(totalCount)
+        .setMissingCount(missingCount)
+        .setCorruptCount(corruptCount)
+        .setUnverifiedCount(
+            hasEvidence(server)
+                ? defects.countReplicas(server.id, Defect.UNVERIFIED)
+                : totalCount - missingCount - corruptCount)
+        .build();
+  }
+
+  /** Returns the number of files whose replicas were all last seen missing or corrupt. */
+  int getUnreadableFileCount() {
+    return defects.getUnreadableFileCount();
+  }
+
+  /**
+   * Asks for new checks of {@code servers}, and returns the argument for {@link #isCheckedSince}.
+   */
+  long requestChecks(Collection<Server> servers) {
+    long sequence = ++lastSequence;
+    servers.forEach(server -> getAudit(server).requestSequence = sequence);
+    auditServers();
+    return sequence;
+  }
+
+  /** Returns whether a check that started after {@code sequence} has succeeded, and still holds. */
+  boolean isCheckedSince(Server server, long sequence) {
+    Audit audit = getAudit(server);
+    return server.isResponsive()
+        && audit.incarnation == server.info.getIncarnation()
+        && audit.checkSequence > Math.max(sequence, audit.invalidationSequence);
+  }
+
+  boolean hasEvidence(Server server) {
+    return isCheckedSince(server, 0);
+  }
+
+  /** Describes a server for which {@link #isCheckedSince} is false. */
+  String describePendingCheck(Server server) {
+    String failure = server.isResponsive() ? getAudit(server).lastFailure : "it does not respond";
+    return "server %s has not confirmed its %d replicas%s"
+        .formatted(
+            server,
+            metadata.getFiles().getFileCount(server.id),
+            failure == null ? " yet" : ": " + failure);
+  }
+
+  /** Returns whether the replica is known to be missing or corrupt now, or is declared lost. */
+  boolean isGone(Server holder, long fileId) {
+    return (hasEvidence(holder) || holder.info.getDeclaredLost())
+        && defects.isDamaged(holder.id, fileId);
+  }
+
+  boolean areAllReplicasGone(FileInfo file) {
+    return listHolders(file).stream().allMatch(holder -> isGone(holder, file.getFileId()));
+  }
+
+  boolean hasVerifiedReplica(FileInfo file) {
+    long fileId = file.getFileId();
+    return listHolders(file).stream()
+        .anyMatch(
+            holder ->
+                hasEvidence(holder)
+                    && !defects.isDamaged(holder.id, fileId)
+                    && !defects.hasDefect(holder.id, fileId, Defect.UNVERIFIED));
+  }
+
+  private List<Server> listHolders(FileInfo file) {
+    return file.getServerIdsList().stream()
+        .map(metadata::getServer)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private void invalidateEvidence(Server server) {
+    getAudit(server).invalidationSequence = ++lastSequence;
+  }
+
+  private Audit getAudit(Server server) {
+    return auditsByServerId.computeIfAbsent(server.id, unused -> new Audit());
+  }
+
+  private void startChecks() {
+    while (runningCheckCount < MAX_CONCURRENT_CHECK_COUNT && !dueServers.isEmpty()) {
+      // Each check is a step of its own, because it copies and encodes thousands of file IDs.
+      loop.execute(new Check(dueServers.remove())::start);
+    }
+  }
+
+  /** One check of all replicas that a server should hold. */
+  private final class Check {
+    private final Server server;
+    private final Audit audit;
+    private final long sequence = ++lastSequence;
+    private final long incarnation;
+    private final RpcChannel channel;
+    private final CheckReplicasResponse.Builder result = CheckReplicasResponse.newBuilder();
+
+    Check(Server server) {
+      this.server = server;
+      this.audit = getAudit(server);
+      this.incarnation = server.info.getIncarnation();
+      this.channel = channelFactory.apply(Address.parse(server.info.getPeerAddress()));
+      audit.checking = true;
+      runningCheckCount++;
+    }
+
+    void start() {
+      long[] fileIds = metadata.getFiles().getFileIds(server.id).toLongArray();
+      checkPages(Lists.partition(Longs.asList(fileIds), PAGE_FILE_COUNT).iterator());
+    }
+
+    private void checkPages(Iterator<List<Long>> pages) {
+      if (!pages.hasNext()) {
+        storeResult();
+        finish(null);
+        return;
+      }
+      CheckReplicasRequest request =
+          CheckReplicasRequest.newBuilder()
+              .addAllFileIds(pages.next())
+              .setListDirectory(true)
+              .build();
+      loop.observe(
+          // The callbacks do not run after the end of the term, so they cannot close the
+          // connection.
+          channel
+              .call(Methods.CHECK_REPLICAS, request, TIMEOUT_NANOS)
+              .whenComplete((response, failure) -> channel.disconnect()),
+          response -> {
+            if (response.getIncarnation() == incarnation) {
+              result.mergeFrom(response);
+              checkPages(pages);
+            } else {
+              finish("it has restarted");
+            }
+          },
+          failure -> finish(String.valueOf(failure.getMessage())));
+    }
+
+    private void storeResult() {
+      audit.checkSequence = sequence;
+      audit.incarnation = incarnation;
+      audit.lost = false;
+      defects.removeAll(server.id);
+      addDefects(result.getMissingFileIdsList(), Defect.MISSING);
+      addDefects(result.getCorruptFileIdsList(), Defect.CORRUPT);
+      addDefects(result.getUnverifiedFileIdsList(), Defect.UNVERIFIED);
+    }
+
+    private void addDefects(List<Long> fileIds, Defect defect) {
+      fileIds.stream()
+          .mapToLong(Long::longValue)
+          .filter(metadata.getFiles().getFileIds(server.id)::contains)
+          .forEach(fileId -> defects.add(server.id, fileId, defect));
+    }
+
+    private void finish(@Nullable String failure) {
+      audit.checking = false;
+      audit.lastFailure = failure;
+      audit.retryNanos = failure == null ? 0 : loop.getMonotonicNanos() + RETRY_DELAY_NANOS;
+      runningCheckCount--;
+      startChecks();
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.rowshard.coordinator.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.ReplicaCommand;
+import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.proto.ReplicaReport;
+import io.rowshard.protocol.proto.ReplicaStatus;
+import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the state of all replicas, and serves the operator's commands about them. */
+public final class ReplicaService {
+  private static final int MAX_RETAINED_OPERATION_COUNT = 16;
+
+  private final Metadata metadata;
+  private final Supplier<List<Address>> missingCoordinators;
+  private final ReplicaAuditor auditor;
+  private final BlockedRecoveries blockedRecoveries;
+  private final LossRecorder recorder;
+  private final Long2ObjectLinkedOpenHashMap<ReplicaOperation> operationsByToken =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  public ReplicaService(
+      EventLoop loop,
+      Metadata metadata,
+      Assigner assigner,
+      Function<Address, RpcChannel> channelFactory,
+      Supplier<List<Address>> missingCoordinators) {
+    this.metadata = metadata;
+    this.missingCoordinators = missingCoordinators;
+    auditor = new ReplicaAuditor(loop, metadata, channelFactory);
+    blockedRecoveries = new BlockedRecoveries(metadata);
+    recorder = new LossRecorder(metadata, assigner, auditor);
+  }
+
+  /** Does the periodic work, in time proportional to the number of servers. */
+  public void auditReplicas() {
+    auditor.auditServers();
+    recorder.withdrawObsoleteDeclarations();
+  }
+
+  public void recordHeartbeat(Server server, ReplicaReport report) {
+    auditor.recordDamageVersion(server, report.getDamageVersion());
+    blockedRecoveries.recordReports(server, report.getBlockedRecoveriesList());
+  }
+
+  public void addToStatus(ClusterStatus.Builder status) {
+    for (ServerStatus.Builder server : status.getServersBuilderList()) {
+      server.setReplicas(
+          auditor.countReplicas(
+              requireNonNull(metadata.getServer(server.getServer().getServerId()))));
+    }
+    status.setReplicas(buildStatus());
+  }
+
+  public ReplicaStatus buildStatus() {
+    ReplicaCounts.Builder sum = ReplicaCounts.newBuilder();
+    for (Server server : metadata.getServers()) {
+      ReplicaCounts counts = auditor.countReplicas(server);
+      sum.setTotalCount(sum.getTotalCount() + counts.getTotalCount())
+          .setMissingCount(sum.getMissingCount() + counts.getMissingCount())
+          .setCorruptCount(sum.getCorruptCount() + counts.getCorruptCount())
+          .setUnverifiedCount(sum.getUnverifiedCount() + counts.getUnverifiedCount());
+    }
+    return ReplicaStatus.newBuilder()
+        .setCounts(sum)
+        .setUnreadableFileCount(auditor.getUnreadableFileCount())
+        .addAllBlockedRecoveries(blockedRecoveries.listRecoveries())
+        .build();
+  }
+
+  /** Starts {@code command}, or returns the operation of an earlier attempt with its token. */
+  public ReplicaOperation startOperation(ReplicaCommand command) throws RpcException {
+    ReplicaOperation operation = operationsByToken.getAndMoveToLast(command.getToken());
+    if (operation == null) {
+      operation =
+          switch (command.getActionCase()) {
+            case WAIT_UNTIL_REPLICATED -> startWait();
+            case DECLARE_LOST -> startDeclaration(command.getDeclareLost());
+            case ACCEPT_LOSS ->
+                new LossOperation(
+                    auditor, metadata.getServers(), () -> planAcceptance(command.getAcceptLoss()));
+            case ACTION_NOT_SET ->
+                throw new RpcException(
+                    Code.INVALID_ARGUMENT, "the replica command has no known action");
+          };
+      operationsByToken.put(command.getToken(), operation);
+      if (operationsByToken.size() > MAX_RETAINED_OPERATION_COUNT) {
+        operationsByToken.removeFirst();
+      }
+    }
+    return operation;
+  }
+
+  private ReplicaOperation startWait() {
+    long checkSequence = auditor.requestChecks(metadata.getServers());
+    return () -> {
+      String problem = findReplicationProblem(checkSequence);
+      if (problem == null) {
+        metadata.forceWrite(); // A deposed coordinator does not know the latest files.
+      }
+      return problem;
+    };
+  }
+
+  private @Nullable String findReplicationProblem(long checkSequence) {
+    for (Server server : metadata.getServers()) {
+      ReplicaCounts counts = auditor.countReplicas(server);
+      if (counts.getTotalCount() > 0 && !auditor.isCheckedSince(server, checkSequence)) {
+        return auditor.describePendingCheck(server);
+      }
+      if (!Replicas.areAllVerified(counts)) {
+        return "server " + server + " has " + Replicas.describeCounts(counts);
+      }
+    }
+    List<Address> coordinators = missingCoordinators.get();
+    return coordinators.isEmpty()
+        ? null
+        : "coordinator " + coordinators.get(0) + " does not replicate the metadata";
+  }
+
+  private ReplicaOperation startDeclaration(ReplicaCommand.DeclareLost command)
+      throws RpcException {
+    Server server = metadata.getServer(command.getServerAddress());
+    if (server == null) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, "the cluster has no server at " + command.getServerAddress());
+    }
+    return new LossOperation(
+        auditor, List.of(server), () -> planDeclaration(server, command.getConfirmed()));
+  }
+
+  private LossOperation.Plan planDeclaration(Server server, boolean confirmed) {
+    LongSet fileIds = new LongOpenHashSet(metadata.getFiles().getFileIds(server.id));
+    if (server.isResponsive()) {
+      fileIds.removeIf((long fileId) -> !auditor.isGone(server, fileId));
+    }
+    Predicate<FileInfo> isAtRisk =
+        file -> fileIds.contains(file.getFileId()) && !auditor.hasVerifiedReplica(file);
+    List<Log> logs =
+        metadata.getLogs().stream()
+            .filter(
+                log ->
+                    FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk))
+            .toList();
+    LossSurvey survey = new LossSurvey(metadata, logs, isAtRisk);
+    return new LossOperation.Plan(
+        survey,
+        () -> {
+          if (confirmed) {
+            recorder.declareReplicasLost(server, fileIds);
+          }
+          return survey.buildReport().setReplicaCount(fileIds.size()).build();
+        });
+  }
+
+  private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {
+    List<Log> logs =
+        blockedRecoveries.listRecoveries().stream()
+            .filter(recovery -> recovery.getMissingReplicasCount() == 0)
+            .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
+            .toList();
+    LossSurvey survey = new LossSurvey(metadata, logs, auditor::areAllReplicasGone);
+    return new LossOperation.Plan(
+        survey,
+        () -> {
+          LossReport report = survey.buildReport().build();
+          // After a change of coordinator, a retry may find that nothing is left to accept.
+          if (command.hasFingerprint() && report.getRangeCount() > 0) {
+            if (command.getFingerprint() != report.getFingerprint()) {
+              throw new RpcException(
+                  Code.INVALID_ARGUMENT,
+                  "the lost logs and runs are no longer those of the report; review a new one");
+            }
+            recorder.acceptLoss(survey);
+          }
+          return report;
+        });
+  }
+}

@@ -1,0 +1,47 @@
+# Evidence about replicas
+
+## Problem
+
+Targeted tests on three servers lost 50 of 100 saved rows while `status` was healthy. Recovery took the longest of three responses to a
+fence, and counted "I lack the file" as one. It also took the longer of two after 1 s. So two disks that were merely not mounted, or one
+paused server, let an old disk decide a log's length.
+
+`status` only relayed the owners' repair backlogs. Those are zero until an owner has noticed a loss, and never covered logs. Emptying one
+disk after another, each time after `status` was healthy, lost up to 19 of 40 ranges.
+
+## Recovery
+
+A restarted replica is a lower bound. Only its returned file, or an operator, now ends the wait for it. The price is availability: after
+a power loss of all three holders, one server that stays down blocks the log until `declare-lost`. Before, it cost 1 s.
+
+| Question | Options | Choice |
+|---|---|---|
+| What does a declaration name? | The server; its incarnation; a log ID watermark; each replica | Each replica, in the log's record. The others also cover segments that the server receives later, or that it holds intact. A replica that returns loses its mark. |
+| A running replica has acknowledged group 6, but its file is corrupt and the restarted ones end at 5 | Treat it as missing; believe its length | Believe it, since 6 may be committed. Once it is declared lost, it reports its valid prefix. This replaces step 3 in [log-recovery.md](log-recovery.md). |
+| Do three declarations accept a loss? | Yes; a separate command | `accept-loss`. A declaration is routine and usually loses nothing. An acceptance is certain loss, so it has its own report, tied to the confirmation by a fingerprint. |
+| What follows an accepted gap? | Stop there; replay later groups | Replay them, because one corrupt segment would otherwise discard the rest of the log. Only committed gaps are skipped: behind an uncommitted one, sessions would report a retried row as a duplicate. |
+| How does a recovering owner learn of a decision? | Update the log's record in place; raise the epoch | Raise the epoch, which needs no code on servers. |
+
+## Status
+
+These options were compared by reasoning, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Owners report their own checks | Nobody checks closed logs or unopened ranges, and a moving range is in no report. |
+| Holders send a count and a hash of their files | They also hold garbage and uncommitted files, and a mismatch names no file. |
+| The coordinator checks all holders periodically | Millions of file IDs in each period, and the result is up to a period old. |
+| It checks each process once, and again when its heartbeat reports new damage (chosen) | No traffic while healthy. It costs a set of file IDs for each server. |
+
+The difficult case is a file that is committed after the check. Calling it unverified would keep a loaded cluster degraded forever.
+Trusting it is wrong if its holder was emptied between the write and the commit. Each file therefore carries a hash of the
+incarnations that received it, and a mismatch causes a new check.
+
+A log replica of an earlier process is always unverified. Reading it would prove nothing for an unsealed segment, and its owner
+flushes past it within seconds anyway.
+
+## An evicted server with a failed disk
+
+A server stores a response's metadata version before it acts on it, so with a failed disk its watch and its commits stop for good. It kept
+its ranges and reported ready. Heartbeats need no disk, so their response now says that the log is closed. The server registers again
+only after a successful write, because a live server that cannot start its log would attract ranges and replicas.

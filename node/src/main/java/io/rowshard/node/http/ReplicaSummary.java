@@ -1,0 +1,103 @@
+package io.rowshard.node.http;
+
+import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.proto.BlockedRecovery;
+import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.proto.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/**
+ * The state of all referenced replicas, as a part of {@link StatusReport}.
+ *
+ * @param unreadableFileCount the files whose replicas are all missing or corrupt
+ * @param actions what an operator must do, because the cluster cannot repair it
+ */
+public record ReplicaSummary(
+    Counts counts, int unreadableFileCount, List<BlockedLog> blockedLogs, List<String> actions) {
+  /** The replicas of log segments and runs, on one server or on all. */
+  public record Counts(int total, int missing, int corrupt, int unverified) {
+    static Counts create(ReplicaCounts counts) {
+      return new Counts(
+          counts.getTotalCount(),
+          counts.getMissingCount(),
+          counts.getCorruptCount(),
+          counts.getUnverifiedCount());
+    }
+  }
+
+  /** One replica; its file's name starts with {@code fileId}. */
+  public record Replica(String server, String fileId) {}
+
+  /** A closed log of {@code server} that cannot be recovered. */
+  public record BlockedLog(
+      int logId, String server, int rangeCount, List<Replica> missingReplicas, String reason) {}
+
+  static ReplicaSummary create(ReplicaStatus status, IntFunction<String> addressByServerId) {
+    List<BlockedLog> blockedLogs = new ArrayList<>();
+    for (BlockedRecovery recovery : status.getBlockedRecoveriesList()) {
+      List<Replica> missingReplicas =
+          recovery.getMissingReplicasList().stream()
+              .map(
+                  replica ->
+                      new Replica(
+                          addressByServerId.apply(replica.getServerId()),
+                          HexFormat.of().toHexDigits(replica.getFileId())))
+              .toList();
+      blockedLogs.add(
+          new BlockedLog(
+              recovery.getLogId(),
+              addressByServerId.apply(recovery.getServerId()),
+              recovery.getRangeCount(),
+              missingReplicas,
+              recovery.getReason()));
+    }
+    return new ReplicaSummary(
+        Counts.create(status.getCounts()),
+        status.getUnreadableFileCount(),
+        blockedLogs,
+        listActions(blockedLogs, status.getUnreadableFileCount()));
+  }
+
+  static List<String> findProblems(ReplicaStatus status) {
+    List<String> problems = new ArrayList<>();
+    if (!Replicas.areAllVerified(status.getCounts())) {
+      problems.add(Replicas.describeCounts(status.getCounts()));
+    }
+    if (status.getUnreadableFileCount() > 0) {
+      problems.add(status.getUnreadableFileCount() + " files without an intact replica");
+    }
+    if (status.getBlockedRecoveriesCount() > 0) {
+      problems.add("recovery of " + status.getBlockedRecoveriesCount() + " logs blocked");
+    }
+    return problems;
+  }
+
+  private static List<String> listActions(List<BlockedLog> blockedLogs, int unreadableFileCount) {
+    Map<String, List<String>> fileIdsByServer =
+        blockedLogs.stream()
+            .flatMap(log -> log.missingReplicas.stream())
+            .collect(
+                Collectors.groupingBy(
+                    Replica::server,
+                    TreeMap::new,
+                    Collectors.mapping(Replica::fileId, Collectors.toList())));
+    List<String> actions = new ArrayList<>();
+    fileIdsByServer.forEach(
+        (server, fileIds) ->
+            actions.add(
+                "Recovery waits for %d log replicas on %s, such as %s. Start that server with its disk or, if the disk is gone, run 'rowshard declare-lost %s'."
+                    .formatted(fileIds.size(), server, fileIds.get(0), server)));
+    if (unreadableFileCount > 0
+        || blockedLogs.stream().anyMatch(log -> log.missingReplicas.isEmpty())) {
+      actions.add(
+          "No available replica holds some saved writes. Bring back an intact disk or, if none is left, run 'rowshard accept-loss'.");
+    }
+    return actions;
+  }
+}

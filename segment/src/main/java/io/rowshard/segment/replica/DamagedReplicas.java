@@ -1,0 +1,59 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The local replicas that are in the index, but whose file has disappeared or is unreadable. */
+public final class DamagedReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(DamagedReplicas.class);
+
+  private final SegmentContext context;
+  private final LongSet missingFileIds = new LongOpenHashSet();
+  private final LongSet corruptFileIds = new LongOpenHashSet();
+  private long version;
+
+  public DamagedReplicas(SegmentContext context) {
+    this.context = context;
+  }
+
+  /** Returns a number that rises whenever an earlier report of intact replicas may be wrong. */
+  public long getVersion() {
+    return version;
+  }
+
+  void invalidateReports() {
+    version++;
+  }
+
+  void markMissing(ReplicaName name) {
+    if (missingFileIds.add(name.fileId())) {
+      invalidateReports();
+    }
+  }
+
+  void markCorrupt(ReplicaName name, Throwable cause) {
+    if (corruptFileIds.add(name.fileId())) {
+      invalidateReports();
+      context.metrics().corruptReplicas.increment();
+      LOG.warn("Replica {} is corrupt or unreadable: {}", name, cause.toString());
+    }
+  }
+
+  boolean isMissing(long fileId) {
+    return missingFileIds.contains(fileId);
+  }
+
+  boolean isCorrupt(long fileId) {
+    return corruptFileIds.contains(fileId);
+  }
+
+  /** Removes a replica that has been deleted as garbage. */
+  public void remove(long fileId) {
+    missingFileIds.remove(fileId);
+    corruptFileIds.remove(fileId);
+  }
+}

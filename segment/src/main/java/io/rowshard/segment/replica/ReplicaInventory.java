@@ -1,0 +1,107 @@
+package io.rowshard.segment.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rowshard.protocol.proto.CheckReplicasRequest;
+import io.rowshard.protocol.proto.CheckReplicasResponse;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells owners and the coordinator which of their files this server holds intact. */
+public final class ReplicaInventory {
+  private final SegmentContext context;
+  private final long incarnation;
+  private final LocalDisk disk;
+  private final LogReplicaStore logs;
+  private final RunReplicaStore runs;
+  private final DamagedReplicas damage;
+
+  public ReplicaInventory(
+      SegmentContext context,
+      long incarnation,
+      LocalDisk disk,
+      LogReplicaStore logs,
+      RunReplicaStore runs,
+      DamagedReplicas damage) {
+    this.context = context;
+    this.incarnation = incarnation;
+    this.disk = disk;
+    this.logs = logs;
+    this.runs = runs;
+    this.damage = damage;
+  }
+
+  /**
+   * Lists the directory periodically. That finds deleted files long before the scrub reaches them.
+   */
+  public void scheduleListing() {
+    context
+        .loop()
+        .schedule(
+            context.config().checkIntervalNanos(),
+            () ->
+                context
+                    .loop()
+                    .observe(
+                        findMissingFiles(),
+                        listed -> scheduleListing(),
+                        failure -> scheduleListing()));
+  }
+
+  public CompletableFuture<CheckReplicasResponse> checkReplicas(CheckReplicasRequest request) {
+    return request.getListDirectory()
+        ? findMissingFiles().thenApply(listed -> classifyReplicas(request))
+        : completedFuture(classifyReplicas(request));
+  }
+
+  private CheckReplicasResponse classifyReplicas(CheckReplicasRequest request) {
+    CheckReplicasResponse.Builder response =
+        CheckReplicasResponse.newBuilder().setIncarnation(incarnation);
+    for (long fileId : request.getFileIdsList()) {
+      if (!isIndexed(fileId) || damage.isMissing(fileId)) {
+        response.addMissingFileIds(fileId);
+      } else if (damage.isCorrupt(fileId)) {
+        response.addCorruptFileIds(fileId);
+      } else if (logs.isFromEarlierProcess(fileId)) {
+        response.addUnverifiedFileIds(fileId);
+      }
+    }
+    return response.build();
+  }
+
+  /** Only a file that is in the index both before and after the listing must be in it. */
+  private CompletableFuture<List<ReplicaName>> findMissingFiles() {
+    List<ReplicaName> expectedNames = new ArrayList<>(runs.listNames());
+    expectedNames.addAll(logs.listNames());
+    return context
+        .loop()
+        .submit(
+            EventLoop.Pool.REPLICA,
+            () -> {
+              Set<String> names = new HashSet<>(disk.files.list());
+              return expectedNames.stream()
+                  .filter(name -> !names.contains(name.toString()))
+                  .toList();
+            })
+        .whenComplete(
+            (absentNames, failure) -> {
+              if (failure == null) {
+                absentNames.stream()
+                    .filter(name -> isIndexed(name.fileId()))
+                    .forEach(damage::markMissing);
+              } else {
+                damage.invalidateReports();
+              }
+            });
+  }
+
+  private boolean isIndexed(long fileId) {
+    return runs.hasRun(fileId) || logs.getFileIds().contains(fileId);
+  }
+}

@@ -1,0 +1,221 @@
+package io.rowshard.testing.process;
+
+import static com.google.common.base.Verify.verify;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
+import io.rowshard.cli.LocalNode;
+import io.rowshard.cli.RowshardCommand;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Scenarios in which the three servers of an idle cluster lose replicas. An operator acts only on
+ * what the command line shows.
+ */
+final class ReplicaFaults {
+  private static final String TABLE = "rows";
+  private static final int ROW_COUNT = 100;
+
+  /** A way to lose the later half of the rows that a restarted server cannot notice. */
+  enum Damage {
+    OLD_COPY,
+    FLIPPED_BIT
+  }
+
+  private final FaultRun run;
+  private final TestCluster cluster;
+
+  /** The owner of the table is the first. */
+  private final List<LocalNode> servers;
+
+  private final Map<LocalNode, Path> oldDisks = new HashMap<>();
+
+  /** Saves half of the rows, copies the disks, and saves the other half. */
+  ReplicaFaults(FaultRun run) {
+    this.run = run;
+    cluster = run.getCluster();
+    run.getAdmin().createTable(TABLE, List.of());
+    String ownerAddress = run.getAdmin().listRanges(TABLE).get(0).serverAddress();
+    servers =
+        cluster.getServers().stream()
+            .sorted(
+                Comparator.comparing(server -> !cluster.getAddress(server).equals(ownerAddress)))
+            .toList();
+    saveRows(cluster, 0, ROW_COUNT / 2);
+    servers.forEach(server -> oldDisks.put(server, cluster.copyDisk(server)));
+    saveRows(cluster, ROW_COUNT / 2, ROW_COUNT);
+  }
+
+  /** Both followers start on empty directories, and later get their intact disks back. */
+  void unmountTwoDisks(Damage damage) {
+    List<LocalNode> followers = servers.subList(1, 3);
+    cluster.kill(servers);
+    damageDisk(servers.get(0), damage);
+    Map<LocalNode, Path> intactDisks = Maps.toMap(followers, cluster::unmountDisk);
+    cluster.start(servers);
+    verifyRecoveryWaitsFor(followers);
+
+    cluster.kill(followers);
+    intactDisks.forEach(cluster::restoreDisk);
+    cluster.start(followers);
+    verifyRows(ROW_COUNT);
+  }
+
+  void pauseTheIntactReplica(Damage damage) {
+    List<LocalNode> damaged = servers.subList(0, 2);
+    cluster.pause(servers.get(2));
+    cluster.kill(damaged);
+    damaged.forEach(server -> damageDisk(server, damage));
+    cluster.start(damaged);
+    verifyRecoveryWaitsFor(servers.subList(2, 3));
+
+    cluster.resume(servers.get(2));
+    verifyRows(ROW_COUNT);
+  }
+
+  /** No intact replica is left, so the table returns only after the operator accepts the loss. */
+  void emptyTwoDisks(Damage damage) {
+    List<LocalNode> followers = servers.subList(1, 3);
+    run.holdFault(5_000, 5_000); // The committed LSN reaches metadata.
+    cluster.kill(servers);
+    damageDisk(servers.get(0), damage);
+    followers.forEach(cluster::eraseDisk);
+    cluster.start(servers);
+    verifyRecoveryWaitsFor(followers);
+
+    for (LocalNode follower : followers) {
+      runConfirmedCommand("declare-lost", cluster.getAddress(follower));
+    }
+    Waits.waitUntil("accept-loss names the table", () -> runCommand("accept-loss").listsTable());
+    verifyUnavailable();
+    runConfirmedCommand("accept-loss");
+    verifyRows(ROW_COUNT / 2);
+  }
+
+  /** Each disk is emptied as soon as the status is healthy again. */
+  void emptyEachDiskWhenHealthy() {
+    for (LocalNode server : Lists.reverse(servers)) {
+      restartEmpty(server);
+      waitUntilHealthy();
+    }
+    verifyRows(ROW_COUNT);
+  }
+
+  /** The scrub must find the corruption, because nothing reads the log of a running owner. */
+  void corruptTwoRunningReplicas() {
+    servers.subList(1, 3).forEach(server -> damageDisk(server, Damage.FLIPPED_BIT));
+    Waits.waitUntil(
+        "the status shows a corrupt replica",
+        () -> run.getAdmin().getClusterStatus().getReplicas().getCounts().getCorruptCount() > 0);
+    waitUntilHealthy();
+    restartEmpty(servers.get(0));
+    verifyRows(ROW_COUNT);
+  }
+
+  private void restartEmpty(LocalNode server) {
+    cluster.kill(server);
+    cluster.eraseDisk(server);
+    cluster.start(server);
+  }
+
+  private void damageDisk(LocalNode server, Damage damage) {
+    if (damage == Damage.OLD_COPY) {
+      cluster.restoreDisk(server, requireNonNull(oldDisks.get(server)));
+    } else {
+      cluster.corruptLogs(server, createKey(ROW_COUNT / 2));
+    }
+  }
+
+  private static void saveRows(TestCluster cluster, int startIndex, int endIndex) {
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      for (int index = startIndex; index < endIndex; index++) {
+        CompletableFuture<?> unused =
+            client.write(new Put(TABLE, createKey(index)).add("value", createKey(index)));
+        client.flush(); // A group of one row is not compressed, so its key can be found in the log.
+      }
+    }
+  }
+
+  private static byte[] createKey(int index) {
+    return "saved-row-%03d".formatted(index).getBytes(UTF_8);
+  }
+
+  /** Verifies that exactly the first {@code expectedCount} rows exist, with all their replicas. */
+  private void verifyRows(int expectedCount) {
+    CommandResult result = runCommand("wait-replicated", "--timeout=3min");
+    verify(result.exitCode == 0, "wait-replicated failed: %s", result);
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      for (int index = 0; index < ROW_COUNT; index++) {
+        byte[] value =
+            client.get(TABLE, createKey(index)).map(row -> row.getValue("value")).orElse(null);
+        verify(
+            Arrays.equals(value, index < expectedCount ? createKey(index) : null),
+            "row %s is wrong, with expectedCount=%s",
+            index,
+            expectedCount);
+      }
+    }
+    waitUntilHealthy();
+  }
+
+  private void verifyRecoveryWaitsFor(List<LocalNode> holders) {
+    for (LocalNode holder : holders) {
+      String command = "rowshard declare-lost " + cluster.getAddress(holder);
+      Waits.waitUntil(
+          "the status names " + command, () -> runCommand("status").output.contains(command));
+    }
+    verifyUnavailable();
+  }
+
+  private void verifyUnavailable() {
+    CommandResult result = runCommand("scan", TABLE, "--timeout=3s");
+    verify(result.exitCode == 1, "a scan must fail, but gave %s", result);
+  }
+
+  private void waitUntilHealthy() {
+    Waits.waitUntil("the status is healthy", () -> runCommand("status").exitCode == 0);
+  }
+
+  /** Verifies that a command first names the table and is refused, and then confirms it. */
+  private void runConfirmedCommand(String... arguments) {
+    CommandResult preview = runCommand(arguments);
+    verify(
+        preview.exitCode == 2 && preview.listsTable(),
+        "the command must list the table and ask for --yes, but gave %s",
+        preview);
+    CommandResult result = runCommand(ObjectArrays.concat(arguments, "--yes"));
+    verify(result.exitCode == 0, "the confirmed command failed: %s", result);
+  }
+
+  private record CommandResult(int exitCode, String output) {
+    boolean listsTable() {
+      return output.contains("\n" + TABLE + " ");
+    }
+  }
+
+  private CommandResult runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        RowshardCommand.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(
+                ObjectArrays.concat(
+                    arguments, "--bootstrap-servers=" + cluster.getBootstrapServers()));
+    return new CommandResult(exitCode, output.toString());
+  }
+}

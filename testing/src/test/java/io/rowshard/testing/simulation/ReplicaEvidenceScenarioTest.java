@@ -1,0 +1,372 @@
+package io.rowshard.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.runtime.Disk;
+import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.simulator.SimulatedDisk.Snapshot;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old, corrupt, empty and unmounted disks, and the operator's commands. Durations are virtual. */
+class ReplicaEvidenceScenarioTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  /** A way to lose the last writes that a restarted server cannot notice. */
+  enum Damage {
+    OLD_COPY,
+    FLIPPED_BIT
+  }
+
+  /** With three servers, each holds a replica of every file. */
+  private final Scenario scenario = new Scenario(Collections.nCopies(3, ""));
+
+  private final Simulation simulation = scenario.simulation;
+  private final AsyncAdmin admin = scenario.getAdmin();
+  private final List<Node> servers = scenario.cluster.getServers();
+  private final Node owner = scenario.getOwner();
+  private final List<Node> followers = servers.stream().filter(server -> server != owner).toList();
+  private final Map<Node, Snapshot> oldDisks = new HashMap<>();
+
+  /** Saves two appends, and copies the disks between them. Metadata lacks the second one's LSN. */
+  @BeforeEach
+  void saveTwoAppends() {
+    scenario.save(Scenario.createAppend("a"));
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(server -> oldDisks.put(server, getDisk(server).createSnapshot()));
+    scenario.save(Scenario.createAppend("b"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoveryWaitsForTwoUnmountedDisks(Damage damage) {
+    List<Snapshot> intactDisks =
+        followers.stream().map(server -> getDisk(server).createSnapshot()).toList();
+    restartDamaged(owner, damage);
+    followers.forEach(server -> restart(server, SimulatedDisk::erase));
+
+    // Garbage collection has time to run.
+    simulation.runFor(Duration.ofMinutes(11));
+    assertRecoveryWaitsFor(followers);
+
+    followers.forEach(
+        server ->
+            restart(server, disk -> disk.restore(intactDisks.get(followers.indexOf(server)))));
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+    waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoveryWaitsForAPausedReplica(Damage damage) {
+    SimulatedProcess paused = followers.get(1).getMachine().findProcess();
+    paused.pause();
+    restartDamaged(owner, damage);
+    restartDamaged(followers.get(0), damage);
+    assertRecoveryWaitsFor(followers.subList(1, 2));
+
+    paused.resume();
+
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+  }
+
+  @Test
+  void declarationsLetTheOnlyIntactReplicaDecide() {
+    restart(owner, disk -> {});
+    followers.forEach(server -> restart(server, SimulatedDisk::erase));
+    assertRecoveryWaitsFor(followers);
+
+    LossReport report = simulation.await(admin.previewReplicaLoss(getAddress(followers.get(0))));
+    assertThat(report.getTableNamesList()).containsExactly(Scenario.TABLE);
+    assertThat(report.getRanges(0).getLogAffected()).isTrue();
+    assertRecoveryWaitsFor(followers);
+
+    declareLost(followers.get(0));
+    assertRecoveryWaitsFor(followers.subList(1, 2));
+    declareLost(followers.get(1));
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+    waitUntilHealthy();
+  }
+
+  @Test
+  void destroyedServerBlocksRecoveryAfterAPowerLossUntilItIsDeclaredLost() {
+    servers.forEach(server -> restart(server, disk -> {}));
+    owner.retire();
+    scenario.cluster.addServer("");
+    assertRecoveryWaitsFor(List.of(owner));
+
+    declareLost(owner);
+    scenario.cluster.findActiveCoordinator().kill();
+    scenario.cluster.getCoordinators().forEach(Node::start);
+
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+    simulation.await(admin.waitUntilReplicated());
+  }
+
+  @Test
+  void declarationEndsWhenTheServerReturns() {
+    Node returning = followers.get(1);
+    returning.getMachine().findProcess().pause();
+    simulation.runFor(Duration.ofSeconds(3));
+    declareLost(returning);
+    returning.getMachine().findProcess().resume();
+    waitUntilHealthy();
+    scenario.save(Scenario.createAppend("c"));
+
+    returning.getMachine().cutPower();
+    restart(owner, disk -> {});
+    restart(followers.get(0), disk -> {});
+
+    assertRecoveryWaitsFor(List.of(returning));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void logThatEndsBelowItsCommittedLsnOpensOnlyOnceTheLossIsAccepted(Damage damage) {
+    simulation.runFor(Duration.ofSeconds(2));
+    restartDamaged(owner, damage);
+    followers.forEach(server -> restart(server, SimulatedDisk::erase));
+    assertRecoveryWaitsFor(followers);
+    assertThat(simulation.await(admin.findDataLoss()).getRangeCount()).isZero();
+    followers.forEach(this::declareLost);
+    assertUnavailable();
+    assertThat(getStatus().replicas().actions())
+        .singleElement()
+        .asString()
+        .contains("rowshard accept-loss");
+
+    LossReport report = simulation.await(admin.findDataLoss());
+    assertThat(report.getRanges(0).getLogAffected()).isTrue();
+    simulation.await(admin.acceptDataLoss(report));
+
+    assertThat(scenario.readText("list")).isEqualTo("a");
+    waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rangeContinuesWithoutALostRunOnceTheLossIsAccepted(boolean restarted) {
+    scenario.flushTable();
+    List<String> oldRuns = listFiles(owner, ".run");
+    scenario.save(Scenario.createAppend("c"));
+    scenario.flushTable();
+    for (Node server : servers) {
+      listFiles(server, ".run").stream()
+          .filter(name -> !oldRuns.contains(name))
+          .forEach(name -> getDisk(server).deleteFile(name));
+      if (restarted) {
+        restart(server, disk -> {});
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(35));
+    assertThat(getStatus().replicas().unreadableFileCount()).isEqualTo(1);
+
+    LossReport report = simulation.await(admin.findDataLoss());
+    assertThat(report.getRanges(0).getRunCount()).isEqualTo(1);
+    assertThatThrownBy(
+            () -> simulation.await(admin.acceptDataLoss(LossReport.getDefaultInstance())))
+        .hasMessageContaining("no longer those of the report");
+    simulation.await(admin.acceptDataLoss(report));
+
+    waitUntilHealthy();
+    scenario.save(Scenario.createAppend("d"));
+    assertThat(scenario.readText("list")).isEqualTo("abd");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyDiskOfAnIdleClusterCanBeEmptiedInTurn(boolean usesCommand) {
+    scenario.flushTable();
+    scenario.save(Scenario.createAppend("c"));
+
+    for (Node server : List.of(followers.get(0), followers.get(1), owner)) {
+      restart(server, SimulatedDisk::erase);
+      if (usesCommand) {
+        simulation.await(admin.waitUntilReplicated());
+      } else {
+        simulation.runUntil(() -> scenario.cluster.isReady(server));
+        waitUntilHealthy();
+      }
+      assertThat(
+              servers.stream()
+                  .flatMap(holder -> ReplicaFiles.listReplicas(holder.getMachine()).stream()))
+          .containsAll(scenario.cluster.getMetadata().getReferencedReplicas());
+    }
+
+    assertThat(scenario.readText("list")).isEqualTo("abc");
+  }
+
+  @Test
+  void runThatIsCommittedAfterItsHolderWasEmptiedIsNotVerified() {
+    // The flush returns about a second before its manifest is committed.
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(admin.flushTable(Scenario.TABLE));
+    Node holder = followers.get(0);
+    getDisk(holder).deleteFile(listFiles(holder, ".run").get(0));
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            source == owner.getMachine()
+                    && List.of(Methods.COMMIT.id(), Methods.CHECK_REPLICAS.id())
+                        .contains(Scenario.getMethodId(content))
+                ? Verdict.RESET
+                : Verdict.DELIVER);
+    restart(holder, disk -> {});
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getStatus().replicas().counts().missing()).isZero();
+
+    scenario.network.setFrameFilter((source, target, content) -> Verdict.DELIVER);
+    simulation.runUntil(() -> scenario.getRange().getManifest().getRunsCount() == 1);
+    simulation.runFor(Duration.ofMillis(300));
+
+    assertThat(getStatus().replicas().counts().missing()).isEqualTo(1);
+  }
+
+  @Test
+  void waitDoesNotTrustEarlierEvidenceAboutAServerThatJustLostPower() {
+    waitUntilHealthy();
+    followers.get(0).getMachine().cutPower();
+
+    assertThatThrownBy(() -> simulation.await(callWaitThrough(owner)))
+        .hasMessageContaining(getAddress(followers.get(0)) + " has not confirmed");
+  }
+
+  @Test
+  void waitFindsARunThatWasDeletedUnderARunningServer() {
+    scenario.flushTable();
+    waitUntilHealthy();
+    getDisk(followers.get(0)).deleteFile(listFiles(owner, ".run").get(0));
+
+    assertThatThrownBy(() -> simulation.await(callWaitThrough(owner)))
+        .hasMessageContaining("1 missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void corruptLogReplicasOfAnIdleClusterAreReportedAndReplaced(int laterGroupCount) {
+    // 16 groups fill a segment, so 20 more seal the first one.
+    for (int i = 0; i < laterGroupCount; i++) {
+      scenario.save(Scenario.createPut("later"));
+    }
+    followers.forEach(this::flipBitInSecondAppend);
+
+    scenario.cluster.waitUntilAbsent(
+        () -> getStatus().replicas().counts().corrupt() > 0 ? null : "no corruption is reported",
+        Duration.ofSeconds(65));
+    assertThat(getStatus().problems()).isNotEmpty();
+    waitUntilHealthy();
+
+    restart(owner, SimulatedDisk::erase);
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+  }
+
+  @Test
+  void evictedServerWithAFailedDiskDropsItsLogAndRejoinsOnceTheDiskWorks() {
+    scenario.cluster.addServer("");
+    simulation.runFor(Duration.ofSeconds(3));
+    getDisk(owner).setErrorProbability(1);
+    scenario.cluster.addServer(""); // The owner cannot store the version of this map change.
+
+    scenario.awaitOwnerOtherThan(owner);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.cluster.isReady(owner)).isFalse();
+    assertThat(getStatus().problems()).contains("1 of 5 servers down");
+
+    getDisk(owner).setErrorProbability(0);
+    waitUntilHealthy();
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+  }
+
+  /** Sends one attempt through a given server, so that it starts at once. */
+  private CompletableFuture<AdminResponse> callWaitThrough(Node server) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request
+        .getReplicaCommandBuilder()
+        .setToken(1)
+        .setWaitUntilReplicated(Empty.getDefaultInstance());
+    return scenario.openChannel(server).call(Methods.ADMIN, request.build(), TIMEOUT.toNanos());
+  }
+
+  private void restartDamaged(Node server, Damage damage) {
+    restart(
+        server,
+        damage == Damage.OLD_COPY
+            ? disk -> disk.restore(oldDisks.get(server))
+            : disk -> flipBitInSecondAppend(server));
+  }
+
+  /** That append is the third group of the log, and each group takes one block. */
+  private void flipBitInSecondAppend(Node server) {
+    listFiles(server, ".log").stream()
+        .filter(name -> getDisk(server).readFile(name).length > 2 * Disk.BLOCK_BYTES)
+        .forEach(name -> getDisk(server).flipBit(name, 2 * Disk.BLOCK_BYTES));
+  }
+
+  private static void restart(Node server, Consumer<SimulatedDisk> change) {
+    server.getMachine().cutPower();
+    change.accept(getDisk(server));
+    server.start();
+  }
+
+  private static List<String> listFiles(Node server, String suffix) {
+    return getDisk(server).listFiles().stream().filter(name -> name.endsWith(suffix)).toList();
+  }
+
+  private static SimulatedDisk getDisk(Node server) {
+    return server.getMachine().getDisk();
+  }
+
+  private static String getAddress(Node server) {
+    return SimulatedCluster.getClientAddress(server);
+  }
+
+  private void declareLost(Node server) {
+    simulation.await(admin.declareReplicasLost(getAddress(server)));
+  }
+
+  private StatusReport getStatus() {
+    return StatusReport.create(simulation.await(admin.getClusterStatus()));
+  }
+
+  private void waitUntilHealthy() {
+    scenario.cluster.waitUntilAbsent(
+        () -> Iterables.getFirst(getStatus().problems(), null), TIMEOUT);
+  }
+
+  private void assertUnavailable() {
+    assertThatThrownBy(scenario::readRow).hasCauseInstanceOf(RowshardException.class);
+  }
+
+  private void assertRecoveryWaitsFor(List<Node> holders) {
+    assertUnavailable();
+    StatusReport status = getStatus();
+    assertThat(status.problems()).contains("recovery of 1 logs blocked");
+    assertThat(status.replicas().actions())
+        .zipSatisfy(
+            holders,
+            (action, holder) ->
+                assertThat(action).contains("rowshard declare-lost " + getAddress(holder)));
+  }
+}
