@@ -19,6 +19,8 @@ public enum ErrorCode {
   RESOURCE_EXHAUSTED,
   /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
   REFUSED,
+  /** The server runs a release that does not know the request. */
+  UNSUPPORTED,
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */

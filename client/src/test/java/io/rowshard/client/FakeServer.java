@@ -54,6 +54,9 @@ final class FakeServer {
   /** Gives the refusal of each batch that is otherwise admitted, or null to admit it. */
   Function<WriteBatch, WriteOutcome> admission = batch -> null;
 
+  /** If set, fails each write request and each get with this code. */
+  Code callFailure;
+
   /** Whether write requests are discarded before they are applied. */
   boolean dropsRequests;
 
@@ -120,6 +123,10 @@ final class FakeServer {
     if (dropsRequests) {
       return;
     }
+    if (callFailure != null) {
+      responder.fail(callFailure, "scripted failure");
+      return;
+    }
     boolean isUrgent = request.readUnsignedShort() == 0;
     long sessionId = request.skipBytes(Long.BYTES).readLong();
     List<Answer> answers = new ArrayList<>();
@@ -167,7 +174,9 @@ final class FakeServer {
   }
 
   private void handleGet(GetRequest request, Responder<ByteBuf> responder) {
-    if (refusal == WriteOutcome.OVERLOADED) {
+    if (callFailure != null) {
+      responder.fail(callFailure, "scripted failure");
+    } else if (refusal == WriteOutcome.OVERLOADED) {
       responder.failAsOverloaded(20, "scripted refusal");
     } else if (checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
       var rows = cluster.getRows(request.getRangeId());

@@ -75,7 +75,7 @@ class OutageTest {
 
     assertThat(metrics.getWriteRequestCount() + metrics.getReadRequestCount())
         .isEqualTo(dataRequestCount);
-    assertThat(metrics.getProbeRequestCount()).isBetween(5L, 20L);
+    assertThat(metrics.getProbeRequestCount()).isBetween(2L, 10L);
     test.cluster.failOver(test.getServer(0));
     assertThat(test.measureWait(write)).isLessThan(ofMillis(100));
     reads.forEach(test::await);

@@ -14,6 +14,7 @@ import io.rowshard.client.FakeCluster.Answer;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import java.time.Duration;
@@ -106,6 +107,18 @@ class RetryTest {
             "delivery_timeout_ms=6000",
             "server-0:7400",
             "scripted refusal");
+  }
+
+  @Test
+  void unsupportedRequestFailsAtOnce() {
+    server.callFailure = RpcException.Code.UNSUPPORTED;
+
+    WriteException failure = test.awaitFailure(client.write(createIncrement("a")));
+
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNSUPPORTED);
+    assertThat(failure).hasMessageContainingAll("NOT_APPLIED", "scripted failure");
+    assertThat(test.awaitFailure(client.get("t", encode("a")), RowshardException.class).getCode())
+        .isEqualTo(ErrorCode.UNSUPPORTED);
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class RetrySchedule {
       case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
       case NOT_FOUND -> ErrorCode.TABLE_NOT_FOUND;
       case ALREADY_EXISTS -> ErrorCode.TABLE_EXISTS;
+      case UNSUPPORTED -> ErrorCode.UNSUPPORTED;
       case DISK_FULL -> ErrorCode.RESOURCE_EXHAUSTED;
       default -> null;
     };

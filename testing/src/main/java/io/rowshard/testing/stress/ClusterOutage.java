@@ -86,12 +86,14 @@ final class ClusterOutage {
         run.getCluster().getServers().forEach(server -> run.allowEviction());
         run.getCluster().kill(run.getCluster().getNodes());
         Waits.sleep(downtime.minusNanos(System.nanoTime() - killed.nanos()));
+        Sample restarted = takeSample();
         run.getCluster().start(run.getCluster().getNodes());
         Sample opened = awaitLastRangeOpening();
         isStopped = true;
         generator.join();
         addRateFigures("usual_", start, killed);
-        addRateFigures("outage_", killed, opened);
+        addRateFigures("down_", killed, restarted);
+        addRateFigures("recovery_", restarted, opened);
         run.addFigure("outage_ms", NANOSECONDS.toMillis(opened.nanos() - killed.nanos()));
         ledger.awaitOutcomes();
         addLatencyFigures(start, killed, opened);
@@ -173,13 +175,10 @@ final class ClusterOutage {
     run.addFigure(
         "max_latency_ms",
         millisBySecond.values().stream().mapToLong(Histogram::getMaxValue).max().orElseThrow());
-    Histogram usualMillis = new Histogram(3);
     // The writes of the last second before the kill may have been lingering.
-    millisBySecond
-        .subMap(NANOSECONDS.toSeconds(start.nanos()), NANOSECONDS.toSeconds(killed.nanos()) - 1)
-        .values()
-        .forEach(usualMillis::add);
-    long usualP99Millis = usualMillis.getValueAtPercentile(99);
+    long usualP99Millis =
+        computeP99Millis(
+            NANOSECONDS.toSeconds(start.nanos()), NANOSECONDS.toSeconds(killed.nanos()) - 1);
     long openedSecond = NANOSECONDS.toSeconds(opened.nanos());
     long normalSecond =
         millisBySecond.tailMap(openedSecond).entrySet().stream()
@@ -189,5 +188,12 @@ final class ClusterOutage {
             .orElse(openedSecond);
     run.addFigure("usual_p99_ms", usualP99Millis);
     run.addFigure("normal_after_s", normalSecond - openedSecond);
+    run.addFigure("recovered_p99_ms", computeP99Millis(openedSecond + 10, Long.MAX_VALUE));
+  }
+
+  private long computeP99Millis(long startSecond, long endSecond) {
+    Histogram millis = new Histogram(3);
+    millisBySecond.subMap(startSecond, endSecond).values().forEach(millis::add);
+    return millis.getValueAtPercentile(99);
   }
 }

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * the keep-alive requests and probes that the state calls for.
  */
 public final class MonitoredServer {
-  /** A restart takes over a second, and the map announces it, which expedites the probe. */
+  /** A connection attempt costs several requests' CPU, and the map announces a restart anyway. */
   private static final ExponentialBackoff PROBE_BACKOFF =
-      new ExponentialBackoff(SECONDS.toNanos(2), SECONDS.toNanos(4));
+      new ExponentialBackoff(SECONDS.toNanos(4), SECONDS.toNanos(8));
 
   /** A get of no range, which a running server refuses at once. */
   private static final GetRequest PROBE =

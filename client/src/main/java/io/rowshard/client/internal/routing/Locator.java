@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Locator {
   private static final ExponentialBackoff FETCH_BACKOFF =
-      new ExponentialBackoff(MILLISECONDS.toNanos(20), SECONDS.toNanos(1));
+      new ExponentialBackoff(MILLISECONDS.toNanos(20), SECONDS.toNanos(2));
 
   private static final long NOT_WATCHING = Long.MIN_VALUE;
 

@@ -75,9 +75,19 @@ final class OutcomeProcessor {
 
   void applyFailure(WriteCall call, IOException failure, long nowNanos) {
     Code code = RpcException.getCode(failure);
-    if (code == Code.REFUSED || code == Code.UNREACHABLE || code == Code.PERMISSION_DENIED) {
+    if (code == Code.REFUSED
+        || code == Code.UNREACHABLE
+        || code == Code.PERMISSION_DENIED
+        || code == Code.UNSUPPORTED) {
       // The connection never opened, or the server refused the call before it read the body.
       call.writes.forEach(write -> write.unansweredCount--);
+    }
+    if (code == Code.UNSUPPORTED) {
+      for (PendingWrite write : call.writes) {
+        if (write.queue != null && write.queue.server == call.server) {
+          ledger.fail(write, ErrorCode.UNSUPPORTED, String.valueOf(failure.getMessage()));
+        }
+      }
     }
     call.server.pauseServer(
         call.ranges,
