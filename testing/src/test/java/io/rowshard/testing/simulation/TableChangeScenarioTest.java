@@ -12,9 +12,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Increment;
 import io.rowshard.client.Permission;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Methods;
@@ -34,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -286,10 +289,21 @@ final class TableChangeScenarioTest {
   }
 
   @Test
-  void idleClientSavesIncrementAfterRecreation() {
-    simulation.await(admin.dropTable(TABLE));
-    simulation.await(admin.createTable(TABLE, List.of()));
+  void idleClientSavesIncrementsAfterRecreation() {
+    List<byte[]> keys = Stream.of("a", "b", "c", "d", "e").map(Scenario::toBytes).toList();
+    for (int round = 0; round < 2; round++) {
+      simulation.await(admin.dropTable(TABLE));
+      simulation.await(admin.createTable(TABLE, keys));
+      // One refusal is still under way when another has made the client fetch the new table.
+      scenario.network.setLinkDelay(
+          owner.getMachine(), scenario.clientMachine, Duration.ofMillis(200));
+      List<CompletableFuture<WriteResult>> writes =
+          keys.stream()
+              .map(key -> scenario.client.write(new Increment(TABLE, key).add("count", 7)))
+              .toList();
 
-    assertThat(scenario.save(createIncrement(7)).getLong("count")).isEqualTo(7);
+      assertThat(writes)
+          .allSatisfy(write -> assertThat(simulation.await(write).getLong("count")).isEqualTo(7));
+    }
   }
 }

@@ -2,14 +2,18 @@ package io.rowshard.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ClockStatus;
+import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ClockStatusTest {
+final class ClusterTimeTest {
   private final ControlPlane cluster = new ControlPlane(7, 7);
 
   @Test
@@ -29,6 +33,25 @@ final class ClockStatusTest {
     machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(3)));
     cluster.runForSeconds(3);
     assertThat(cluster.getStatus().getClocks().getSkewsList()).isEmpty();
+  }
+
+  @Test
+  void newTermGivesNoInitialTimeUntilItHasCommittedTheExpiryTime() {
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder().setLogId(cluster.servers.get(0).getLogId()).build();
+    cluster.getActiveCoordinator().kill();
+    cluster.simulation.getMachines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(8)));
+    cluster.store.mode = InMemoryMetadata.Mode.DELAYED;
+    cluster.runForSeconds(1);
+    ClusterTime time = cluster.callAndWait(Methods.HEARTBEAT, request).getTime();
+    assertThat(time.getEarliestMillis()).isPositive();
+    assertThat(time.getInitialMillis()).isZero();
+
+    cluster.store.mode = InMemoryMetadata.Mode.NORMAL;
+    cluster.runForSeconds(0.1);
+    HeartbeatResponse response = cluster.callAndWait(Methods.HEARTBEAT, request);
+    assertThat(response.getTime().getInitialMillis() - response.getExpiryTimeMillis())
+        .isBetween(0L, 700L);
   }
 
   @Test
