@@ -63,4 +63,14 @@ public final class AdminRequests {
                 .setState(state))
         .build();
   }
+
+  static AdminRequest declareLost(String serverAddress) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request
+        .getReplicaCommandBuilder()
+        .getDeclareLostBuilder()
+        .setServerAddress(serverAddress)
+        .setConfirmed(true);
+    return request.build();
+  }
 }

@@ -11,6 +11,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
@@ -211,6 +212,19 @@ class AdminTest {
         .extracting(TableInfo::getTableId)
         .containsExactly(2);
     assertThat(cluster.servers).allSatisfy(server -> assertThat(server.getRanges()).hasSize(1));
+  }
+
+  /** A model server holds the only replica of its log. */
+  @Test
+  void dropWaitsForUnfencedLogUntilItsReplicasAreDeclaredLost() {
+    cluster.serverMachines.get(0).cutPower();
+    CompletableFuture<AdminResponse> drop = cluster.call(Methods.ADMIN, AdminRequests.dropTable(1));
+    cluster.runForSeconds(30);
+    assertThat(drop).isNotDone();
+
+    cluster.runCommand(AdminRequests.declareLost(cluster.servers.get(0).getAddress()));
+    cluster.simulation.await(drop);
+    assertThat(cluster.readRecords(MetadataKeys.LOG, LogRecord.parser())).hasSize(4);
   }
 
   @Test

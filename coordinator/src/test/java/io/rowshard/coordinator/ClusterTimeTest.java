@@ -12,6 +12,8 @@ import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClusterTimeTest {
   private final ControlPlane cluster = new ControlPlane(7, 7);
@@ -54,8 +56,9 @@ final class ClusterTimeTest {
         .isBetween(0L, 700L);
   }
 
-  @Test
-  void expiryStopsWithoutMajorityUntilLostServerIsDecommissioned() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryStopsWithoutMajorityUntilLostServerIsRemoved(boolean isDeclaredLost) {
     cluster.serverMachines.subList(0, 4).forEach(SimulatedMachine::cutPower);
     cluster.coordinatorMachines.get(2).cutPower();
     cluster.runForSeconds(10);
@@ -71,9 +74,11 @@ final class ClusterTimeTest {
                 .build());
     assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
 
+    String address = cluster.servers.get(0).getAddress();
     cluster.runCommand(
-        AdminRequests.setServerState(
-            cluster.servers.get(0).getAddress(), ServerInfo.State.DECOMMISSIONED));
+        isDeclaredLost
+            ? AdminRequests.declareLost(address)
+            : AdminRequests.setServerState(address, ServerInfo.State.DECOMMISSIONED));
     cluster.runForSeconds(1);
     assertThat(
             cluster.getActiveCoordinator().getWallClockMillis()

@@ -71,8 +71,9 @@ public final class ClockMonitor {
 
   private void updateSource(ServerInfo server) {
     boolean isVoter =
-        server.getState() == ServerInfo.State.ACTIVE
-            || server.getState() == ServerInfo.State.DRAINING;
+        !server.getDeclaredLost()
+            && (server.getState() == ServerInfo.State.ACTIVE
+                || server.getState() == ServerInfo.State.DRAINING);
     ServerSource previous = sourcesByServerId.get(server.getServerId());
     if (previous != null && (!isVoter || previous.incarnation() != server.getIncarnation())) {
       previous.source().close();

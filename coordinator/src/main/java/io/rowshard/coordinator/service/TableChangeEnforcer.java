@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
@@ -63,7 +64,7 @@ public final class TableChangeEnforcer {
       for (Log log : metadata.getLogs()) {
         if (!log.enforcesMapVersion(mapVersion)) {
           return log.isClosed()
-              ? "log %d of server %s lacks the latest change of a table, and is not fenced yet"
+              ? "log %d of server %s lacks the latest change of a table, and is not fenced yet; if its replicas are permanently gone, run declare-lost for their servers"
                   .formatted(log.id, log.server)
               : "server %s has not confirmed the latest change of a table yet"
                   .formatted(log.server);
@@ -97,7 +98,7 @@ public final class TableChangeEnforcer {
     List<CompletableFuture<?>> calls = new ArrayList<>();
     List<CompletableFuture<?>> segmentFences = new ArrayList<>();
     for (SegmentInfo segment : log.record.getManifest().getSegmentsList()) {
-      if (segment.getSealed()) {
+      if (segment.getSealed() || isDeclaredLost(segment)) {
         continue;
       }
       CompletableFuture<FenceResponse> firstResponse = new CompletableFuture<>();
@@ -121,9 +122,18 @@ public final class TableChangeEnforcer {
         failure -> fencingLogs.remove(log));
   }
 
+  /** No replica of such a segment can answer a fence, and an operator vouches that none runs. */
+  private boolean isDeclaredLost(SegmentInfo segment) {
+    return segment.getReplicasList().stream()
+        .allMatch(replica -> getServerInfo(replica.getServerId()).getDeclaredLost());
+  }
+
   private RpcChannel openChannel(int serverId) {
-    return channelFactory.apply(
-        Address.parse(requireNonNull(metadata.getServer(serverId)).info.getPeerAddress()));
+    return channelFactory.apply(Address.parse(getServerInfo(serverId).getPeerAddress()));
+  }
+
+  private ServerInfo getServerInfo(int serverId) {
+    return requireNonNull(metadata.getServer(serverId)).info;
   }
 
   private static CompletableFuture<Void> combineFutures(List<CompletableFuture<?>> futures) {
