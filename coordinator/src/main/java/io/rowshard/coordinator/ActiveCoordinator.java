@@ -74,7 +74,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     this.metrics = metrics;
     this.stepDown = stepDown;
     tickNanos = config.silenceTimeoutNanos() / TICKS_PER_SILENCE_TIMEOUT;
-    metadata = new Metadata(activation.entries(), processLoop.getRandom());
+    metadata = new Metadata(activation.entries(), processLoop.getRandom(), config.heapBytes());
     network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);

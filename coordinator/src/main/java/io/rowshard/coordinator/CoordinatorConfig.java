@@ -15,6 +15,7 @@ import java.util.List;
  * @param coordinators the addresses that servers call, in the same order on every coordinator
  * @param listenHost the interface to bind
  * @param machine nodes with the same machine share one vote on the time
+ * @param heapBytes the size of the heap, which limits the metadata
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
@@ -36,6 +37,7 @@ public record CoordinatorConfig(
     List<Address> coordinators,
     String listenHost,
     String machine,
+    long heapBytes,
     boolean evictionEnabled,
     boolean balancingEnabled,
     long silenceTimeoutNanos,
@@ -63,6 +65,7 @@ public record CoordinatorConfig(
         .coordinators(coordinators)
         .listenHost(coordinators.get(index).host())
         .machine(coordinators.get(index).host())
+        .heapBytes(1152L << 20)
         .evictionEnabled(true)
         .balancingEnabled(true)
         .silenceTimeoutNanos(MILLISECONDS.toNanos(1500))
@@ -92,6 +95,8 @@ public record CoordinatorConfig(
     Builder listenHost(String value);
 
     Builder machine(String value);
+
+    Builder heapBytes(long value);
 
     Builder evictionEnabled(boolean value);
 

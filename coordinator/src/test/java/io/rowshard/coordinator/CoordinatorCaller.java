@@ -52,6 +52,7 @@ public final class CoordinatorCaller {
           Code code = RpcException.getCode(failure);
           if (code == Code.INVALID_ARGUMENT
               || code == Code.NOT_FOUND
+              || code == Code.RESOURCE_EXHAUSTED
               || code == Code.ALREADY_EXISTS) {
             result.completeExceptionally(failure);
             return;

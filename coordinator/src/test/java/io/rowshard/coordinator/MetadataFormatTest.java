@@ -49,7 +49,7 @@ class MetadataFormatTest {
 
   /** Leaves one range open, and one assigned with its records in a closed log. */
   private static Map<String, ByteString> writeExample() {
-    Metadata metadata = new Metadata(Map.of(), new Random(1));
+    Metadata metadata = new Metadata(Map.of(), new Random(1), 1 << 30);
     List<Log> logs = new ArrayList<>();
     for (String host : List.of("a", "b")) {
       Server server =
@@ -122,7 +122,7 @@ class MetadataFormatTest {
 
   @Test
   void fixtureLoads() throws IOException {
-    Metadata metadata = new Metadata(readFixture(), new Random(2));
+    Metadata metadata = new Metadata(readFixture(), new Random(2), 1 << 30);
 
     assertThat(metadata.hasWrites()).isFalse();
     assertThat(metadata.getServer("a:7400").log).isNull();
@@ -145,7 +145,7 @@ class MetadataFormatTest {
         Map.of(
             MetadataKeys.CLUSTER,
             ClusterRecord.newBuilder().setFormatVersion(2).build().toByteString());
-    assertThatThrownBy(() -> new Metadata(entries, new Random(1)))
+    assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
         .hasMessageContaining("format_version=2");
   }
 }

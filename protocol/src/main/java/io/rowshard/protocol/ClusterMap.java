@@ -2,12 +2,15 @@ package io.rowshard.protocol;
 
 import com.google.protobuf.MessageLite;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
@@ -31,6 +34,7 @@ public final class ClusterMap {
   private final Int2ObjectMap<ServerInfo> servers = new Int2ObjectAVLTreeMap<>();
   private final Int2ObjectMap<TableInfo> tables = new Int2ObjectOpenHashMap<>();
   private RouteIndex routes = new RouteIndex(0);
+  private PrunedTables prunedTables = PrunedTables.getDefaultInstance();
   private long version;
 
   public long getVersion() {
@@ -48,10 +52,13 @@ public final class ClusterMap {
 
   /** Returns the table, which may be dropped. */
   public @Nullable TableInfo getTable(int tableId) {
-    return tables.get(tableId);
+    TableInfo table = tables.get(tableId);
+    return table != null || tableId > prunedTables.getLastTableId()
+        ? table
+        : TableInfo.newBuilder().setTableId(tableId).setDropped(true).build();
   }
 
-  /** Returns every table, including dropped ones, in no particular order. */
+  /** Returns every table, including recently dropped ones, in no particular order. */
   public Collection<TableInfo> getTables() {
     return Collections.unmodifiableCollection(tables.values());
   }
@@ -75,15 +82,33 @@ public final class ClusterMap {
       TableInfo previous = tables.put(table.getTableId(), table);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);
     }
+    update.getPrunedTablesList().forEach(this::pruneTables);
     if (update.getTablesList().stream().anyMatch(TableInfo::getDropped)
+        || update.getPrunedTablesCount() > 0
         || routes.isMostlyUnused()) {
       routes = routes.copy(0, tableId -> !isDropped(tableId));
     }
     version = Math.max(version, update.getVersion());
   }
 
+  /** Returns the test for a table that {@code entry} declares dropped. */
+  public static Predicate<TableInfo> createPrunedTest(PrunedTables entry) {
+    IntSet retainedIds = new IntOpenHashSet(entry.getRetainedTableIdsList());
+    return table ->
+        table.getTableId() <= entry.getLastTableId() && !retainedIds.contains(table.getTableId());
+  }
+
+  private void pruneTables(PrunedTables entry) {
+    for (TableInfo table : tables.values().stream().filter(createPrunedTest(entry)).toList()) {
+      tables.remove(table.getTableId());
+      entriesByVersion.remove(table.getMapVersion());
+    }
+    reindexEntry(prunedTables.getMapVersion(), entry.getMapVersion(), entry);
+    prunedTables = entry;
+  }
+
   private boolean isDropped(int tableId) {
-    TableInfo table = tables.get(tableId);
+    TableInfo table = getTable(tableId);
     return table != null && table.getDropped();
   }
 
@@ -111,6 +136,8 @@ public final class ClusterMap {
       }
       if (indexed.getValue() instanceof ServerInfo server) {
         update.addServers(server);
+      } else if (indexed.getValue() instanceof PrunedTables entry) {
+        update.addPrunedTables(entry);
       } else {
         update.addTables((TableInfo) indexed.getValue());
       }

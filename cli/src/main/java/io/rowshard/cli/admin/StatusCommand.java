@@ -1,5 +1,6 @@
 package io.rowshard.cli.admin;
 
+import com.google.common.collect.Streams;
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
 import io.rowshard.node.http.ReplicaSummary;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -51,7 +53,11 @@ public final class StatusCommand implements Callable<Integer> {
         report.problems().isEmpty()
             ? "healthy"
             : "degraded: " + String.join("; ", report.problems()),
-        String.join(" ", report.coordinators()),
+        Streams.zip(
+                report.coordinators().stream(),
+                report.coordinatorVersions().stream(),
+                (address, version) -> address + " " + version)
+            .collect(Collectors.joining(", ")),
         report.activeCoordinator(),
         report.tables().size(),
         report.rangeCount(),
@@ -76,7 +82,8 @@ public final class StatusCommand implements Callable<Integer> {
             "MISSING",
             "CORRUPT",
             "UNVERIFIED",
-            "RUNS TO REPAIR"),
+            "RUNS TO REPAIR",
+            "VERSION"),
         report.servers().stream()
             .map(
                 server ->
@@ -93,7 +100,8 @@ public final class StatusCommand implements Callable<Integer> {
                         server.replicas().missing(),
                         server.replicas().corrupt(),
                         server.replicas().unverified(),
-                        server.repairBacklogRunCount()))
+                        server.repairBacklogRunCount(),
+                        server.version()))
             .toList());
   }
 

@@ -60,7 +60,7 @@ public final class RetrySchedule {
       case NOT_FOUND -> ErrorCode.TABLE_NOT_FOUND;
       case ALREADY_EXISTS -> ErrorCode.TABLE_EXISTS;
       case UNSUPPORTED -> ErrorCode.UNSUPPORTED;
-      case DISK_FULL -> ErrorCode.RESOURCE_EXHAUSTED;
+      case DISK_FULL, RESOURCE_EXHAUSTED -> ErrorCode.RESOURCE_EXHAUSTED;
       default -> null;
     };
   }

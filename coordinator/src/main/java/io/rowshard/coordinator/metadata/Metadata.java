@@ -10,6 +10,7 @@ import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -41,7 +42,11 @@ import org.jspecify.annotations.Nullable;
  * the committed one. Anything derived from it leaves the process through {@link GroupCommitter}.
  */
 public final class Metadata {
+  /** Pruning sends every cache a list of all tables, so it waits for this many dropped ones. */
+  private static final int MAX_DROPPED_TABLE_COUNT = 16;
+
   private final ClusterRecord.Builder cluster;
+  private final MetadataBudget budget;
   private final ClusterMap map = new ClusterMap();
   private final FileReferences files = new FileReferences();
   private final Int2ObjectMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
@@ -56,7 +61,8 @@ public final class Metadata {
   private ClusterRecord storedCluster;
 
   /** Loads the store's {@code entries}, or starts a new cluster if there are none. */
-  public Metadata(Map<String, ByteString> entries, RandomGenerator random) {
+  public Metadata(Map<String, ByteString> entries, RandomGenerator random, long heapBytes) {
+    budget = new MetadataBudget(heapBytes);
     ByteString clusterValue = entries.get(MetadataKeys.CLUSTER);
     if (clusterValue == null) {
       checkState(
@@ -90,12 +96,19 @@ public final class Metadata {
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.RANGE)) {
       addRange(MetadataCodec.decode(RangeRecord.parser(), value), value);
     }
+    if (cluster.hasPrunedTables()) {
+      publishPrunedTables();
+    }
     map.apply(MapUpdate.newBuilder().setVersion(cluster.getMapVersion()).build());
     changedLogs.clear();
   }
 
   public String getClusterId() {
     return cluster.getClusterId();
+  }
+
+  public MetadataBudget getBudget() {
+    return budget;
   }
 
   public ClusterMap getMap() {
@@ -280,7 +293,36 @@ public final class Metadata {
 
   public void markTableChangesEnforced() {
     cluster.setEnforcedTableChangeVersion(getTableChangeVersion());
+    if (tables.size() - tablesByName.size() > MAX_DROPPED_TABLE_COUNT) {
+      pruneDroppedTables();
+    }
     forceWrite();
+  }
+
+  public boolean isTableIdIssued(int tableId) {
+    return tableId > 0 && tableId <= cluster.getLastTableId();
+  }
+
+  private void pruneDroppedTables() {
+    for (Table table : List.copyOf(tables.values())) {
+      if (table.getInfo().getDropped()) {
+        tables.remove(table.getInfo().getTableId());
+        budget.countRecord(table.record.getSerializedSize(), -1);
+        writeEntry(MetadataKeys.TABLE + table.getInfo().getTableId(), null);
+      }
+    }
+    cluster.setPrunedTables(
+        PrunedTables.newBuilder()
+            .setLastTableId(cluster.getLastTableId())
+            .setMapVersion(allocateMapVersion()));
+    publishPrunedTables();
+  }
+
+  private void publishPrunedTables() {
+    PrunedTables.Builder entry =
+        cluster.getPrunedTables().toBuilder().addAllRetainedTableIds(tables.keySet());
+    map.apply(
+        MapUpdate.newBuilder().addPrunedTables(entry).setVersion(entry.getMapVersion()).build());
   }
 
   public long getExpiryTimeMillis() {
@@ -294,7 +336,14 @@ public final class Metadata {
 
   private Table indexTable(TableRecord record) {
     TableInfo info = record.getTable();
-    Table table = tables.computeIfAbsent(info.getTableId(), id -> new Table(record));
+    Table table = tables.get(info.getTableId());
+    if (table == null) {
+      table = new Table(record);
+      tables.put(info.getTableId(), table);
+    } else {
+      budget.countRecord(table.record.getSerializedSize(), -1);
+    }
+    budget.countRecord(record.getSerializedSize(), 1);
     table.record = record;
     if (info.getDropped()) {
       tablesByName.remove(info.getName(), table);
@@ -344,6 +393,8 @@ public final class Metadata {
 
   public void updateRange(Range range, RangeRecord record) {
     RangeRecord oldRecord = range.decodeRecord();
+    budget.countRange(oldRecord, -1);
+    budget.countRange(record, 1);
     Log oldOwner = range.getOwner();
     range.setRecord(record, writeRange(record), logs.get(record.getOwnerLogId()));
     files.replaceManifest(oldRecord.getManifest(), record.getManifest());
@@ -361,6 +412,7 @@ public final class Metadata {
   public void deleteRange(Range range) {
     RangeRecord record = range.decodeRecord();
     ranges.remove(range.id);
+    budget.countRange(record, -1);
     range.table.ranges.remove(range);
     range.getOwner().ranges.remove(range);
     files.replaceManifest(record.getManifest(), RangeManifest.getDefaultInstance());
@@ -376,6 +428,7 @@ public final class Metadata {
             encodedRecord,
             logs.get(record.getOwnerLogId()));
     ranges.put(range.id, range);
+    budget.countRange(record, 1);
     range.table.ranges.add(range);
     files.replaceManifest(RangeManifest.getDefaultInstance(), record.getManifest());
     publishAssignment(range, record);

@@ -206,6 +206,7 @@ public final class AdminService {
       return COMPLETE;
     }
     Range range = getRange(rangeId);
+    metadata.getBudget().checkCapacity(1, 2L * command.getSplitKey().size());
     Range.Split split = new Range.Split(command.getSplitKey());
     if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
       throw new RpcException(

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.protocol.rpc.ClusterNetwork;
@@ -52,6 +53,7 @@ public final class ClusterReport {
             .setClusterId(metadata.getClusterId())
             .setActiveCoordinatorAddress(config.getAddress().toString())
             .setRangeCount(metadata.getRangeCount())
+            .setMetadataFull(metadata.getBudget().getPressure() != MetadataPressure.NO_PRESSURE)
             .setUnavailableRangeCount(
                 servers.stream().mapToInt(ClusterReport::countUnavailableRanges).sum())
             .setMovingRangeCount(moveCount);

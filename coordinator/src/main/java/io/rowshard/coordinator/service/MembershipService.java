@@ -116,7 +116,8 @@ public final class MembershipService {
   }
 
   public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
-    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    HeartbeatResponse.Builder response =
+        HeartbeatResponse.newBuilder().setMetadataPressure(metadata.getBudget().getPressure());
     Log log = metadata.getOpenLog(request.getLogId());
     if (log == null) {
       committer.respondAfterCommit(

@@ -50,6 +50,11 @@ final class TableCommands {
         "a table name must have 1 to 255 characters and no control character");
     TableOptions options = validateOptions(command.getOptions().toBuilder());
     List<ByteString> splitKeys = sortSplitKeys(command.getSplitKeysList());
+    // Each split key is the end of one range and the start of the next.
+    long keyBytes = 2 * splitKeys.stream().mapToLong(ByteString::size).sum();
+    metadata
+        .getBudget()
+        .checkCapacity(splitKeys.size() + 1, keyBytes + options.getSerializedSize());
     if (assigner.listCandidates().isEmpty()) {
       throw new RpcException(Code.UNAVAILABLE, "no server has registered yet");
     }
@@ -110,6 +115,10 @@ final class TableCommands {
     String name = command.getClientName();
     requireValid(!name.isEmpty(), "client_name must not be empty");
     TableOptions options = table.getInfo().getOptions();
+    if ((command.getRead() && !options.getReadersList().contains(name))
+        || (command.getWrite() && !options.getWritersList().contains(name))) {
+      metadata.getBudget().checkCapacity(0, 2L * command.getSerializedSize());
+    }
     updateOptions(
         table,
         baseVersion,
@@ -165,10 +174,10 @@ final class TableCommands {
     }
   }
 
-  /** Deletes the ranges. The table's entry stays in the map, so that every cache learns of it. */
+  /** Deletes the ranges. The table's entry stays in the map until it is pruned. */
   public void dropTable(int tableId) throws RpcException {
     Table table = metadata.getTable(tableId);
-    if (table != null && table.getInfo().getDropped()) {
+    if (table == null ? metadata.isTableIdIssued(tableId) : table.getInfo().getDropped()) {
       return;
     }
     table = getLiveTable(tableId);

@@ -21,7 +21,7 @@ final class JavaOptions {
       // servers, set -XX:TieredStopAtLevel=4. See journal/coordinator-scale.md.
       options.add("-XX:TieredStopAtLevel=1");
       options.add("-Xms64m");
-      options.add("-Xmx" + memoryMebibytes * 3 / 4 + "m");
+      options.add("-Xmx" + getCoordinatorHeapMebibytes(values) + "m");
     }
     // The JVM refuses two collectors. It would also size its thread pools by the whole machine.
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
@@ -38,6 +38,10 @@ final class JavaOptions {
     options.add("-Dorg.slf4j.simpleLogger.log.io.rowshard=" + values.get(Settings.LOG_LEVEL));
     options.addAll(extraOptions);
     return options;
+  }
+
+  static long getCoordinatorHeapMebibytes(SettingValues values) {
+    return (values.get(Settings.MEMORY) >> 20) * 3 / 4;
   }
 
   private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {

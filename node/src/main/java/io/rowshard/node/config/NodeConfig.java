@@ -183,6 +183,7 @@ public final class NodeConfig {
     CoordinatorConfig.Builder builder =
         CoordinatorConfig.builder(values.get(Settings.INDEX), values.get(Settings.COORDINATORS))
             .listenHost(getListenHost())
+            .heapBytes(JavaOptions.getCoordinatorHeapMebibytes(values) << 20)
             .evictionEnabled(values.get(Settings.EVICTION))
             .balancingEnabled(values.get(Settings.BALANCING))
             .silenceTimeoutNanos(values.get(Settings.SILENCE_TIMEOUT))

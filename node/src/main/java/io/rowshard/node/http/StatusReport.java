@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.collect.Lists;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -26,6 +27,7 @@ public record StatusReport(
     String clusterId,
     List<String> problems,
     List<String> coordinators,
+    List<String> coordinatorVersions,
     String activeCoordinator,
     List<String> tables,
     int rangeCount,
@@ -45,6 +47,7 @@ public record StatusReport(
   public record Server(
       String address,
       String rack,
+      String version,
       String state,
       int rangeCount,
       int openingRangeCount,
@@ -81,6 +84,7 @@ public record StatusReport(
         status.getClusterId(),
         findProblems(status),
         status.getCoordinatorAddressesList(),
+        Lists.transform(status.getCoordinatorVersionsList(), StatusReport::describeVersion),
         status.getActiveCoordinatorAddress(),
         tableNames.values().stream().sorted().toList(),
         status.getRangeCount(),
@@ -112,6 +116,7 @@ public record StatusReport(
     return new Server(
         server.getClientAddress(),
         server.getRack(),
+        describeVersion(status.getVersion()),
         describeState(status),
         status.getRangeCount(),
         status.getOpeningRangeCount(),
@@ -122,6 +127,10 @@ public record StatusReport(
         ReplicaSummary.Counts.create(status.getReplicas()),
         status.getRepairBacklogRunCount(),
         status.getCompactionBacklogBytes());
+  }
+
+  private static String describeVersion(String version) {
+    return version.isEmpty() ? "unknown" : version;
   }
 
   private static boolean isDown(ServerStatus status) {
@@ -175,6 +184,9 @@ public record StatusReport(
     status
         .getMissingCoordinatorAddressesList()
         .forEach(address -> problems.add("coordinator " + address + " down"));
+    if (status.getMetadataFull()) {
+      problems.add("the coordinators' memory is full: raise it, or drop a table");
+    }
     problems.addAll(ClockProblems.listProblems(status.getClocks()));
     problems.addAll(ReplicaSummary.findProblems(status.getReplicas()));
     return problems;

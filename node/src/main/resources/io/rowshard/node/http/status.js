@@ -85,6 +85,7 @@ function renderServers(servers) {
     ["Address", (server) => server.address, ""],
     ["Rack", (server) => server.rack || "–", ""],
     ["State", (server) => server.state, "", hasProblem],
+    ["Version", (server) => server.version, ""],
     ["Ranges", (server) => formatCount(server.range_count), "number"],
     ["Opening", (server) => formatCount(server.opening_range_count), "number"],
     ["Rows/s", whileUp((server) => formatCount(server.rows_per_second)), "number"],

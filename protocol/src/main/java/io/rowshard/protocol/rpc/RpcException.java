@@ -39,7 +39,9 @@ public final class RpcException extends IOException {
     /** The server has too many reads. See {@link RpcException#getRetryAfterMillis}. */
     OVERLOADED(17),
     /** The peer's release lacks the method or an option, so no part of the request ran. */
-    UNSUPPORTED(30);
+    UNSUPPORTED(30),
+    /** The request exceeds a capacity that only an operator can raise. */
+    RESOURCE_EXHAUSTED(31);
 
     final int id;
 

@@ -96,7 +96,9 @@ final class CommittedMetadata {
         writes,
         MetadataKeys.TABLE,
         TableRecord.parser(),
-        (id, table) -> tableNames.put(id, requireNonNull(table).getTable().getName()));
+        (id, table) ->
+            tableNames.compute(
+                id, (key, name) -> table == null ? null : table.getTable().getName()));
     List<RangeRecord> transitions = new ArrayList<>();
     List<RangeRecord> changedRanges = new ArrayList<>();
     forEachRecord(

@@ -1,6 +1,8 @@
 package io.rowshard.client.internal.routing;
 
+import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
@@ -90,6 +92,13 @@ public final class LocationCache {
   void apply(List<String> tableNames, List<String> deniedTables, MapUpdate update) {
     applyServers(update.getServersList());
     applyTables(update.getTablesList());
+    for (PrunedTables pruned : update.getPrunedTablesList()) {
+      applyTables(
+          tables.values().stream()
+              .filter(ClusterMap.createPrunedTest(pruned))
+              .map(table -> table.toBuilder().setDropped(true).build())
+              .toList());
+    }
     version = update.getVersion();
     for (String name : tableNames) {
       TableInfo table = tables.get(name);

@@ -1,0 +1,86 @@
+package io.rowshard.coordinator.metadata;
+
+import io.rowshard.protocol.proto.MetadataPressure;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+
+/**
+ * Keeps the metadata within a coordinator's heap. Every coordinator holds all of it, so metadata
+ * that does not fit would stop them all, and again at each restart.
+ *
+ * <p>A range's manifest grows after the range was admitted, and a flush cannot be refused. So
+ * ranges are admitted at a typical mature size, and servers refuse writes if manifests outgrow even
+ * that.
+ */
+public final class MetadataBudget {
+  /** A record's objects and index entries, in the store and in {@link Metadata}. */
+  private static final int HEAP_BYTES_PER_RECORD = 750;
+
+  /** Both hold the encoding, and each run or key in it has index entries of about that size. */
+  private static final double HEAP_BYTES_PER_ENCODED_BYTE = 3.5;
+
+  /** The heap of about 12 runs. */
+  private static final int RESERVED_BYTES_PER_RANGE = 1750;
+
+  // The rest of the heap is for batches, snapshots, map pages and the collector.
+  private static final double MAX_ADMITTED_HEAP_SHARE = 0.5;
+  private static final double MAX_HEAP_SHARE = 0.6;
+
+  private final long heapBytes;
+  private long recordCount;
+  private long encodedBytes;
+  private long rangeCount;
+  private long manifestBytes;
+
+  MetadataBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  /** Adds a record, or with a {@code sign} of -1 removes it. */
+  void countRecord(int recordBytes, int sign) {
+    recordCount += sign;
+    encodedBytes += (long) sign * recordBytes;
+  }
+
+  void countRange(RangeRecord record, int sign) {
+    countRecord(record.getSerializedSize(), sign);
+    rangeCount += sign;
+    manifestBytes += (long) sign * record.getManifest().getSerializedSize();
+  }
+
+  public MetadataPressure getPressure() {
+    if (estimateHeapBytes(recordCount, encodedBytes) > MAX_HEAP_SHARE * heapBytes) {
+      return MetadataPressure.NO_WRITES;
+    }
+    return estimateMatureBytes(1, 0) > MAX_ADMITTED_HEAP_SHARE * heapBytes
+        ? MetadataPressure.NO_SPLITS
+        : MetadataPressure.NO_PRESSURE;
+  }
+
+  /** Fails unless {@code addedRangeCount} more ranges and {@code addedBytes} of records fit. */
+  public void checkCapacity(int addedRangeCount, long addedBytes) throws RpcException {
+    long neededBytes = estimateMatureBytes(addedRangeCount, addedBytes);
+    long limitBytes = (long) (MAX_ADMITTED_HEAP_SHARE * heapBytes);
+    if (neededBytes > limitBytes) {
+      throw new RpcException(
+          Code.RESOURCE_EXHAUSTED,
+          ("the metadata of %d ranges would need %d bytes of a coordinator's heap, above the limit"
+                  + " of %d; raise the setting 'memory' on all coordinators, or drop a table")
+              .formatted(rangeCount + addedRangeCount, neededBytes, limitBytes));
+    }
+  }
+
+  private long estimateMatureBytes(int addedRangeCount, long addedBytes) {
+    return estimateHeapBytes(
+            recordCount + addedRangeCount, encodedBytes + addedBytes - manifestBytes)
+        + Math.max(
+            estimateHeapBytes(0, manifestBytes),
+            (rangeCount + addedRangeCount) * RESERVED_BYTES_PER_RANGE);
+  }
+
+  private static long estimateHeapBytes(long recordCount, long encodedBytes) {
+    return recordCount * HEAP_BYTES_PER_RECORD
+        + (long) (encodedBytes * HEAP_BYTES_PER_ENCODED_BYTE);
+  }
+}
