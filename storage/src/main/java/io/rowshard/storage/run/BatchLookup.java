@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -41,11 +42,13 @@ public final class BatchLookup {
 
   private final Context context;
   private final ValueBudget budget;
+  private final int requestCount;
   private long workBytes;
 
-  private BatchLookup(Context context, ValueBudget budget) {
+  private BatchLookup(Context context, ValueBudget budget, int requestCount) {
     this.context = context;
     this.budget = budget;
+    this.requestCount = requestCount;
   }
 
   /**
@@ -57,7 +60,7 @@ public final class BatchLookup {
    */
   public static CompletableFuture<Void> findCells(
       Context context, List<Run> runs, List<CellRequest> requests, ValueBudget budget) {
-    BatchLookup lookup = new BatchLookup(context, budget);
+    BatchLookup lookup = new BatchLookup(context, budget, requests.size());
     List<RunSearch> searches = runs.stream().map(run -> lookup.new RunSearch(run)).toList();
     CompletableFuture<Void> chain =
         CompletableFuture.allOf(
@@ -293,16 +296,20 @@ public final class BatchLookup {
               : (long) span.size() * context.blockBytes;
       workBytes += Math.max(length, expectedRawBytes);
       ByteBuilder bytes = new ByteBuilder();
+      Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray());
+      // Decoding the block of a lone request costs less than handing it to another thread.
+      boolean isInline = requestCount == 1 && !span.get(0).isLarge();
       return reader
           .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
           .thenCompose(
               unused ->
-                  context.loop.submit(
-                      EventLoop.Pool.READ, () -> decodeSpan(span, bytes.getArray())))
+                  isInline
+                      ? Futures.callNow(decode)
+                      : context.loop.submit(EventLoop.Pool.READ, decode))
           .thenAccept(sectionCount -> {});
     }
 
-    /** Runs on a background thread. Returns the number of sections. */
+    /** May run on a background thread. Returns the number of sections. */
     private int decodeSpan(List<LookupTarget> span, byte[] bytes) throws IOException {
       CellExtractor extractor = new CellExtractor(run, budget);
       for (LookupTarget target : span) {

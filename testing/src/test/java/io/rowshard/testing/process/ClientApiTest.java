@@ -229,6 +229,19 @@ class ClientApiTest {
     }
   }
 
+  @Test
+  void usedIdempotencyKeyRejectsDifferentMutation() {
+    client.write(new Increment(table, KEY).add("cents", 7).idempotencyKey(toBytes("e1"))).join();
+    Append append = new Append(table, KEY).add("log", toBytes("x")).idempotencyKey(toBytes("e1"));
+
+    WriteException failure = awaitFailure(client.write(append));
+
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(failure).hasMessageContaining("idempotency key \"e1\"");
+    assertThatThrownBy(client::flush).isInstanceOf(FlushException.class);
+    assertThat(getRow().getColumns()).hasSize(1);
+  }
+
   static Stream<Arguments> provideInvalidMutations() {
     return Stream.of(
         createCase("row key", "4097", name -> new Put(name, new byte[4097]).add("c", KEY)),
