@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 final class Inode {
   private static final int PAGE_BYTES = Disk.BLOCK_BYTES;
   private static final int SECTOR_BYTES = 512;
+  private static final byte[] ZERO_RUN = new byte[64];
   private static final byte[] ZERO_PAGE = new byte[0];
 
   private final BitSet dirtyPages = new BitSet();
@@ -145,9 +146,11 @@ final class Inode {
 
   private static byte[] trimPage(byte[] page) {
     int length = page.length;
-    while (length > 0 && page[length - 1] == 0) {
-      length--;
+    while (length > 0
+        && Arrays.equals(page, length - ZERO_RUN.length, length, ZERO_RUN, 0, ZERO_RUN.length)) {
+      length -= ZERO_RUN.length;
     }
+
     return length == 0 ? ZERO_PAGE : Arrays.copyOf(page, length);
   }
 

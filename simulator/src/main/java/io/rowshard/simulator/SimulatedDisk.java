@@ -1,6 +1,7 @@
 package io.rowshard.simulator;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,6 +46,13 @@ public final class SimulatedDisk {
 
     private Snapshot(SortedMap<String, Inode> files) {
       this.files = files;
+    }
+
+    /** Returns this content plus the files of {@code other} that have one of {@code names}. */
+    public Snapshot withFilesOf(Snapshot other, List<String> names) {
+      SortedMap<String, Inode> merged = new TreeMap<>(files);
+      names.forEach(name -> merged.put(name, requireNonNull(other.files.get(name))));
+      return new Snapshot(merged);
     }
   }
 

@@ -46,13 +46,14 @@ final class WorkInstrumenter extends MethodVisitor {
 
   /**
    * Returns whether the JDK calls a method a different number of times in equal executions. Only
-   * the first seed of a JVM initializes a class or lists an enum's constants, and a hash table's
-   * collisions can depend on identity hash codes.
+   * the first seed of a JVM initializes a class or lists an enum's constants, a hash table's
+   * collisions can depend on identity hash codes, and a logger formats its arguments only in a
+   * traced run.
    */
   private static boolean isUnpredictable(int access, String name) {
     return (access & Opcodes.ACC_STATIC) != 0
         ? name.equals("<clinit>") || name.equals("values")
-        : name.equals("equals") || name.equals("hashCode");
+        : name.equals("equals") || name.equals("hashCode") || name.equals("toString");
   }
 
   @Override

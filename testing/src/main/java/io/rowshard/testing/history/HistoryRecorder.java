@@ -101,7 +101,7 @@ public final class HistoryRecorder {
     operation.rows = rows;
   }
 
-  synchronized void recordViolation(Violation violation) {
+  public synchronized void recordViolation(Violation violation) {
     violations.add(violation);
   }
 

@@ -36,6 +36,18 @@ public record Violation(Kind kind, String description) {
     INVALID_METADATA("I11"),
     /** A file was deleted although metadata references it, then or later. */
     LIVE_FILE_DELETED("I12"),
+    /** A client or a directory of another cluster took part in this one. */
+    FOREIGN_CLUSTER("I13"),
+    /** A request acted on the state that a table had before a change that had returned. */
+    CHANGE_NOT_ENFORCED("I14"),
+    /** A cell disappeared within its time to live. */
+    EARLY_EXPIRY("I15"),
+    /** A cell or an idempotency key outlasted its lifetime in a healthy cluster. */
+    LATE_EXPIRY("I15"),
+    /** A read returned a cell that an earlier read had found expired. */
+    EXPIRED_CELL_VISIBLE("I15"),
+    /** The status was healthy, or a wait for replicas ended, while a replica was missing. */
+    FALSE_HEALTH("I16"),
     /** One step of an event loop did too much work. */
     LONG_STEP("I17");
 

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ErrorCode;
-import io.rowshard.client.Put;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
@@ -28,36 +27,35 @@ final class Administrator {
     FLUSH,
     DRAIN,
     DECOMMISSION,
-    ADD_SERVER,
-    CREATE_AND_DROP_TABLE
+    ADD_SERVER
   }
 
   private final SimulatedCluster cluster;
   private final Choices choices;
-  private final List<String> tables;
-  private final ClientCore client;
+
   private final AsyncAdmin admin;
 
   // A command that timed out may still take effect. One fixed target for each kind of command keeps
   // enough servers in service whatever the outcomes are.
   private final Node drainTarget;
   private final Node decommissionTarget;
-  private int createdTableCount;
 
-  Administrator(SimulatedCluster cluster, List<String> tables) {
+  Administrator(SimulatedCluster cluster, String host) {
     this.cluster = cluster;
     this.choices = new Choices(cluster.getSimulation().getRandom());
-    this.tables = tables;
-    this.client =
+    ClientCore client =
         SimulatedCluster.createClient(
-            cluster.getSimulation().addMachine("administrator").startProcess(),
+            cluster.getSimulation().addMachine(host).startProcess(),
             cluster.getServers(),
             ClientConfig.builder(),
             ClientTuning.defaults());
     this.admin = client.getAdmin();
     this.drainTarget = cluster.getServers().get(0);
     this.decommissionTarget = cluster.getServers().get(1);
-    new LostDiskOperator(cluster, admin).pollStatus();
+  }
+
+  AsyncAdmin getAdmin() {
+    return admin;
   }
 
   CompletableFuture<Void> createTable(String table, int rangeCount) {
@@ -96,7 +94,8 @@ final class Administrator {
   }
 
   private CompletableFuture<?> startCommand(Command command) {
-    String table = choices.chooseElement(tables);
+    CommittedMetadata metadata = cluster.getMetadata();
+    String table = metadata.getTableName(choices.chooseElement(List.copyOf(metadata.getRanges())));
     byte[] key = Longs.toByteArray(choices.random().nextLong());
     return switch (command) {
       case MOVE ->
@@ -115,13 +114,6 @@ final class Administrator {
               .decommissionServer(SimulatedCluster.getClientAddress(decommissionTarget))
               .thenRun(decommissionTarget::retire);
       case ADD_SERVER -> CompletableFuture.completedFuture(cluster.addServer(""));
-      case CREATE_AND_DROP_TABLE -> {
-        String name = "temporary" + createdTableCount++;
-        yield createTable(name, choices.chooseCount(1, 4))
-            .thenCompose(created -> client.write(new Put(name, key).add("column", key)))
-            .thenCompose(saved -> admin.flushTable(name))
-            .thenCompose(flushed -> admin.dropTable(name));
-      }
     };
   }
 }

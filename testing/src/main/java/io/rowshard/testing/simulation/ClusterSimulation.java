@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
@@ -13,9 +14,14 @@ import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;
 import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
-import io.rowshard.testing.simulation.DataLossBudget.Loss;
 import io.rowshard.testing.simulation.SeedRunner.Result;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
+import io.rowshard.testing.simulation.workload.ExpiryWorkload;
+import io.rowshard.testing.simulation.workload.MixedRowWorkload;
+import io.rowshard.testing.simulation.workload.OverflowWorkload;
+import io.rowshard.testing.simulation.workload.RecreationWorkload;
+import io.rowshard.testing.simulation.workload.TableWorkload;
+import io.rowshard.testing.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,16 +57,34 @@ public final class ClusterSimulation {
   private final Choices choices;
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
-  private final DataLossBudget dataLossBudget = new DataLossBudget();
-  private final OverflowWorkload overflowWorkload;
+  private final Administrator administrator;
+  private final Operator operator;
+  private final List<FaultType> faultTypes;
+  private final FaultInjector faults;
+  private final List<String> tables;
+  private final List<TableWorkload> tableWorkloads = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
 
-  private ClusterSimulation(long seed) {
+  /** Starts an empty cluster. */
+  private ClusterSimulation(long seed, List<FaultType> allowedFaultTypes) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     choices = new Choices(simulation.getRandom());
     cluster = new SimulatedCluster(simulation, RandomSettings.chooseClusterSettings(choices));
     recorder = new HistoryRecorder(simulation::getNowNanos);
-    overflowWorkload = new OverflowWorkload(choices, cluster.getCounts());
+    tables =
+        IntStream.range(0, choices.chooseCount(1, 2)).mapToObj(index -> "table" + index).toList();
+    // A few types repeated find other bugs than all types mixed, so each seed uses a random subset.
+    faultTypes =
+        Stream.generate(() -> choices.chooseElement(allowedFaultTypes))
+            .limit(choices.chooseInt(1, 20))
+            .toList();
+    startServers();
+    boolean needsFormerCluster =
+        faultTypes.contains(FaultType.FOREIGN_DISK)
+            || faultTypes.contains(FaultType.FOREIGN_CLIENT);
+    faults = new FaultInjector(cluster, clients, needsFormerCluster ? runFormerCluster() : null);
+    administrator = new Administrator(cluster, "administrator");
+    operator = new Operator(cluster, administrator.getAdmin(), faults.getDiskFaults());
   }
 
   /**
@@ -70,16 +95,16 @@ public final class ClusterSimulation {
    */
   public static Result runSeed(long seed, List<FaultType> faultTypes) {
     try {
-      return new ClusterSimulation(seed).run(faultTypes);
+      return new ClusterSimulation(seed, faultTypes).run();
     } catch (CompletionException e) {
       throw new AssertionError("seed=" + seed + ": " + e.getCause(), e);
     }
   }
 
-  private Result run(List<FaultType> faultTypes) {
-    Administrator administrator = startCluster();
-    FaultInjector faults = new FaultInjector(cluster, clients, dataLossBudget);
-    runFaultyLoad(administrator, faults, faultTypes);
+  private Result run() {
+    startClients();
+    operator.pollStatus();
+    runFaultyLoad();
     verifyLiveness();
     faults.deliverExpiredFrames();
     if (choices.isChosen(0.3)) {
@@ -96,8 +121,12 @@ public final class ClusterSimulation {
     }
     repeatUntilSuccessful(
         "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
-    repeatUntilSuccessful(
-        "a get", clients.subList(0, 1), client -> overflowWorkload.verifyRow(client.getCore()));
+    for (TableWorkload workload : tableWorkloads) {
+      String problem =
+          "the last requests of " + workload.getClass().getSimpleName() + " keep failing";
+      cluster.waitUntilAbsent(
+          () -> workload.verifyTable(clients.get(0).getCore()) ? null : problem, CLIENT_TIMEOUT);
+    }
     verifyHistory();
     cluster.verifyStepsAreBounded();
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
@@ -105,7 +134,7 @@ public final class ClusterSimulation {
     return new Result(simulation.getTraceHash(), cluster.collectCounts().asMap());
   }
 
-  private Administrator startCluster() {
+  private void startServers() {
     Duration minLatency = Duration.ofNanos(choices.chooseLong(20_000, 500_000));
     simulation
         .getNetwork()
@@ -113,22 +142,59 @@ public final class ClusterSimulation {
     simulation.getNetwork().setSocketBufferBytes(choices.chooseInt(4 << 10, 256 << 10));
     int rackCount = choices.chooseCount(0, 4);
     int serverCount = choices.chooseCount(5, 7);
+    List<Node> sharedMachines = choices.isChosen(0.5) ? cluster.getCoordinators() : List.of();
+    int firstSharingIndex = choices.chooseCount(0, 2);
     for (int index = 0; index < serverCount; index++) {
-      Node server = cluster.addServer(rackCount == 0 ? "" : "rack-" + index % rackCount);
-      server.getMachine().jumpWallClock(Duration.ofMillis(choices.chooseCount(-200, 200)));
+      String rack = rackCount == 0 ? "" : "rack-" + index % rackCount;
+      int sharedIndex = Math.floorMod(index - firstSharingIndex, serverCount);
+      Node server =
+          sharedIndex < sharedMachines.size()
+              ? cluster.addServer(rack, sharedMachines.get(sharedIndex).getMachineName())
+              : cluster.addServer(rack);
+      cluster.jumpWallClock(server.getMachine(), Duration.ofMillis(choices.chooseCount(-200, 200)));
     }
     cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+  }
 
-    List<String> tables =
-        IntStream.range(0, choices.chooseCount(1, 2)).mapToObj(index -> "table" + index).toList();
-    Administrator administrator = new Administrator(cluster, tables);
-    for (String table : tables) {
-      simulation.await(administrator.createTable(table, choices.chooseInt(1, 10)));
+  private FormerCluster runFormerCluster() {
+    Workload workload =
+        createWorkload(new Administrator(cluster, "former-administrator"), Lists.reverse(tables));
+    SimulatedClient client =
+        new SimulatedClient(
+            cluster,
+            "former-client",
+            Role.WRITER,
+            workload,
+            List.of(),
+            new HistoryRecorder(simulation::getNowNanos));
+    FormerCluster formerCluster = new FormerCluster(cluster, client, recorder);
+    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+    return formerCluster;
+  }
+
+  private Workload createWorkload(Administrator creator, List<String> tableNames) {
+    for (String table : tableNames) {
+      simulation.await(creator.createTable(table, choices.chooseInt(1, 10)));
     }
-    simulation.await(administrator.createTable(OverflowWorkload.TABLE, 1));
     WorkloadConfig config =
-        new WorkloadConfig(tables, choices.chooseInt(8, 200), choices.chooseInt(16, 1_000));
-    Workload workload = new Workload(config, choices.random().nextLong());
+        new WorkloadConfig(tableNames, choices.chooseInt(8, 200), choices.chooseInt(16, 1_000));
+    return new Workload(config, choices.random().nextLong());
+  }
+
+  private void startClients() {
+    Workload workload = createWorkload(administrator, tables);
+    WorkloadContext context =
+        new WorkloadContext(
+            simulation, choices, cluster.getCounts(), administrator.getAdmin(), recorder);
+    tableWorkloads.addAll(
+        choices.chooseSubset(
+            List.of(
+                new OverflowWorkload(context),
+                new MixedRowWorkload(context),
+                new RecreationWorkload(context),
+                new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
+            0.6));
+    tableWorkloads.forEach(each -> simulation.await(each.createTable()));
     for (int index = choices.chooseCount(3, 5); index > 0; index--) {
       clients.add(
           new SimulatedClient(
@@ -136,21 +202,25 @@ public final class ClusterSimulation {
               "client-" + clients.size(),
               Role.WRITER,
               workload,
-              overflowWorkload,
+              tableWorkloads,
               recorder));
     }
     clients.add(
-        new SimulatedClient(cluster, "reader", Role.READER, workload, overflowWorkload, recorder));
-    return administrator;
+        new SimulatedClient(cluster, "reader", Role.READER, workload, tableWorkloads, recorder));
   }
 
-  private void runFaultyLoad(
-      Administrator administrator, FaultInjector faults, List<FaultType> faultTypes) {
+  private void runFaultyLoad() {
     Duration period = choices.chooseDuration(4_000, 40_000);
     double requestsPerSecond = choices.chooseCount(1_700, 2_600) * 1e9 / period.toNanos();
     clients.forEach(client -> client.startLoad(requestsPerSecond / clients.size()));
     faults.scheduleFaults(faultTypes, period, 40);
     administrator.scheduleCommands(period, 24);
+    for (TableWorkload workload : tableWorkloads) {
+      for (int remaining = choices.chooseInt(1, 20); remaining > 0; remaining--) {
+        simulation.schedule(
+            Duration.ofNanos(choices.random().nextLong(period.toNanos())), workload::changeTable);
+      }
+    }
     simulation.runFor(period);
     if (faults.getFaultCount() == 0) {
       faults.injectFault(FaultType.SERVER_POWER_LOSS);
@@ -163,7 +233,7 @@ public final class ClusterSimulation {
   private void verifyLiveness() {
     // Delayed frames and crashes that were already scheduled take effect within this second.
     simulation.runFor(Duration.ofSeconds(1));
-    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+    recoverRanges();
     cluster.waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
     do {
       repeatUntilSuccessful(
@@ -172,9 +242,12 @@ public final class ClusterSimulation {
   }
 
   private void verifyLivenessDuringLastingFault() {
+    cluster.waitUntilAbsent(
+        () -> operator.tryWaitUntilReplicated() ? null : "waitUntilReplicated keeps failing",
+        FILE_MAINTENANCE_TIMEOUT);
     // Three servers must remain beside the faulty one and one that is being decommissioned.
     Node server = choices.chooseElement(cluster.getServers());
-    if (cluster.getServers().size() < 5 || !dataLossBudget.tryAcquire(server, Loss.PERMANENT)) {
+    if (cluster.getServers().size() < 5 || !faults.getDiskFaults().canLoseServer(server)) {
       return;
     }
     LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
@@ -197,7 +270,19 @@ public final class ClusterSimulation {
     cluster.getCounts().increment("check.final_power_loss");
     cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     cluster.getNodes().forEach(Node::start);
-    cluster.waitUntilAbsent(cluster::findUnavailability, RECOVERY_TIMEOUT);
+    recoverRanges();
+  }
+
+  private void recoverRanges() {
+    cluster.waitUntilAbsent(
+        () -> {
+          if (cluster.findUnavailability() != null
+              && cluster.getServers().stream().allMatch(cluster::isReady)) {
+            operator.unblockRecoveries();
+          }
+          return cluster.findUnavailability();
+        },
+        RECOVERY_TIMEOUT);
   }
 
   /** Prompt resolves must decide every write. Those near the end of retention need only be true. */

@@ -12,6 +12,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -79,6 +81,14 @@ final class CommittedMetadata {
 
   boolean isOpen(RangeRecord range) {
     return range.getDataEpoch() == range.getEpoch() && findOwnerHost(range) != null;
+  }
+
+  /** Returns whether a file is referenced, or its creator can still commit a reference to it. */
+  boolean mayReference(long fileId) {
+    LogRecord creator = logs.get((long) FileIds.getLogId(fileId));
+    return (creator != null && !creator.getClosed() && fileId >= creator.getFileIdFloor())
+        || hostsByServerId.values().stream()
+            .anyMatch(host -> references.contains(new Replica(fileId, host)));
   }
 
   void recordDeletion(Replica replica) {
@@ -226,10 +236,24 @@ final class CommittedMetadata {
 
   /** Returns the replicas of every run. */
   List<Replica> listRunReplicas() {
-    return ranges.values().stream().flatMap(range -> listReplicas(range).stream()).toList();
+    return ranges.values().stream()
+        .flatMap(range -> range.getManifest().getRunsList().stream())
+        .map(RunInfo::getFile)
+        .flatMap(file -> listReplicas(file.getFileId(), file.getServerIdsList()).stream())
+        .toList();
   }
 
-  private String getHost(int serverId) {
+  /** Returns the replicas of the runs and logs that hold some range's data. */
+  List<Replica> listNeededReplicas() {
+    List<Replica> replicas = new ArrayList<>(listRunReplicas());
+    dataLogIds.elementSet().stream()
+        .map(logs::get)
+        .filter(Objects::nonNull)
+        .forEach(log -> replicas.addAll(listReplicas(log)));
+    return replicas;
+  }
+
+  String getHost(int serverId) {
     return requireNonNull(hostsByServerId.get((long) serverId));
   }
 

@@ -9,26 +9,26 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Named totals that show which faults and code paths a simulation reached. */
-final class Counts {
+public final class Counts {
   private final SortedMap<String, Long> totals = new TreeMap<>();
 
-  long get(String name) {
+  public long get(String name) {
     return totals.getOrDefault(name, 0L);
   }
 
-  SortedMap<String, Long> asMap() {
+  public SortedMap<String, Long> asMap() {
     return Collections.unmodifiableSortedMap(totals);
   }
 
-  void add(String name, long amount) {
+  public void add(String name, long amount) {
     totals.merge(name, amount, Long::sum);
   }
 
-  void increment(String name) {
+  public void increment(String name) {
     add(name, 1);
   }
 
-  void addCounters(MeterRegistry registry) {
+  public void addCounters(MeterRegistry registry) {
     for (Meter meter : registry.getMeters()) {
       if (meter instanceof Counter counter) {
         StringBuilder name = new StringBuilder(counter.getId().getName());

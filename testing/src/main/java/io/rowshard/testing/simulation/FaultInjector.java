@@ -1,5 +1,7 @@
 package io.rowshard.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedMachine;
@@ -7,17 +9,14 @@ import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
-import io.rowshard.testing.simulation.DataLossBudget.Loss;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,20 +34,27 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final List<SimulatedClient> clients;
   private final Choices choices;
-  private final DataLossBudget dataLossBudget;
-  private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+  private final FaultSchedule schedule;
+  private final DiskFaults diskFaults;
+  private final ClockFaults clockFaults;
+  private final @Nullable FormerCluster formerCluster;
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
   private final List<SimulatedMachine> heldFrameSources = new ArrayList<>();
   private int transitionCrashCount;
-  private int faultCount;
-  private boolean isCrashAfterReadDue;
-  private boolean isHealed;
 
+  private boolean isCrashAfterReadDue;
+
+  /** {@code formerCluster} is needed only for the foreign faults. */
   FaultInjector(
-      SimulatedCluster cluster, List<SimulatedClient> clients, DataLossBudget dataLossBudget) {
+      SimulatedCluster cluster,
+      List<SimulatedClient> clients,
+      @Nullable FormerCluster formerCluster) {
     this.cluster = cluster;
-    this.dataLossBudget = dataLossBudget;
+    this.formerCluster = formerCluster;
+    this.schedule = new FaultSchedule(cluster);
+    this.diskFaults = new DiskFaults(cluster, schedule);
+    this.clockFaults = new ClockFaults(cluster, schedule);
     this.simulation = cluster.getSimulation();
     this.network = simulation.getNetwork();
     this.clients = clients;
@@ -59,19 +65,22 @@ final class FaultInjector {
   }
 
   int getFaultCount() {
-    return faultCount;
+    return schedule.getFaultCount();
+  }
+
+  DiskFaults getDiskFaults() {
+    return diskFaults;
+  }
+
+  ClockFaults getClockFaults() {
+    return clockFaults;
   }
 
   /**
-   * Schedules up to {@code maxCount} faults within {@code period}. A few types repeated find other
-   * bugs than all types mixed, so each seed uses a random subset. Some faults follow the previous
-   * one closely, to interrupt its recovery.
+   * Schedules up to {@code maxCount} faults within {@code period}. Some follow the previous one
+   * closely, to interrupt its recovery.
    */
-  void scheduleFaults(List<FaultType> allowedTypes, Duration period, int maxCount) {
-    List<FaultType> types = new ArrayList<>();
-    for (int remaining = choices.chooseInt(1, 20); remaining > 0; remaining--) {
-      types.add(choices.chooseElement(allowedTypes));
-    }
+  void scheduleFaults(List<FaultType> types, Duration period, int maxCount) {
     long delayNanos = 0;
     for (int remaining = choices.chooseInt(2, maxCount); remaining > 0; remaining--) {
       boolean followsPrevious = delayNanos > 0 && choices.isChosen(0.4);
@@ -86,12 +95,11 @@ final class FaultInjector {
 
   /** Ends every fault now. */
   void heal() {
-    LOG.info("Healing all faults");
-    isHealed = true;
+
     diskOperationsUntilCrash.clear();
     transitionCrashCount = 0;
     isCrashAfterReadDue = false;
-    List.copyOf(pendingRepairs).forEach(this::runRepair);
+    schedule.healAllFaults();
   }
 
   /** Delivers the frames that are still held, after an idle period in which sessions expire. */
@@ -106,27 +114,34 @@ final class FaultInjector {
   /** Injects a fault, unless no server runs or it would exceed the fault model. */
   void injectFault(FaultType type) {
     List<Node> runningServers = cluster.getServers().stream().filter(Node::isRunning).toList();
-    if (isHealed || runningServers.isEmpty()) {
+    if (schedule.isHealed() || runningServers.isEmpty()) {
       return;
     }
     Node server = choices.chooseElement(runningServers);
     SimulatedMachine machine = server.getMachine();
     SimulatedDisk disk = machine.getDisk();
     SimulatedMetadataStore store = cluster.getStore();
-    Duration duration = chooseFaultDuration();
-    Loss loss = findLoss(type);
-    if (loss != null && !dataLossBudget.tryAcquire(server, loss)) {
-      return;
-    }
+    Duration duration = schedule.chooseFaultDuration();
+
     switch (type) {
-      // These are recorded when they trigger.
-      case CRASH_IN_DISK_TASK, CRASH_IN_RANGE_TRANSITION, CRASH_AFTER_READ -> {}
-      default -> recordFault(type, "server=" + server + " duration=" + duration);
+      // These are recorded only if and when they take effect.
+      case CRASH_IN_DISK_TASK,
+          CRASH_IN_RANGE_TRANSITION,
+          CRASH_AFTER_READ,
+          SERVER_LOSS,
+          EMPTY_DISK,
+          OLD_DISK,
+          BIT_FLIPS,
+          UNMOUNTED_DISK,
+          FOREIGN_DISK,
+          CLOCK_JUMP,
+          WRONG_CLOCK -> {}
+      default -> schedule.recordFault(type, "server=" + server + " duration=" + duration);
     }
     switch (type) {
       case SERVER_KILL -> {
         server.kill();
-        scheduleRepair(duration, server::start);
+        schedule.scheduleRepair(duration, server::start);
       }
       case SERVER_POWER_LOSS -> cutPower(List.of(server));
       case CRASH_IN_DISK_TASK -> diskOperationsUntilCrash.put(machine, choices.chooseInt(1, 40));
@@ -136,16 +151,21 @@ final class FaultInjector {
           cutPower(List.of(server, choices.chooseElement(runningServers)));
       case CLUSTER_POWER_LOSS -> cutPower(cluster.getNodes());
       case SERVER_PAUSE -> pause(server, duration);
-      case SERVER_LOSS -> server.retire();
-      case EMPTY_DISK -> replaceDisk(server, SimulatedDisk::erase);
-      case OLD_DISK -> {
-        SimulatedDisk.Snapshot snapshot = disk.createSnapshot();
-        scheduleRepair(duration, () -> replaceDisk(server, newer -> newer.restore(snapshot)));
+      case SERVER_LOSS -> diskFaults.loseServer(server);
+      case EMPTY_DISK -> diskFaults.eraseDisk(server);
+      case OLD_DISK -> schedule.scheduleRepair(duration, diskFaults.prepareRollback(server));
+      case BIT_FLIPS -> diskFaults.flipBits(server);
+      case UNMOUNTED_DISK -> diskFaults.mountEmptyDirectory(server, duration);
+      case FOREIGN_DISK -> {
+        // After a restart no replica is authoritative, so a foreign one's length would count.
+        cutPower(choices.isChosen(0.5) ? runningServers : List.of());
+        diskFaults.mountForeignDirectory(
+            server, requireNonNull(formerCluster).chooseDirectory(server), duration);
       }
-      case BIT_FLIPS -> flipBits(machine);
+      case MIXED_DISK_FAULTS -> injectMixedDiskFaults(duration);
       case DISK_ERRORS -> {
         disk.setErrorProbability(choices.chooseInt(1, 100) / 100.0);
-        scheduleRepair(duration, () -> disk.setErrorProbability(0));
+        schedule.scheduleRepair(duration, () -> disk.setErrorProbability(0));
       }
       case FULL_DISK -> {
         fillDisk(disk, duration);
@@ -155,7 +175,7 @@ final class FaultInjector {
       }
       case SLOW_DISK -> {
         disk.setExtraLatency(choices.chooseDuration(10, 3_000));
-        scheduleRepair(duration, () -> disk.setExtraLatency(Duration.ZERO));
+        schedule.scheduleRepair(duration, () -> disk.setExtraLatency(Duration.ZERO));
       }
       case COORDINATOR_CRASH -> crash(chooseCoordinator());
       case COORDINATOR_PAUSE -> pause(chooseCoordinator(), duration);
@@ -163,24 +183,26 @@ final class FaultInjector {
       case TERM_LOSS -> store.expireTerm();
       case METADATA_UNKNOWN_RESULTS -> {
         store.setFailureProbability(choices.chooseInt(2, 50) / 100.0);
-        scheduleRepair(duration, () -> store.setFailureProbability(0));
+        schedule.scheduleRepair(duration, () -> store.setFailureProbability(0));
       }
       case SLOW_METADATA -> {
         store.setExtraLatency(choices.chooseDuration(20, 2_000));
-        scheduleRepair(duration, () -> store.setExtraLatency(Duration.ZERO));
+        schedule.scheduleRepair(duration, () -> store.setExtraLatency(Duration.ZERO));
       }
       case SERVER_ISOLATION -> {
         List<SimulatedMachine> side = new ArrayList<>(List.of(machine));
         choices.chooseSubset(clients, 0.5).forEach(client -> side.add(client.getMachine()));
         partition(side, duration.plusSeconds(choices.chooseCount(0, 3)), /* isSymmetric= */ true);
       }
-      case FALSE_SUSPICION -> causeSuspicion(machine, duration.plusSeconds(2));
+      case FALSE_SUSPICION -> causeSuspicion(server, duration.plusSeconds(2));
+      case COORDINATORS_UNREACHABLE ->
+          cutOff(server, cluster.getCoordinators(), duration.plusSeconds(3));
       case PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ true);
       case ONE_WAY_PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ false);
       case SLOW_NETWORK -> {
         SimulatedMachine slow = chooseMachine(machine);
         slow.setSendDelay(choices.chooseDuration(10, 5_000));
-        scheduleRepair(duration, () -> slow.setSendDelay(Duration.ZERO));
+        schedule.scheduleRepair(duration, () -> slow.setSendDelay(Duration.ZERO));
       }
       case CONNECTION_RESETS -> injectFrameFault(chooseMachine(machine), Verdict.RESET, duration);
       case FRAME_LOSS -> injectFrameFault(chooseMachine(machine), Verdict.DISCARD_REST, duration);
@@ -188,53 +210,78 @@ final class FaultInjector {
         SimulatedMachine source = chooseMachine(choices.chooseElement(clients).getMachine());
         injectFrameFault(source, Verdict.HOLD, duration);
         if (choices.isChosen(0.5)) {
-          scheduleRepair(
+          schedule.scheduleRepair(
               duration.plus(choices.chooseDuration(500, 10_000)),
               () -> network.releaseHeldFrames(source));
         } else {
           heldFrameSources.add(source);
         }
       }
-      case CLOCK_JUMP -> jumpClock(chooseMachine(machine), duration);
+      case CLOCK_JUMP -> clockFaults.injectSmallError(chooseMachine(machine), duration);
+      case WRONG_CLOCK ->
+          injectWrongClocks(machine, duration.plusSeconds(choices.chooseCount(0, 8)));
+      case SLOW_CPU -> {
+        SimulatedMachine slow = choices.chooseElement(cluster.getNodes()).getMachine();
+        int normalNanos = SimulatedMachine.DEFAULT_NANOS_PER_WORK_UNIT;
+        slow.setNanosPerWorkUnit(normalNanos * choices.chooseInt(10, 1_000));
+        schedule.scheduleRepair(duration, () -> slow.setNanosPerWorkUnit(normalNanos));
+      }
+      case FOREIGN_CLIENT -> requireNonNull(formerCluster).issueRequests();
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
-      case CLIENT_PAUSE -> scheduleRepair(duration, choices.chooseElement(clients).pause(duration));
+      case CLIENT_PAUSE ->
+          schedule.scheduleRepair(duration, choices.chooseElement(clients).pause(duration));
     }
   }
 
-  private static @Nullable Loss findLoss(FaultType type) {
-    return switch (type) {
-      case EMPTY_DISK -> Loss.DETECTABLE;
-      case OLD_DISK, BIT_FLIPS -> Loss.SILENT;
-      case SERVER_LOSS -> Loss.PERMANENT;
-      default -> null;
-    };
-  }
-
-  private void recordFault(FaultType type, String details) {
-    LOG.info("Fault {} {}", type, details);
-    faultCount++;
-    cluster.getCounts().increment("fault." + type.name().toLowerCase(Locale.ROOT));
-  }
-
-  private Duration chooseFaultDuration() {
-    return choices.isChosen(0.3)
-        ? choices.chooseDuration(5, 500)
-        : choices.chooseDuration(500, 12_000);
-  }
-
-  /** Runs {@code repair} after {@code delay}, or when all faults are healed if that is earlier. */
-  private void scheduleRepair(Duration delay, Runnable repair) {
-    if (isHealed) {
-      repair.run();
-      return;
+  /** Copies every disk now. After {@code delay}, restarts all servers, each with a random fault. */
+  private void injectMixedDiskFaults(Duration delay) {
+    for (Node server : cluster.getServers()) {
+      Runnable rollBack = diskFaults.prepareRollback(server);
+      Runnable unmount =
+          () -> diskFaults.mountEmptyDirectory(server, choices.chooseDuration(2_000, 15_000));
+      Runnable fault =
+          choices.chooseElement(
+              List.of(
+                  rollBack,
+                  rollBack,
+                  unmount,
+                  unmount,
+                  () -> diskFaults.flipBits(server),
+                  () -> diskFaults.eraseDisk(server),
+                  () -> {}));
+      schedule.scheduleRepair(
+          delay,
+          () -> {
+            schedule.cutPower(server);
+            fault.run();
+          });
     }
-    pendingRepairs.add(repair);
-    simulation.schedule(delay, () -> runRepair(repair));
   }
 
-  private void runRepair(Runnable repair) {
-    if (pendingRepairs.remove(repair)) {
-      repair.run();
+  /**
+   * Gives some machines the same error. They may also be cut off from the other servers, so that
+   * wrong clocks are a majority of those that a coordinator among them can read.
+   */
+  private void injectWrongClocks(SimulatedMachine server, Duration duration) {
+    Duration error = ClockFaults.chooseLargeError(choices);
+    Set<SimulatedMachine> machines = new LinkedHashSet<>();
+    machines.add(choices.isChosen(0.5) ? chooseCoordinator().getMachine() : chooseMachine(server));
+    List<Node> candidates = choices.isChosen(0.5) ? cluster.getCoordinators() : cluster.getNodes();
+    choices.chooseSubset(candidates, 0.4).forEach(node -> machines.add(node.getMachine()));
+    machines.forEach(machine -> clockFaults.injectLargeError(machine, error, duration));
+    if (choices.isChosen(0.5)) {
+      List<Node> side =
+          cluster.getNodes().stream()
+              .filter(node -> machines.contains(node.getMachine()))
+              .flatMap(node -> cluster.listNodesOnMachine(node).stream())
+              .toList();
+      List<Node> otherServers =
+          cluster.getServers().stream().filter(other -> !side.contains(other)).toList();
+      side.forEach(node -> cutOff(node, otherServers, duration));
+    }
+    if (choices.isChosen(0.5)) {
+      // A new term has no earlier readings to compare with.
+      cluster.getStore().expireTerm();
     }
   }
 
@@ -267,15 +314,11 @@ final class FaultInjector {
     } else {
       node.getMachine().cutPower();
     }
-    scheduleRepair(chooseFaultDuration(), node::start);
+    schedule.scheduleRepair(schedule.chooseFaultDuration(), node::start);
   }
 
   private void cutPower(List<Node> nodes) {
-    LOG.info("Cutting the power of {}", nodes);
-    for (Node node : nodes) {
-      node.getMachine().cutPower();
-      scheduleRepair(chooseFaultDuration(), node::start);
-    }
+    nodes.forEach(schedule::cutPower);
   }
 
   private void pause(Node node, Duration duration) {
@@ -283,32 +326,14 @@ final class FaultInjector {
     if (process != null) {
       LOG.info("Pausing {}", node);
       process.pause();
-      scheduleRepair(duration, process::resume);
-    }
-  }
-
-  private void replaceDisk(Node server, Consumer<SimulatedDisk> replacement) {
-    LOG.info("Replacing the disk of {}", server);
-    server.getMachine().cutPower();
-    replacement.accept(server.getMachine().getDisk());
-    scheduleRepair(chooseFaultDuration(), server::start);
-  }
-
-  /** Corrupts most replicas, mostly in the first bytes of a block, since the rest is padding. */
-  private void flipBits(SimulatedMachine machine) {
-    for (String name : choices.chooseSubset(ReplicaFiles.listFileNames(machine), 0.7)) {
-      int length = machine.getDisk().readFile(name).length;
-      if (length > 0) {
-        int blockOffset = choices.chooseInt(1, length) - 1 & -4096;
-        int offset = Math.min(length - 1, blockOffset + choices.chooseInt(1, 4096) - 1);
-        machine.getDisk().flipBit(name, offset);
-      }
+      schedule.scheduleRepair(duration, process::resume);
     }
   }
 
   private void fillDisk(SimulatedDisk disk, Duration duration) {
     disk.setCapacityBytes(disk.getUsedBytes() + choices.chooseLong(1, 256 << 10));
-    scheduleRepair(duration, () -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+    schedule.scheduleRepair(
+        duration, () -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
   }
 
   private void partition(List<SimulatedMachine> side, Duration duration, boolean isSymmetric) {
@@ -326,28 +351,33 @@ final class FaultInjector {
   }
 
   /** Witnesses ping over new connections, while the log keeps using its open ones. */
-  private void causeSuspicion(SimulatedMachine server, Duration duration) {
-    server.setDroppingConnectRequests(true);
-    scheduleRepair(duration, () -> server.setDroppingConnectRequests(false));
-    for (Node coordinator : cluster.getCoordinators()) {
-      blockLink(server, coordinator.getMachine(), duration);
-      blockLink(coordinator.getMachine(), server, duration);
+  private void causeSuspicion(Node server, Duration duration) {
+    server.getMachine().setDroppingConnectRequests(true);
+    schedule.scheduleRepair(duration, () -> server.getMachine().setDroppingConnectRequests(false));
+    cutOff(server, cluster.getCoordinators(), duration);
+  }
+
+  private void cutOff(Node node, List<Node> others, Duration duration) {
+    LOG.info("Cutting {} off from {}", node, others);
+    for (Node other : others) {
+      blockLink(node.getMachine(), other.getMachine(), duration);
+      blockLink(other.getMachine(), node.getMachine(), duration);
     }
   }
 
   private void blockLink(SimulatedMachine source, SimulatedMachine target, Duration duration) {
     network.block(source, target);
-    scheduleRepair(duration, () -> network.unblock(source, target));
+    schedule.scheduleRepair(duration, () -> network.unblock(source, target));
   }
 
   private void injectFrameFault(SimulatedMachine source, Verdict verdict, Duration duration) {
     frameFaults.put(source, new FrameFault(verdict, choices.chooseInt(1, 50) / 100.0));
-    scheduleRepair(duration, () -> frameFaults.remove(source));
+    schedule.scheduleRepair(duration, () -> frameFaults.remove(source));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void readAndCrash(Node server) {
-    recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
+    schedule.recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
     listClients(Role.READER).forEach(reader -> reader.issueRequests(READ_BURST_SIZE));
     simulation.schedule(
         choices.chooseDuration(2, 10),
@@ -372,24 +402,13 @@ final class FaultInjector {
     return fault != null && choices.isChosen(fault.probability) ? fault.verdict : Verdict.DELIVER;
   }
 
-  /** A clock that ran ahead may cause refusals for as long, so forward jumps are the smaller. */
-  private void jumpClock(SimulatedMachine machine, Duration duration) {
-    Duration offset =
-        choices.isChosen(0.5)
-            ? choices.chooseDuration(100, 60_000)
-            : choices.chooseDuration(100, 1_200_000).negated();
-    LOG.info("Moving the clock of {} by {}", machine, offset);
-    machine.jumpWallClock(offset);
-    scheduleRepair(duration, () -> machine.jumpWallClock(offset.negated()));
-  }
-
   private void countDiskOperation(SimulatedMachine machine) {
     Integer remaining =
         diskOperationsUntilCrash.computeIfPresent(machine, (key, count) -> count - 1);
     Node node = cluster.findNode(machine.getHost());
     if (remaining != null && remaining == 0 && node != null) {
       diskOperationsUntilCrash.remove(machine);
-      recordFault(FaultType.CRASH_IN_DISK_TASK, "server=" + node);
+      schedule.recordFault(FaultType.CRASH_IN_DISK_TASK, "server=" + node);
       crash(node);
     }
   }
@@ -401,7 +420,7 @@ final class FaultInjector {
     transitionCrashCount--;
     Node owner = cluster.findNode(cluster.getMetadata().findOwnerHost(range));
     Node target = owner == null || choices.isChosen(0.3) ? chooseCoordinator() : owner;
-    recordFault(FaultType.CRASH_IN_RANGE_TRANSITION, "range=" + range.getRangeId());
+    schedule.recordFault(FaultType.CRASH_IN_RANGE_TRANSITION, "range=" + range.getRangeId());
     simulation.schedule(choices.chooseDuration(1, 100), () -> crash(target));
   }
 }

@@ -18,6 +18,12 @@ public enum FaultType {
   EMPTY_DISK,
   OLD_DISK,
   BIT_FLIPS,
+  /** A server runs on an empty directory, and later gets its own back. */
+  UNMOUNTED_DISK,
+  /** A server runs on a directory of another cluster, and later gets its own back. */
+  FOREIGN_DISK,
+  /** All servers restart, each with an intact, old, corrupt, empty or unmounted disk. */
+  MIXED_DISK_FAULTS,
   DISK_ERRORS,
   FULL_DISK,
   SLOW_DISK,
@@ -34,6 +40,8 @@ public enum FaultType {
    * A server is evicted while it still reaches its followers and clients, so only a fence stops it.
    */
   FALSE_SUSPICION,
+  /** A server cannot reach the coordinators, but everyone else reaches it. */
+  COORDINATORS_UNREACHABLE,
   PARTITION,
   ONE_WAY_PARTITION,
   SLOW_NETWORK,
@@ -42,7 +50,16 @@ public enum FaultType {
   FRAME_LOSS,
   /** Single connections stall, and deliver long after their requests were retried on others. */
   LATE_FRAMES,
+  /** Any number of clocks are up to a minute ahead or 20 minutes behind. */
   CLOCK_JUMP,
+  /**
+   * Clients, or a minority of the machines, are wrong by hours or years, and may be cut off too.
+   */
+  WRONG_CLOCK,
+  /** Each step of a node takes up to 1,000 times as long. */
+  SLOW_CPU,
+  /** A client of a cluster that used the same addresses before issues requests. */
+  FOREIGN_CLIENT,
   CLIENT_CRASH,
   CLIENT_PAUSE
 }

@@ -130,7 +130,7 @@ final class FleetSimulation {
   }
 
   private void createTables() {
-    Administrator administrator = new Administrator(cluster, tables);
+    Administrator administrator = new Administrator(cluster, "administrator");
     tables.stream()
         .map(table -> administrator.createTable(table, shape.rangeCount / shape.tableCount))
         .toList()

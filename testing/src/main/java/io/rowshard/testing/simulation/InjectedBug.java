@@ -29,7 +29,13 @@ enum InjectedBug {
   LOG_RELEASED_EARLY,
   NO_RUN_CHECKSUM,
   NO_FILE_ID_FLOOR,
-  COORDINATOR_REPLY_BEFORE_COMMIT;
+  COORDINATOR_REPLY_BEFORE_COMMIT,
+  NO_CLUSTER_CHECK,
+  TABLE_CHANGE_NOT_AWAITED,
+  CLOCK_VOTE_AMONG_RESPONDERS,
+  LOCAL_CLOCK_TIMESTAMPS,
+  MISSING_REPLICA_IS_EVIDENCE,
+  MISSING_REPLICAS_NOT_REPORTED;
 
   Rewrite createRewrite() {
     return switch (this) {
@@ -100,6 +106,30 @@ enum InjectedBug {
               "server.range.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
+      case NO_CLUSTER_CHECK ->
+          replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
+      case TABLE_CHANGE_NOT_AWAITED ->
+          replaceBody("coordinator.service.TableChangeEnforcer", "findWaitReason", "return null;");
+      case CLOCK_VOTE_AMONG_RESPONDERS ->
+          replaceUses(
+              "coordinator.clock.ClockVote",
+              "computeBounds",
+              "machines",
+              "$_ = readingsByMachine.keySet();");
+      case LOCAL_CLOCK_TIMESTAMPS ->
+          replaceUses(
+              "protocol.TimeEstimate",
+              "getMillis",
+              "offsetMillis",
+              "$_ = Math.max($proceed(), loop.getWallClockMillis() - getMonotonicMillis());");
+      case MISSING_REPLICA_IS_EVIDENCE ->
+          replaceBody("segment.recovery.SegmentEvidence", "hasEvidence", "return $1.hasOutcome();");
+      case MISSING_REPLICAS_NOT_REPORTED ->
+          replaceUses(
+              "coordinator.replica.ReplicaAuditor$Check",
+              "storeResult",
+              "getMissingFileIdsList",
+              "$_ = java.util.Collections.emptyList();");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.metadata.Metadata",

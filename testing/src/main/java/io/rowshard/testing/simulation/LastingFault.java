@@ -21,7 +21,8 @@ enum LastingFault {
   SENDS_NOTHING,
   RECEIVES_NOTHING,
   CUT_OFF_FROM_COORDINATORS,
-  CUT_OFF_FROM_SERVERS;
+  CUT_OFF_FROM_SERVERS,
+  WRONG_CLOCK;
 
   /** Injects the fault into a running server, and returns the action that ends it. */
   Runnable inject(SimulatedCluster cluster, Node server) {
@@ -29,6 +30,10 @@ enum LastingFault {
     SimulatedDisk disk = machine.getDisk();
     SimulatedNetwork network = cluster.getSimulation().getNetwork();
     SimulatedProcess process = requireNonNull(machine.findProcess());
+    Duration clockError =
+        this == WRONG_CLOCK
+            ? ClockFaults.chooseLargeError(new Choices(cluster.getSimulation().getRandom()))
+            : Duration.ZERO;
     switch (this) {
       case PAUSED -> process.pause();
       case FAILED_DISK -> disk.setErrorProbability(1);
@@ -40,9 +45,15 @@ enum LastingFault {
           cluster.getSimulation().getMachines().forEach(other -> network.block(other, machine));
       case CUT_OFF_FROM_COORDINATORS -> cutOff(network, machine, cluster.getCoordinators());
       case CUT_OFF_FROM_SERVERS -> cutOff(network, machine, cluster.getServers());
+      case WRONG_CLOCK -> {
+        // Readings of the clocks that were wrong earlier must not make a majority with this one.
+        cluster.getSimulation().runFor(ClockFaults.READING_LIFETIME);
+        cluster.jumpWallClock(machine, clockError);
+      }
     }
     return () -> {
       network.heal();
+      cluster.jumpWallClock(machine, clockError.negated());
       disk.setErrorProbability(0);
       disk.setExtraLatency(Duration.ZERO);
       disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);

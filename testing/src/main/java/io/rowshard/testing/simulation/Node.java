@@ -23,19 +23,29 @@ final class Node {
 
   private final Simulation simulation;
   private final SimulatedMachine machine;
+  private final String machineName;
   private final Program program;
   private final Counts earlierCounts = new Counts();
   private MeterRegistry registry = new SimpleMeterRegistry();
   private boolean isRetired;
 
-  Node(Simulation simulation, SimulatedMachine machine, Program program) {
+  Node(Simulation simulation, SimulatedMachine machine, String machineName, Program program) {
     this.simulation = simulation;
     this.machine = machine;
+    this.machineName = machineName;
     this.program = program;
   }
 
   SimulatedMachine getMachine() {
     return machine;
+  }
+
+  /**
+   * Returns the machine as the product knows it. A simulated machine runs one process, so two nodes
+   * share a machine by having the same name here, the same clock and the same power supply.
+   */
+  String getMachineName() {
+    return machineName;
   }
 
   boolean isRunning() {

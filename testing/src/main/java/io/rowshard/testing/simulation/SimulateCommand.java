@@ -152,7 +152,7 @@ public final class SimulateCommand implements Callable<Integer> {
       String details = Throwables.getStackTraceAsString(failure);
       out.printf(
           "FAILED seed=%d %s %s%n",
-          running.seed, kinds, seedCount == 1 ? details : details.lines().findFirst().orElse(""));
+          running.seed, kinds, seedCount == 1 ? details : summarizeFailure(failure));
     } catch (TimeoutException e) {
       failedCount++;
       out.printf("FAILED seed=%d no result after %d minutes%n", running.seed, SEED_TIMEOUT_MINUTES);
@@ -160,6 +160,12 @@ public final class SimulateCommand implements Callable<Integer> {
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       out.printf("progress: finished=%d failed=%d%n", finishedCount, failedCount);
     }
+  }
+
+  /** A history's report starts with its statistics, and its first violation follows. */
+  private static String summarizeFailure(Throwable failure) {
+    List<String> lines = failure.toString().lines().limit(2).toList();
+    return lines.get(failure instanceof ViolationError ? lines.size() - 1 : 0);
   }
 
   private void addCount(String name, long amount) {

@@ -14,6 +14,7 @@ import io.rowshard.testing.history.AsyncStore;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;
+import io.rowshard.testing.simulation.workload.TableWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ final class SimulatedClient {
   private static final Duration OUTCOME_SLACK = Duration.ofMillis(100);
 
   private static final double RESOLVE_PROBABILITY = 0.05;
-  private static final double OVERFLOW_PROBABILITY = 0.2;
+  private static final double TABLE_WRITE_PROBABILITY = 0.65;
 
   /** What a client issues. */
   enum Role {
@@ -42,7 +43,7 @@ final class SimulatedClient {
   private final SimulatedMachine machine;
   private final Role role;
   private final Workload workload;
-  private final OverflowWorkload overflowWorkload;
+  private final List<TableWorkload> tableWorkloads;
   private final HistoryRecorder recorder;
   private final Choices choices;
   private Session session;
@@ -53,13 +54,13 @@ final class SimulatedClient {
       String host,
       Role role,
       Workload workload,
-      OverflowWorkload overflowWorkload,
+      List<TableWorkload> tableWorkloads,
       HistoryRecorder recorder) {
     this.cluster = cluster;
     this.machine = cluster.getSimulation().addMachine(host);
     this.role = role;
     this.workload = workload;
-    this.overflowWorkload = overflowWorkload;
+    this.tableWorkloads = tableWorkloads;
     this.recorder = recorder;
     this.choices = new Choices(cluster.getSimulation().getRandom());
     this.session = startSession();
@@ -145,15 +146,23 @@ final class SimulatedClient {
         () -> {
           if (meanIntervalNanos != 0) {
             issueRequests(burstSize);
-            if (role == Role.WRITER && choices.isChosen(OVERFLOW_PROBABILITY)) {
-              overflowWorkload.issueIncrement(current.core);
-            }
+            tableWorkloads.forEach(this::issueTableRequests);
             if (choices.isChosen(RESOLVE_PROBABILITY)) {
               current.client.resolveUnknownWrites();
             }
             scheduleBurst(current);
           }
         });
+  }
+
+  private void issueTableRequests(TableWorkload tableWorkload) {
+    for (int remaining = choices.chooseCount(0, 2); remaining > 0; remaining--) {
+      if (role == Role.WRITER && choices.isChosen(TABLE_WRITE_PROBABILITY)) {
+        tableWorkload.issueWrite(session.core);
+      } else {
+        tableWorkload.issueRead(session.core);
+      }
+    }
   }
 
   private record CoreStore(ClientCore core) implements AsyncStore {

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three coordinators and any number of servers, each on its own simulated machine. */
+/** Three coordinators and any number of servers. */
 final class SimulatedCluster {
   private static final int COORDINATOR_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -55,7 +55,7 @@ final class SimulatedCluster {
   private final Simulation simulation;
   private final Settings settings;
   private final Counts counts = new Counts();
-  private final CommittedMetadata metadata = new CommittedMetadata();
+  private CommittedMetadata metadata = new CommittedMetadata();
   private final SimulatedMetadataStore store;
   private final List<Address> coordinatorAddresses;
   private final List<Node> coordinators = new ArrayList<>();
@@ -81,12 +81,18 @@ final class SimulatedCluster {
 
   /** Starts a server on a new machine. {@code rack} may be empty. */
   Node addServer(String rack) {
+    return addServer(rack, "server-" + servers.size());
+  }
+
+  /** Starts a server, which shares its machine with any node of the same {@code machineName}. */
+  Node addServer(String rack, String machineName) {
     SimulatedMachine machine = simulation.addMachine("server-" + servers.size());
     ServerConfig.Builder builder =
         ServerConfig.builder(
                 machine.getAddress(CLIENT_PORT),
                 machine.getAddress(PEER_PORT),
                 coordinatorAddresses)
+            .machine(machineName)
             .rack(rack);
     settings.server.accept(builder);
     ServerConfig config = builder.build();
@@ -94,6 +100,7 @@ final class SimulatedCluster {
     return addNode(
         servers,
         machine,
+        machineName,
         (process, registry) ->
             startedServersByHost.put(
                 machine.getHost(),
@@ -156,6 +163,34 @@ final class SimulatedCluster {
 
   @Nullable Node findNode(@Nullable String host) {
     return nodesByHost.get(host);
+  }
+
+  /** Returns {@code node}, unless it is retired, and the nodes that share its machine. */
+  List<Node> listNodesOnMachine(Node node) {
+    return getNodes().stream()
+        .filter(other -> other.getMachineName().equals(node.getMachineName()))
+        .toList();
+  }
+
+  /** Moves the clock of a client, or of a node and those that share its machine. */
+  void jumpWallClock(SimulatedMachine machine, Duration offset) {
+    Node node = findNode(machine.getHost());
+    if (node == null) {
+      machine.jumpWallClock(offset);
+    } else {
+      listNodesOnMachine(node).forEach(each -> each.getMachine().jumpWallClock(offset));
+    }
+  }
+
+  /** Erases every node, and starts a new cluster on the same addresses. */
+  void recreate() {
+    for (Node node : getNodes()) {
+      node.kill();
+      node.getMachine().getDisk().erase();
+    }
+    store.erase();
+    metadata = new CommittedMetadata();
+    getNodes().forEach(Node::start);
   }
 
   @Nullable Node findActiveCoordinator() {
@@ -230,6 +265,7 @@ final class SimulatedCluster {
     addNode(
         coordinators,
         machine,
+        machine.getHost(),
         (process, registry) -> {
           Coordinator.start(
               config, process, process.getNetwork(), store.connect(process), registry);
@@ -237,8 +273,9 @@ final class SimulatedCluster {
         });
   }
 
-  private Node addNode(List<Node> group, SimulatedMachine machine, Node.Program program) {
-    Node node = new Node(simulation, machine, program);
+  private Node addNode(
+      List<Node> group, SimulatedMachine machine, String machineName, Node.Program program) {
+    Node node = new Node(simulation, machine, machineName, program);
     group.add(node);
     nodesByHost.put(machine.getHost(), node);
     node.start();

@@ -65,6 +65,13 @@ final class SimulatedMetadataStore {
     };
   }
 
+  /** Deletes everything, including commits that are in progress. No coordinator may be running. */
+  void erase() {
+    entries.clear();
+    latestTerm = null;
+    version = 0;
+  }
+
   /** Returns the machine of the latest term, unless that has ended. */
   @Nullable SimulatedMachine findLeader() {
     return latestTerm == null || latestTerm.hasEnded ? null : latestTerm.process.getMachine();

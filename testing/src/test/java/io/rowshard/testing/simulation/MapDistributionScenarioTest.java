@@ -73,7 +73,7 @@ class MapDistributionScenarioTest {
   /** Returns when every range is open, which requires every server to have the map. */
   private void createTable() {
     simulation.await(
-        new Administrator(cluster, List.of(TABLE)).createTable(TABLE, RANGE_COUNT),
+        new Administrator(cluster, "administrator").createTable(TABLE, RANGE_COUNT),
         Duration.ofSeconds(10));
   }
 

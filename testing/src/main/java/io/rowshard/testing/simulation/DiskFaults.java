@@ -1,0 +1,208 @@
+package io.rowshard.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.runtime.Disk;
+import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.history.ViolationError;
+import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Destroys and hides the synced data of servers. Any number of directories may be hidden at once.
+ * Destruction is allowed whenever every file that is or may become referenced keeps one intact
+ * replica, hidden or not, so each repair makes room for further losses.
+ */
+final class DiskFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskFaults.class);
+
+  /** A server's own directory, while an empty or a foreign one is mounted instead. */
+  private record HiddenDirectory(
+      SimulatedDisk.Snapshot content, List<Replica> replicas, boolean isSubstituteForeign) {}
+
+  private final SimulatedCluster cluster;
+  private final FaultSchedule schedule;
+  private final Choices choices;
+  private final Map<Node, HiddenDirectory> hiddenDirectories = new HashMap<>();
+
+  /** Replicas whose files may exist, but with flipped bits or without their last groups. */
+  private final Set<Replica> damagedReplicas = new HashSet<>();
+
+  private boolean hasLostServer;
+
+  DiskFaults(SimulatedCluster cluster, FaultSchedule schedule) {
+    this.cluster = cluster;
+    this.schedule = schedule;
+    this.choices = new Choices(cluster.getSimulation().getRandom());
+  }
+
+  /** Returns the replicas of {@code server} that hold everything that was ever synced to them. */
+  Set<Replica> findIntactReplicas(Node server) {
+    Set<Replica> replicas = new HashSet<>();
+    HiddenDirectory hidden = hiddenDirectories.get(server);
+    if (hidden != null) {
+      replicas.addAll(hidden.replicas);
+    }
+    if (hidden == null || !hidden.isSubstituteForeign) {
+      replicas.addAll(ReplicaFiles.listReplicas(server.getMachine()));
+    }
+    replicas.removeIf(damagedReplicas::contains);
+    return replicas;
+  }
+
+  /** Returns whether the data, and enough servers to write, would remain without {@code server}. */
+  boolean canLoseServer(Node server) {
+    return !hasLostServer && canLoseDisk(server);
+  }
+
+  void loseServer(Node server) {
+    if (canLoseServer(server)) {
+      schedule.recordFault(FaultType.SERVER_LOSS, "server=" + server);
+      hasLostServer = true;
+      server.retire();
+    }
+  }
+
+  void eraseDisk(Node server) {
+    if (canLoseDisk(server)) {
+      schedule.recordFault(FaultType.EMPTY_DISK, "server=" + server);
+      schedule.cutPower(server);
+      getDisk(server).erase();
+    }
+  }
+
+  /** Copies the disk now, and returns the action that restores the copy. */
+  Runnable prepareRollback(Node server) {
+    if (hiddenDirectories.containsKey(server)) {
+      return () -> {};
+    }
+    SimulatedDisk.Snapshot snapshot = getDisk(server).createSnapshot();
+    return () -> {
+      if (canLoseDisk(server)) {
+        schedule.recordFault(FaultType.OLD_DISK, "server=" + server);
+        schedule.cutPower(server);
+        getDisk(server).restore(snapshot);
+        getDisk(server).listFiles().stream()
+            .filter(ReplicaFiles::isLogReplica)
+            .forEach(
+                name -> damagedReplicas.add(ReplicaFiles.parseReplica(server.getMachine(), name)));
+      }
+    };
+  }
+
+  /** Corrupts most replicas, mostly in the first bytes of a block, since the rest is padding. */
+  void flipBits(Node server) {
+    if (hiddenDirectories.containsKey(server)) {
+      return;
+    }
+    schedule.recordFault(FaultType.BIT_FLIPS, "server=" + server);
+    List<String> lastCopies = listLastCopies(server);
+    for (String name : choices.chooseSubset(ReplicaFiles.listFileNames(server.getMachine()), 0.7)) {
+      int length = getDisk(server).readFile(name).length;
+      if (length > 0 && !lastCopies.contains(name)) {
+        int blockOffset = (choices.chooseInt(1, length) - 1) & -Disk.BLOCK_BYTES;
+        getDisk(server)
+            .flipBit(
+                name,
+                Math.min(length - 1, blockOffset + choices.chooseInt(1, Disk.BLOCK_BYTES) - 1));
+        damagedReplicas.add(ReplicaFiles.parseReplica(server.getMachine(), name));
+      }
+    }
+  }
+
+  /** Runs {@code server} on an empty directory for {@code duration}, as after a failed mount. */
+  void mountEmptyDirectory(Node server, Duration duration) {
+    if (tryHideDirectory(FaultType.UNMOUNTED_DISK, server, duration)) {
+      getDisk(server).erase();
+      // Discarding the last copy of a file that was written meanwhile would be the operator's loss.
+      schedule.scheduleRepair(duration, () -> restoreDirectory(server, listLastCopies(server)));
+    }
+  }
+
+  /** Runs {@code server} on another cluster's directory, which must keep all its replicas. */
+  void mountForeignDirectory(Node server, SimulatedDisk.Snapshot content, Duration duration) {
+    if (tryHideDirectory(FaultType.FOREIGN_DISK, server, duration)) {
+      getDisk(server).restore(content);
+      List<String> expectedNames = ReplicaFiles.listFileNames(server.getMachine());
+      schedule.scheduleRepair(
+          duration,
+          () -> {
+            ViolationError.checkInvariant(
+                server.isRetired()
+                    || ReplicaFiles.listFileNames(server.getMachine()).equals(expectedNames),
+                Kind.FOREIGN_CLUSTER,
+                "%s changed the replicas of another cluster",
+                server);
+            restoreDirectory(server, List.of());
+          });
+    }
+  }
+
+  private boolean tryHideDirectory(FaultType type, Node server, Duration duration) {
+    if (hiddenDirectories.containsKey(server) || schedule.isHealed()) {
+      return false;
+    }
+    schedule.recordFault(type, "server=" + server + " duration=" + duration);
+    server.getMachine().cutPower();
+    hiddenDirectories.put(
+        server,
+        new HiddenDirectory(
+            getDisk(server).createSnapshot(),
+            ReplicaFiles.listReplicas(server.getMachine()),
+            type == FaultType.FOREIGN_DISK));
+    schedule.scheduleRepair(choices.chooseDuration(1, 500), server::start);
+    return true;
+  }
+
+  private void restoreDirectory(Node server, List<String> keptFileNames) {
+    HiddenDirectory hidden = requireNonNull(hiddenDirectories.remove(server));
+    if (!server.isRetired()) {
+      LOG.info("Restoring the directory of {}, plus {}", server, keptFileNames);
+      SimulatedDisk.Snapshot substitute = getDisk(server).createSnapshot();
+      server.getMachine().cutPower();
+      SimulatedDisk.Snapshot content = hidden.content.withFilesOf(substitute, keptFileNames);
+      // The hidden directory may have been new, and replicas are accepted only beside an identity.
+      getDisk(server)
+          .restore(
+              keptFileNames.isEmpty()
+                  ? content
+                  : content.withFilesOf(substitute, List.of("identity")));
+      server.start();
+    }
+  }
+
+  private boolean canLoseDisk(Node server) {
+    return !server.isRetired()
+        && !hiddenDirectories.containsKey(server)
+        && listLastCopies(server).isEmpty();
+  }
+
+  /** Returns the names of the needed files on {@code server} that are intact nowhere else. */
+  private List<String> listLastCopies(Node server) {
+    Set<Long> safeFileIds = new HashSet<>();
+    for (Node other : cluster.getServers()) {
+      if (other != server) {
+        findIntactReplicas(other).forEach(replica -> safeFileIds.add(replica.fileId()));
+      }
+    }
+    return ReplicaFiles.listFileNames(server.getMachine()).stream()
+        .filter(
+            name -> {
+              long fileId = ReplicaFiles.parseReplica(server.getMachine(), name).fileId();
+              return !safeFileIds.contains(fileId) && cluster.getMetadata().mayReference(fileId);
+            })
+        .toList();
+  }
+
+  private static SimulatedDisk getDisk(Node server) {
+    return server.getMachine().getDisk();
+  }
+}

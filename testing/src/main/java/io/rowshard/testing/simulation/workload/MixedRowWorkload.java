@@ -1,0 +1,219 @@
+package io.rowshard.testing.simulation.workload;
+
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.client.Append;
+import io.rowshard.client.Delete;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.simulation.Choices;
+import io.rowshard.testing.simulation.workload.LinearizabilityChecker.Call;
+import io.rowshard.testing.simulation.workload.LinearizabilityChecker.Transition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies puts, increments, appends and deletes to the same few columns of a row. Some values are
+ * larger than a block, a page or a log segment, and some mutations have hundreds of columns.
+ */
+public final class MixedRowWorkload implements TableWorkload {
+  private static final String TABLE = "mixed";
+  private static final int ACTIVE_ROW_COUNT = 4;
+  private static final int CALLS_PER_ROW = 50;
+  private static final int MAX_UNDECIDED_WRITES = 5;
+  private static final int MAX_COLUMN_COUNT = 500;
+  private static final int MAX_VALUE_BYTES = 100 << 10;
+
+  private static final class RowHistory {
+    final byte[] key;
+
+    /** By the order of their starts. Calls that had no effect and revealed nothing are absent. */
+    final SortedMap<Integer, Call> calls = new TreeMap<>();
+
+    int startedCount;
+    int undecidedWriteCount;
+
+    RowHistory(byte[] key) {
+      this.key = key;
+    }
+  }
+
+  private final WorkloadContext context;
+  private final Choices choices;
+  private final List<RowHistory> activeRows = new ArrayList<>();
+  private final List<RowHistory> unverifiedRows = new ArrayList<>();
+
+  public MixedRowWorkload(WorkloadContext context) {
+    this.context = context;
+    this.choices = context.choices();
+  }
+
+  @Override
+  public CompletableFuture<?> createTable() {
+    return context.createTable(TABLE, TableOptions.DEFAULT);
+  }
+
+  @Override
+  public void issueWrite(ClientCore client) {
+    RowHistory row = chooseRow();
+    Mutation mutation = createMutation(row.key);
+    int index = row.startedCount++;
+    long startNanos = context.getNowNanos();
+    String description = mutation + " column_count=" + mutation.getColumnCount();
+    BiConsumer<String, Transition> recordOutcome =
+        (outcome, transition) ->
+            row.calls.put(
+                index,
+                new Call(
+                    startNanos,
+                    context.getNowNanos(),
+                    client,
+                    transition,
+                    outcome + " " + description));
+    row.calls.put(
+        index,
+        new Call(
+            startNanos,
+            WorkloadContext.NEVER,
+            client,
+            state -> state.applyMutation(mutation),
+            description));
+    row.undecidedWriteCount++;
+    context.observeCall(
+        client.tryWrite(mutation),
+        result -> {
+          row.undecidedWriteCount--;
+          context.counts().increment("workload.mixed.saved");
+          recordOutcome.accept("saved", state -> applySavedMutation(state, mutation, result));
+        },
+        failure -> {
+          if (!WorkloadContext.isNotApplied(failure)) {
+            return;
+          }
+          row.undecidedWriteCount--;
+          row.calls.remove(index);
+          if (failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
+            context.counts().increment("workload.mixed.rejected");
+            recordOutcome.accept(
+                "rejected", state -> state.applyMutation(mutation) == null ? state : null);
+          }
+        });
+  }
+
+  @Override
+  public void issueRead(ClientCore client) {
+    readRow(client, chooseRow());
+  }
+
+  @Override
+  public boolean verifyTable(ClientCore client) {
+    for (RowHistory row : List.copyOf(unverifiedRows)) {
+      if (!context.simulation().await(readRow(client, row))) {
+        return false;
+      }
+      List<Call> calls = List.copyOf(row.calls.values());
+      context.checkPromise(
+          LinearizabilityChecker.isLinearizable(calls),
+          Kind.NOT_LINEARIZABLE,
+          "no order explains the calls on a row of table %s: %s",
+          TABLE,
+          calls);
+      unverifiedRows.remove(row);
+    }
+    return true;
+  }
+
+  private static @Nullable RowModel applySavedMutation(
+      RowModel state, Mutation mutation, WriteResult result) {
+    RowModel next = state.applyMutation(mutation);
+    return next != null && next.matchesResult(mutation, result) ? next : null;
+  }
+
+  @CanIgnoreReturnValue
+  private CompletableFuture<Boolean> readRow(ClientCore client, RowHistory row) {
+    int index = row.startedCount++;
+    long startNanos = context.getNowNanos();
+    return context.observeCall(
+        WorkloadContext.readRow(client, TABLE, row.key).thenApply(RowModel::copyOf),
+        seen ->
+            row.calls.put(
+                index,
+                new Call(
+                    startNanos,
+                    context.getNowNanos(),
+                    null,
+                    state -> state.equals(seen) ? state : null,
+                    "get column_count=" + seen.cells().size())),
+        failure -> {});
+  }
+
+  /** Replaces the rows whose histories would otherwise become too costly to check. */
+  private RowHistory chooseRow() {
+    activeRows.removeIf(
+        row ->
+            row.startedCount == CALLS_PER_ROW || row.undecidedWriteCount == MAX_UNDECIDED_WRITES);
+    while (activeRows.size() < ACTIVE_ROW_COUNT) {
+      RowHistory row = new RowHistory(context.chooseRowKey());
+      activeRows.add(row);
+      unverifiedRows.add(row);
+    }
+    return choices.chooseElement(activeRows);
+  }
+
+  private Mutation createMutation(byte[] key) {
+    int firstColumn = choices.chooseCount(0, 2);
+    int columnCount =
+        choices.isChosen(0.03)
+            ? choices.chooseInt(20, MAX_COLUMN_COUNT)
+            : choices.chooseCount(1, 2);
+    List<String> columns =
+        IntStream.range(firstColumn, firstColumn + columnCount).mapToObj(String::valueOf).toList();
+    int maxBytes = choices.isChosen(0.1) ? MAX_VALUE_BYTES / columnCount : 16;
+    return switch (choices.chooseCount(0, 3)) {
+      case 0 -> {
+        Put put = new Put(TABLE, key);
+        columns.forEach(column -> put.add(column, chooseValue(maxBytes)));
+        yield put;
+      }
+      case 1 -> {
+        Append append = new Append(TABLE, key);
+        columns.forEach(column -> append.add(column, chooseValue(maxBytes)));
+        yield append;
+      }
+      case 2 -> {
+        Increment increment = new Increment(TABLE, key);
+        columns.forEach(column -> increment.add(column, choices.random().nextInt()));
+        yield increment;
+      }
+      default -> {
+        Delete delete = new Delete(TABLE, key);
+        if (choices.isChosen(0.7)) {
+          columns.forEach(delete::add);
+        }
+        yield delete;
+      }
+    };
+  }
+
+  /** Half of the values are counters, so that increments both succeed and fail on them. */
+  private byte[] chooseValue(int maxBytes) {
+    if (choices.isChosen(0.5)) {
+      return Longs.toByteArray(choices.random().nextInt());
+    }
+    byte[] value = new byte[choices.chooseCount(0, maxBytes)];
+    choices.random().nextBytes(value);
+    return value;
+  }
+}

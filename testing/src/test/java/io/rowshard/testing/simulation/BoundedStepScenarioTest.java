@@ -1,0 +1,58 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.Put;
+import io.rowshard.client.WriteResult;
+import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.WorkloadConfig;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads whose cost once grew quadratically. Steps take virtual time, and none may be long. */
+@ExtendWith(MeteredSteps.class)
+final class BoundedStepScenarioTest {
+  private static final String OTHER_TABLE = "other";
+
+  /** The former owners refuse each of thousands of waiting ranges with a redirect. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void clientWithThousandsOfStaleRoutesRecoversFromAnOutage(long seed) {
+    Scenario scenario = createScenario(seed);
+    Simulation simulation = scenario.simulation;
+    SimulatedCluster cluster = scenario.cluster;
+    List<byte[]> keys = WorkloadConfig.createSplitKeys(4_000);
+    simulation.await(scenario.getAdmin().createTable(OTHER_TABLE, keys));
+    scenario.save(new Put(OTHER_TABLE, KEY).add("value", KEY));
+    for (Node server : cluster.getServers().subList(0, 2)) {
+      server.kill();
+      simulation.runFor(Duration.ofSeconds(3));
+      server.start();
+      cluster.waitUntilAbsent(cluster::findUnavailability, Duration.ofSeconds(30));
+    }
+
+    long startNanos = simulation.getNowNanos();
+    List<CompletableFuture<WriteResult>> writes =
+        keys.stream()
+            .map(key -> scenario.client.write(new Put(OTHER_TABLE, key).add("value", key)))
+            .toList();
+    writes.forEach(write -> simulation.runUntil(write::isDone));
+
+    cluster.verifyStepsAreBounded();
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+    assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private static Scenario createScenario(long seed) {
+    Scenario scenario = new Scenario(seed, Collections.nCopies(5, ""), 1L << 30);
+    assertThat(scenario.getOwner().getMachine().getLongestStep()).as("a metered step").isPositive();
+    return scenario;
+  }
+}
