@@ -30,7 +30,7 @@ so the comparison uses the larger of the zxid and the start of the epoch.
 
 After 3 s a majority of the servers is enough evidence, or one dead server would block the election. The loss then goes
 unnoticed if, all at once, one coordinator is down, another has an old disk, the third lagged, and every server that saw the
-newest version is unreachable.
+newest version is unreachable. [metadata-verification.md](metadata-verification.md) replaced this rule.
 
 ## One election, not two
 
