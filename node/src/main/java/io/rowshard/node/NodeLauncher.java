@@ -1,5 +1,7 @@
 package io.rowshard.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Throwables;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -17,6 +19,7 @@ import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.server.StorageServer;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.security.cert.CertificateException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
@@ -52,6 +55,9 @@ public final class NodeLauncher {
       config.checkPortsFree();
       Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> NettyRuntime.halt(failure));
       new NodeLauncher(role, config, credentials).startServices(disk);
+      PrintStream log = new PrintStream(AsyncLogStream.start(System.err), false, UTF_8);
+      System.setErr(log);
+      Runtime.getRuntime().addShutdownHook(new Thread(log::close));
       new CountDownLatch(1).await();
     }
   }

@@ -4,9 +4,7 @@ import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelException;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -41,20 +39,22 @@ final class NettyNetwork implements Network {
           PooledByteBufAllocator.defaultNormalCacheSize(),
           /* useCacheForAllThreads= */ false);
 
-  /**
-   * A read that does not fill its buffer has drained the socket, so a typical request takes one
-   * system call. The buffer returns to the pool as soon as its frames are delivered.
-   */
-  private static final RecvByteBufAllocator RECEIVE_BUFFERS =
-      new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 512 << 10).maxMessagesPerRead(4);
-
   /** One relay handles about 40,000 requests per second. Each further one adds wake-ups. */
   private static final int RELAY_COUNT = Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1;
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsCredentials credentials;
+  private final ReceiveBuffers receiveBuffers;
 
   NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsCredentials credentials) {
+    this(eventLoop, credentials, new ReceiveBuffers(() -> false));
+  }
+
+  private NettyNetwork(
+      NettyEventLoop eventLoop,
+      @Nullable TlsCredentials credentials,
+      ReceiveBuffers receiveBuffers) {
+    this.receiveBuffers = receiveBuffers;
     this.eventLoop = eventLoop;
     this.credentials = credentials;
   }
@@ -124,7 +124,7 @@ final class NettyNetwork implements Network {
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();
       Consumer<SocketChannel> relayAcceptor =
-          new NettyNetwork(relay.getLoop(), credentials)
+          new NettyNetwork(relay.getLoop(), credentials, new ReceiveBuffers(relay::isFull))
               .createSocketAcceptor(
                   maxFrameBytes, socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
@@ -151,7 +151,7 @@ final class NettyNetwork implements Network {
       channel
           .config()
           .setAllocator(ALLOCATOR)
-          .setRecvByteBufAllocator(RECEIVE_BUFFERS)
+          .setRecvByteBufAllocator(receiveBuffers)
           .setTcpNoDelay(true)
           .setKeepAlive(true);
     } catch (ChannelException e) {

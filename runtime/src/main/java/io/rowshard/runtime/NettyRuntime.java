@@ -46,6 +46,7 @@ public final class NettyRuntime implements AutoCloseable {
   public static void halt(Throwable cause) {
     try {
       LOG.error("Stopping the process after an unexpected exception", cause);
+      System.err.close(); // A node buffers its log.
     } finally {
       Runtime.getRuntime().halt(ABORT_EXIT_STATUS);
     }

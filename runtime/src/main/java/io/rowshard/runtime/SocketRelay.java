@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -101,7 +102,9 @@ final class SocketRelay {
   }
 
   private Runnable createDelivery(RelayedConnection connection, ByteBuf frame) {
-    int chargedBytes = FRAME_OVERHEAD_BYTES + frame.readableBytes();
+    // A slice retains its whole read buffer.
+    int chargedBytes =
+        FRAME_OVERHEAD_BYTES + Objects.requireNonNullElse(frame.unwrap(), frame).capacity();
     inboundBytes.addAndGet(chargedBytes);
     return () -> {
       try {
@@ -121,8 +124,12 @@ final class SocketRelay {
     source.deliverWithin(delayNanos, nowNanos, delivery);
   }
 
+  boolean isFull() {
+    return inboundBytes.get() > MAX_INBOUND_BYTES;
+  }
+
   private long computePollDelayNanos() {
-    if (inboundBytes.get() > MAX_INBOUND_BYTES) {
+    if (isFull()) {
       keepAlives.scheduleKeepAlives();
       return FULL_PAUSE_NANOS;
     }

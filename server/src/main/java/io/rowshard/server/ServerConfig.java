@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.auto.value.AutoBuilder;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
+import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.storage.StorageConfig;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.Optional;
  *
  * @param listenHost the host that both ports bind to
  * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
+ * @param timeSliceNanos how long writes, and reads, may each run in one iteration of the event loop
  * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time. At
  *     most a sixth of {@code memoryBytes} applies.
  * @param splitBytes the stored size at which a range splits
@@ -32,6 +34,7 @@ public record ServerConfig(
     String rack,
     long memoryBytes,
     long groupIntervalNanos,
+    long timeSliceNanos,
     long maxLogBytes,
     long splitBytes,
     double splitRowsPerSecond,
@@ -44,6 +47,7 @@ public record ServerConfig(
   public ServerConfig {
     checkArgument(!coordinators.isEmpty(), "coordinators must not be empty");
     checkArgument(maxLogBytes > 0, "maxLogBytes is %s, but must be positive", maxLogBytes);
+    checkArgument(timeSliceNanos > 0, "timeSliceNanos is %s, but must be positive", timeSliceNanos);
     coordinators = List.copyOf(coordinators);
     // A recovery holds unflushed records on the heap of a server of the same size.
     maxLogBytes = Math.min(maxLogBytes, memoryBytes / 6);
@@ -60,6 +64,7 @@ public record ServerConfig(
         .rack("")
         .memoryBytes(1536L << 20)
         .groupIntervalNanos(MILLISECONDS.toNanos(50))
+        .timeSliceNanos(MILLISECONDS.toNanos(4))
         .maxLogBytes(256L << 20)
         .splitBytes(4L << 30)
         .splitRowsPerSecond(2_000)
@@ -67,24 +72,6 @@ public record ServerConfig(
         .commitIntervalNanos(SECONDS.toNanos(1))
         .garbageScanIntervalNanos(SECONDS.toNanos(60))
         .segment(SegmentConfig.defaults());
-  }
-
-  public long getMaxMemtableBytes() {
-    return memoryBytes * 3 / 10;
-  }
-
-  /** Returns the memtable or log size at which one range is flushed, whatever the others hold. */
-  public long getRangeFlushBytes() {
-    return Math.min(getMaxMemtableBytes() / 8, maxLogBytes / 4);
-  }
-
-  /** Returns the limit on each of: uncommitted groups, parked batches, and reads in progress. */
-  public long getMaxQueueBytes() {
-    return memoryBytes / 32;
-  }
-
-  public long getMaxSessionBytes() {
-    return memoryBytes / 10;
   }
 
   /** Overrides single settings. */
@@ -105,6 +92,8 @@ public record ServerConfig(
     public abstract Builder memoryBytes(long value);
 
     public abstract Builder groupIntervalNanos(long value);
+
+    public abstract Builder timeSliceNanos(long value);
 
     public abstract Builder maxLogBytes(long value);
 
@@ -130,7 +119,7 @@ public record ServerConfig(
 
     public final ServerConfig build() {
       if (storage().isEmpty()) {
-        storage(StorageConfig.forMemory(memoryBytes() / 10));
+        storage(StorageConfig.forMemory(MemoryBudget.computeCacheBytes(memoryBytes())));
       }
       return autoBuild();
     }

@@ -4,10 +4,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.ClusterMap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
-import io.rowshard.server.admission.ResponseBacklog;
+import io.rowshard.server.admission.Admission;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
+import io.rowshard.server.write.WriteCall;
 import io.rowshard.storage.StorageEngine;
 
 /** The parts of a server that live as long as its process. */
@@ -21,5 +22,11 @@ public record ServerContext(
     StorageEngine engine,
     CoordinatorClient coordinator,
     IdentityFile identity,
-    ResponseBacklog responses,
-    ServerMetrics metrics) {}
+    Admission admission,
+    ServerMetrics metrics) {
+
+  public WriteCall.Factory createWriteCallFactory() {
+    return new WriteCall.Factory(
+        loop, clock::getTimeMillis, map, admission, metrics, config.groupIntervalNanos());
+  }
+}

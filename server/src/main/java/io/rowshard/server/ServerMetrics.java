@@ -38,7 +38,7 @@ public final class ServerMetrics {
   private final Timer writeLatency;
   private long maxWriteLatencyNanos;
 
-  ServerMetrics(MeterRegistry registry) {
+  public ServerMetrics(MeterRegistry registry) {
     this.registry = registry;
     writeLatency =
         Timer.builder("rowshard.server.write.latency")

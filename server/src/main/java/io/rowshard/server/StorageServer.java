@@ -14,7 +14,8 @@ import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import io.rowshard.segment.Segments;
-import io.rowshard.server.admission.ResponseBacklog;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
@@ -23,7 +24,6 @@ import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
 import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.write.DelayBudget;
-import io.rowshard.server.write.WriteProcessor;
 import io.rowshard.storage.StorageEngines;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -33,7 +33,7 @@ import java.util.function.Function;
  * One storage server. It runs until its process or simulated node ends: there is no clean shutdown.
  */
 public final class StorageServer {
-  private static final long MAX_PENDING_CLIENT_BYTES = 16 << 20;
+
   private static final long MAX_PENDING_PEER_BYTES = 256 << 20;
 
   private final ServerContext context;
@@ -55,7 +55,8 @@ public final class StorageServer {
     ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId());
     ClusterMap map = new ClusterMap();
     ServerClock clock = new ServerClock(loop);
-    RpcServer clientRpc = new RpcServer(network, MAX_PENDING_CLIENT_BYTES);
+    MemoryBudget budget = MemoryBudget.divide(config.memoryBytes());
+    RpcServer clientRpc = new RpcServer(network, budget.responses().getLimitBytes());
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
     ServerContext context =
         new ServerContext(
@@ -69,7 +70,7 @@ public final class StorageServer {
             StorageEngines.create(config.storage(), loop, clock, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             identity,
-            new ResponseBacklog(loop, 2 * config.getMaxQueueBytes()),
+            new Admission(loop, budget, config.timeSliceNanos()),
             new ServerMetrics(registry));
     MapService mapService = new MapService(context);
     AdminService admin = new AdminService(context, network, registry, incarnation);
@@ -99,6 +100,16 @@ public final class StorageServer {
         .metrics()
         .registerGauge(
             "memtable.bytes", "Memory of all memtables", context.engine()::getMemtableBytes);
+    context
+        .metrics()
+        .registerGauge(
+            "request.bytes", "Memory of waiting requests", budget.requests()::getUsedBytes);
+    context
+        .metrics()
+        .registerGauge(
+            "response.bytes",
+            "Memory of reads in progress and unread responses",
+            budget.responses()::getUsedBytes);
     server.registerGauge(
         "ranges", "Ranges assigned to this server", host -> host.getRanges().getCount());
     server.registerGauge("session.bytes", "Heap held by session state", RangeHost::getSessionBytes);
@@ -120,7 +131,7 @@ public final class StorageServer {
                 Limits.MAX_FRAME_BYTES,
                 (methodId, maxDelayMicros) ->
                     methodId == Methods.WRITE.id()
-                        ? DelayBudget.getTransportNanos(config, maxDelayMicros)
+                        ? DelayBudget.getTransportNanos(config.groupIntervalNanos(), maxDelayMicros)
                         : 0);
           } catch (IOException e) {
             loop.abort(e);
@@ -139,7 +150,7 @@ public final class StorageServer {
     context.metrics().writeRequests.increment();
     RangeHost host = membership.getHost();
     if (host == null) {
-      WriteProcessor.refuseRequest(context, request, responder);
+      context.createWriteCallFactory().refuseRequest(request, responder);
     } else {
       host.getWrites().handleRequest(request, responder);
     }

@@ -14,9 +14,6 @@ public final class Responder<R> {
   private final Codec<R> codec;
   private final int callId;
 
-  /** The offset in the connection's stream at which the response ends. */
-  private long endOffset;
-
   Responder(RpcServer.Peer peer, Codec<R> codec, int callId) {
     this.peer = peer;
     this.codec = codec;
@@ -27,20 +24,13 @@ public final class Responder<R> {
     return peer.getIdentity();
   }
 
+  public RpcPeer getPeer() {
+    return peer;
+  }
+
   /** Sends {@code response}, which is encoded before this returns. */
   public void respond(R response) {
     peer.send(Frames.OK, callId, codec, response);
-    endOffset = peer.getSentBytes();
-  }
-
-  /** Returns whether a part of the response still waits in this process for the peer to read. */
-  public boolean isResponsePending() {
-    return peer.getSentBytes() - peer.getPendingBytes() < endOffset;
-  }
-
-  /** Returns whether the connection's unread responses take over half of the port's limit. */
-  public boolean isBacklogged() {
-    return peer.isBacklogged();
   }
 
   public void fail(Code code, String message) {
@@ -66,11 +56,6 @@ public final class Responder<R> {
     ByteBuf body =
         Unpooled.buffer().writeShort(retryAfterMillis).writeBytes(message.getBytes(UTF_8));
     peer.send(Code.OVERLOADED.id, callId, Codec.RAW, body);
-  }
-
-  /** Closes the connection, which leaves the outcome of all its calls indeterminate. */
-  public void disconnect() {
-    peer.close();
   }
 
   /** Replaces the task that runs if the peer closes this call's connection. */

@@ -65,10 +65,12 @@ public final class RpcServer {
   }
 
   /** One accepted connection. */
-  final class Peer implements Connection.Handler {
+  final class Peer implements Connection.Handler, RpcPeer {
     private final Connection connection;
     private boolean connected = true;
     private @Nullable Runnable disconnectListener;
+    private @Nullable Object attachment;
+    private Runnable sendListener = () -> {};
     private long sentBytes;
 
     /** The size of the last response that was sent within the limit. */
@@ -151,17 +153,31 @@ public final class RpcServer {
       }
       sentBytes += frame.readableBytes();
       connection.send(frame);
+      sendListener.run();
     }
 
-    boolean isBacklogged() {
-      return getPendingBytes() > maxPendingBytes / 2;
+    @Override
+    public void setSendListener(Runnable listener) {
+      sendListener = listener;
     }
 
-    long getSentBytes() {
+    @Override
+    public @Nullable Object getAttachment() {
+      return attachment;
+    }
+
+    @Override
+    public void setAttachment(Object attachment) {
+      this.attachment = attachment;
+    }
+
+    @Override
+    public long getSentBytes() {
       return sentBytes;
     }
 
-    long getPendingBytes() {
+    @Override
+    public long getPendingBytes() {
       return connected ? connection.getPendingBytes() : 0;
     }
 
@@ -170,7 +186,8 @@ public final class RpcServer {
       close();
     }
 
-    void close() {
+    @Override
+    public void close() {
       connected = false;
       connection.close();
     }

@@ -1,15 +1,19 @@
 package io.rowshard.server.lifecycle;
 
+import com.google.common.primitives.Longs;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.ServerContext;
-import io.rowshard.server.admission.RecoveryQueue;
-import io.rowshard.server.admission.WriteAdmission;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.cluster.GarbageCollector;
 import io.rowshard.server.cluster.Heartbeater;
 import io.rowshard.server.range.Range;
@@ -18,13 +22,17 @@ import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.write.Flusher;
 import io.rowshard.server.write.GroupCommitter;
+import io.rowshard.server.write.MutationApplier;
+import io.rowshard.server.write.WriteAdmission;
 import io.rowshard.server.write.WriteProcessor;
+import io.rowshard.storage.RangeStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Everything that belongs to one log: its ranges and the components that serve them. When the log
@@ -35,6 +43,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   private static final int WINDOW_TICK_COUNT = 20;
 
   private final ServerContext context;
+  private final int serverId;
   private final Runnable onLogClosed;
   private final RangeTable ranges = new RangeTable();
   private final MetadataCommitter committer;
@@ -44,6 +53,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   private final WriteAdmission admission;
   private final WriteProcessor writes;
   private final ReadProcessor reads;
+  private final ReplayQueue replays;
   private final RangeOpener opener;
   private final RangeReleaser releaser;
   private final Heartbeater heartbeater;
@@ -60,18 +70,51 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
 
   public RangeHost(ServerContext context, int serverId, int logId, Runnable onLogClosed) {
     this.context = context;
+    this.serverId = serverId;
     this.onLogClosed = onLogClosed;
     committer =
         new MetadataCommitter(context, logId, this, this::getCommittedLsn, this::getFileIdFloor);
     files = context.segments().openWriter(serverId, logId, this);
-    groups = new GroupCommitter(context, files.getLog(), this::pollFlusher);
-    flusher = new Flusher(context, groups, files.getLog());
-    RecoveryQueue recoveries = new RecoveryQueue();
-    admission = new WriteAdmission(context, groups, flusher, recoveries);
-    writes = new WriteProcessor(context, ranges, groups, flusher, admission);
-    reads = new ReadProcessor(context, ranges, groups);
-    opener = new RangeOpener(context, serverId, files.getRunFiles(), committer, recoveries);
-    releaser = new RangeReleaser(context, flusher, committer);
+    EventLoop loop = context.loop();
+    ServerMetrics metrics = context.metrics();
+    MemoryBudget budget = context.admission().getBudget();
+    long maxLogBytes = context.config().maxLogBytes();
+    Supplier<RangeSessions.Now> clock = () -> RangeSessions.Now.read(context.clock(), loop);
+    groups =
+        new GroupCommitter(
+            loop, context.allocator(), budget.log(), files.getLog(), metrics, this::pollFlusher);
+    flusher =
+        new Flusher(
+            loop,
+            maxLogBytes,
+            budget.memtableBytes(),
+            context.engine()::getMemtableBytes,
+            groups,
+            files.getLog(),
+            metrics);
+    replays = new ReplayQueue(loop, budget.replay(), context.segments()::recover);
+    opener =
+        new RangeOpener(
+            loop,
+            clock,
+            replays,
+            this::openStore,
+            range -> committer.commitRange(range, true),
+            metrics);
+    admission =
+        new WriteAdmission(
+            context.admission(), flusher, loop.getRandom(), replays::getActiveRangeCount);
+    writes =
+        new WriteProcessor(
+            context.createWriteCallFactory(),
+            ranges,
+            groups,
+            admission,
+            new MutationApplier(loop, clock, groups, flusher, admission, metrics));
+    reads =
+        new ReadProcessor(
+            loop, context.admission(), ranges, groups, context.engine()::getReadBytes, metrics);
+    releaser = new RangeReleaser(loop, flusher, committer);
     garbageCollector = new GarbageCollector(context);
     heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector, onLogClosed);
     windowStartNanos = context.loop().getMonotonicNanos();
@@ -123,13 +166,40 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
       }
     }
     newRangesByDataLog.forEach(
-        (dataLogId, newRanges) ->
-            opener.open(newRanges, dataLogId == 0 ? null : findClosedLog(list, dataLogId)));
+        (dataLogId, newRanges) -> {
+          if (dataLogId == 0) {
+            newRanges.forEach(opener::open);
+          } else {
+            LogRecord closedLog = findClosedLog(list, dataLogId);
+            opener.recover(newRanges, closedLog, estimateReplayBytes(closedLog));
+          }
+        });
     directives =
         list.getAssignmentsList().stream()
             .filter(assignment -> assignment.getRelease() || assignment.getSplit())
             .toList();
     followDirectives();
+  }
+
+  private CompletableFuture<RangeStore> openStore(Range range) {
+    return context
+        .engine()
+        .open(
+            range.getRecord(),
+            range::getTable,
+            files.getRunFiles(),
+            () -> committer.commitRange(range, false));
+  }
+
+  /** A restarted server gets its own ranges back. Those of a dead one spread over the others. */
+  private long estimateReplayBytes(LogRecord closedLog) {
+    long ownerCount =
+        closedLog.getServerId() == serverId
+            ? 1
+            : context.map().getServers().stream().filter(ServerInfo::getLive).count();
+    return 2
+        * context.config().maxLogBytes()
+        / Longs.constrainToRange(ownerCount, 1, Limits.MAX_RECOVERY_SERVER_COUNT);
   }
 
   private static LogRecord findClosedLog(AssignmentList list, int logId) {
@@ -165,8 +235,9 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
       committer.commitFileIdFloor();
       heartbeater.probeLog();
     }
-    admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes);
+    admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes, openRanges.size());
     followDirectives();
+    replays.startReads(); // The recoveries of an earlier log may have released memory.
     flusher.poll();
     unflushedLogBytes = flusher.getUnflushedLogBytes();
     garbageCollector.poll();
@@ -245,7 +316,6 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   public void close() {
     closed = true;
     committer.close();
-    writes.close();
     ranges.getAll().forEach(this::dropRange);
     files.close();
     groups.close();

@@ -1,7 +1,7 @@
 package io.rowshard.server.lifecycle;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.server.ServerContext;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.Flusher;
 import java.util.LinkedHashSet;
@@ -23,15 +23,15 @@ final class RangeReleaser {
   /** A range closes once its memtable is below this share of the size that causes a flush. */
   private static final double CLOSING_MEMTABLE_SHARE = 1.0 / 64;
 
-  private final ServerContext context;
+  private final EventLoop loop;
   private final Flusher flusher;
   private final MetadataCommitter committer;
 
   /** The open ranges whose preparing flushes, or search for a split key, are running. */
   private final Set<Range> preparingRanges = new LinkedHashSet<>();
 
-  RangeReleaser(ServerContext context, Flusher flusher, MetadataCommitter committer) {
-    this.context = context;
+  RangeReleaser(EventLoop loop, Flusher flusher, MetadataCommitter committer) {
+    this.loop = loop;
     this.flusher = flusher;
     this.committer = committer;
   }
@@ -55,15 +55,13 @@ final class RangeReleaser {
           if (key.length > 0) {
             splitAt(range, key);
           } else {
-            context
-                .loop()
-                .observe(
-                    range.getStore().findSplitKey(),
-                    found -> splitAt(range, found),
-                    failure -> {
-                      LOG.warn("Cannot find a split key for {}: {}", range, failure.getMessage());
-                      splitAt(range, null);
-                    });
+            loop.observe(
+                range.getStore().findSplitKey(),
+                found -> splitAt(range, found),
+                failure -> {
+                  LOG.warn("Cannot find a split key for {}: {}", range, failure.getMessage());
+                  splitAt(range, null);
+                });
           }
         });
   }
@@ -83,7 +81,7 @@ final class RangeReleaser {
     flusher.flush(
         range,
         () -> {
-          double maxBytes = CLOSING_MEMTABLE_SHARE * context.config().getRangeFlushBytes();
+          double maxBytes = CLOSING_MEMTABLE_SHARE * flusher.getRangeFlushBytes();
           if (maxFlushCount > 1 && range.getLogPosition().getMemtableLogBytes() > maxBytes) {
             flushUntilSmall(range, maxFlushCount - 1, next);
           } else {

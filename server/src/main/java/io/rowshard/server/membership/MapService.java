@@ -24,6 +24,10 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.ServerContext;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.Flow;
+import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Grants;
 import java.util.Collection;
 import java.util.HashSet;
@@ -45,7 +49,6 @@ public final class MapService {
 
   private static final long MAX_CACHED_BYTES = 16 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
-  private static final long MAX_POLL_BYTES = 32 << 20;
 
   // Estimates of the heap that a retained request takes, apart from the text of its table names.
   private static final int REQUEST_OVERHEAD_BYTES = 512;
@@ -53,7 +56,13 @@ public final class MapService {
 
   private final ServerContext context;
   private final Set<Poll> polls = new LinkedHashSet<>();
-  private long pollBytes;
+  private final Admission admission;
+
+  /**
+   * All responses together take turns as one range does. Reads that wait for disks do not delay
+   * them.
+   */
+  private final Flow flow = new Flow();
 
   /** After a failover every client asks for the same update, so it is encoded once. */
   private final LoadingCache<Query, byte[]> encodedUpdates =
@@ -73,13 +82,12 @@ public final class MapService {
     final GetMapRequest request;
     final Responder<ByteBuf> responder;
     final EventLoop.Timer timeout;
-    final long sizeBytes;
+    final ClientAccount client;
 
-    Poll(GetMapRequest request, Responder<ByteBuf> responder) {
+    Poll(ClientAccount client, GetMapRequest request, Responder<ByteBuf> responder) {
+      this.client = client;
       this.request = request;
       this.responder = responder;
-      sizeBytes = estimateHeapBytes(request.getTableNamesList());
-      pollBytes += sizeBytes;
       int waitMillis = Math.min(request.getWaitMillis(), MAX_WAIT_MILLIS);
       timeout = context.loop().schedule(MILLISECONDS.toNanos(waitMillis), this::finish);
     }
@@ -87,29 +95,66 @@ public final class MapService {
     void finish() {
       timeout.cancel();
       polls.remove(this);
-      pollBytes -= sizeBytes;
-      sendResponse(request, responder);
+      client.releaseRequest(estimateHeapBytes(request.getTableNamesList()));
+      admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
+    }
+  }
+
+  /** One response, whose encoding may visit every route. */
+  private final class ResponseTask extends Task {
+    final GetMapRequest request;
+    final Responder<ByteBuf> responder;
+
+    ResponseTask(ClientAccount client, GetMapRequest request, Responder<ByteBuf> responder) {
+      super(client, client.getWriteFlow(), flow);
+      this.request = request;
+      this.responder = responder;
+    }
+
+    @Override
+    protected Status runStep(long deadlineNanos) {
+      ByteBuf body = encodeResponse(request, responder.getCaller());
+      if (admission.admitsResponse(client, body.readableBytes())) {
+        responder.respond(body);
+      } else {
+        refuse();
+      }
+      body.release();
+      return Status.DONE;
+    }
+
+    @Override
+    protected int getRequestBytes() {
+      return estimateHeapBytes(request.getTableNamesList());
+    }
+
+    @Override
+    protected void refuse() {
+      admission.refuseAsOverloaded(responder, "map responses are behind");
     }
   }
 
   public MapService(ServerContext context) {
     this.context = context;
+    admission = context.admission();
   }
 
   public void handleRequest(GetMapRequest request, Responder<ByteBuf> responder) {
     context.metrics().mapRequests.increment();
     long version = context.map().getVersion();
+    ClientAccount client = admission.getAccount(responder.getPeer());
     if (version == 0) {
       responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
     } else if (version > request.getVersion() || request.getWaitMillis() <= 0) {
-      sendResponse(request, responder);
-    } else if (pollBytes >= MAX_POLL_BYTES) {
-      responder.fail(Code.UNAVAILABLE, "the server holds " + polls.size() + " map requests");
-    } else {
+      admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
+    } else if (client.tryReserveRequest(estimateHeapBytes(request.getTableNamesList()))) {
       polls.add(
           new Poll(
+              client,
               request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build(),
               responder));
+    } else {
+      admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
     }
   }
 
@@ -145,23 +190,18 @@ public final class MapService {
         + tableNames.stream().mapToInt(name -> TABLE_NAME_OVERHEAD_BYTES + name.length()).sum();
   }
 
-  private void sendResponse(GetMapRequest request, Responder<ByteBuf> responder) {
+  private ByteBuf encodeResponse(GetMapRequest request, PeerIdentity caller) {
     long version = context.map().getVersion();
     Query query =
         new Query(
-            responder.getCaller(),
+            caller,
             Set.copyOf(request.getTableNamesList()),
             Longs.constrainToRange(request.getVersion(), 0, version),
             version);
     GetMapResponse clock =
         GetMapResponse.newBuilder().setClusterTimeMillis(context.clock().getTimeMillis()).build();
     // Concatenated encodings merge.
-    ByteBuf body = Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), clock.toByteArray());
-    if (!context.responses().trySend(responder, body, body.readableBytes())) {
-      responder.fail(
-          Code.UNAVAILABLE, "the server is overloaded: clients have not read its responses");
-    }
-    body.release();
+    return Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), clock.toByteArray());
   }
 
   private byte[] encodeUpdate(Query query) {

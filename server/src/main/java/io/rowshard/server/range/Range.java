@@ -10,6 +10,7 @@ import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.server.admission.Flow;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.storage.RangeStore;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class Range {
   private final ClusterMap map;
   private final RangeLogPosition logPosition = new RangeLogPosition();
   private final RangeLoadTracker load = new RangeLoadTracker();
+  private final Flow writeFlow = new Flow();
+  private final Flow readFlow = new Flow();
   private State state = State.RECOVERING;
   private @Nullable RangeStore store;
   private boolean storeOpen;
@@ -142,6 +145,14 @@ public final class Range {
 
   public RangeLoadTracker getLoad() {
     return load;
+  }
+
+  public Flow getWriteFlow() {
+    return writeFlow;
+  }
+
+  public Flow getReadFlow() {
+    return readFlow;
   }
 
   /** Returns the key at which the release splits this range, or an empty one for a move. */

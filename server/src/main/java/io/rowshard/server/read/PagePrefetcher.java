@@ -7,6 +7,8 @@ import io.rowshard.protocol.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.storage.RangeStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -23,7 +25,12 @@ final class PagePrefetcher {
       ScanRequest request,
       PeerIdentity caller,
       CompletableFuture<ByteBuf> page,
-      EventLoop.Timer expiry) {
+      EventLoop.Timer expiry,
+      ClientAccount client) {
+    void releaseMemory() {
+      client.releaseResponse(request.getByteLimit());
+    }
+
     boolean canAnswer(ScanRequest actual, PeerIdentity actualCaller) {
       return caller.equals(actualCaller)
           && request.getRangeId() == actual.getRangeId()
@@ -36,18 +43,19 @@ final class PagePrefetcher {
   }
 
   private final EventLoop loop;
-  private final long maxPrefetchCount;
+  private final MemoryPool memory;
 
   /** Not iterated. */
   private final Long2ObjectMap<Prefetch> prefetchesByScanId = new Long2ObjectOpenHashMap<>();
 
-  PagePrefetcher(EventLoop loop, long maxPrefetchCount) {
+  PagePrefetcher(EventLoop loop, MemoryPool memory) {
     this.loop = loop;
-    this.maxPrefetchCount = maxPrefetchCount;
+    this.memory = memory;
   }
 
   /** Returns the page of {@code request}, as {@link RangeStore#scan} does. */
-  CompletableFuture<ByteBuf> readPage(RangeStore store, ScanRequest request, PeerIdentity caller) {
+  CompletableFuture<ByteBuf> readPage(
+      RangeStore store, ScanRequest request, PeerIdentity caller, ClientAccount client) {
     if (request.getScanId() == 0) {
       return store.scan(request, caller);
     }
@@ -55,6 +63,7 @@ final class PagePrefetcher {
     CompletableFuture<ByteBuf> page;
     if (prefetch != null && prefetch.canAnswer(request, caller)) {
       prefetchesByScanId.remove(request.getScanId()).expiry.cancel();
+      prefetch.releaseMemory(); // The request has its own reservation.
       page = prefetch.page;
     } else {
       discardPrefetch(request.getScanId());
@@ -62,15 +71,19 @@ final class PagePrefetcher {
     }
     return page.thenApply(
         body -> {
-          startPrefetch(store, request, caller, body);
+          startPrefetch(store, request, caller, client, body);
           return body;
         });
   }
 
   private void startPrefetch(
-      RangeStore store, ScanRequest previous, PeerIdentity caller, ByteBuf previousPage) {
+      RangeStore store,
+      ScanRequest previous,
+      PeerIdentity caller,
+      ClientAccount client,
+      ByteBuf previousPage) {
     long scanId = previous.getScanId();
-    if (prefetchesByScanId.size() >= maxPrefetchCount || prefetchesByScanId.containsKey(scanId)) {
+    if (!memory.isSpare(previous.getByteLimit()) || prefetchesByScanId.containsKey(scanId)) {
       return;
     }
     ScanPage.Summary summary = ScanPage.readSummary(previousPage);
@@ -79,7 +92,9 @@ final class PagePrefetcher {
       ScanRequest next =
           previous.toBuilder().setStartKey(summary.resumeKey()).setRowLimit(rowLimit).build();
       EventLoop.Timer expiry = loop.schedule(EXPIRY_NANOS, () -> discardPrefetch(scanId));
-      prefetchesByScanId.put(scanId, new Prefetch(next, caller, store.scan(next, caller), expiry));
+      client.reserveResponse(next.getByteLimit());
+      prefetchesByScanId.put(
+          scanId, new Prefetch(next, caller, store.scan(next, caller), expiry, client));
     }
   }
 
@@ -87,7 +102,13 @@ final class PagePrefetcher {
     Prefetch prefetch = prefetchesByScanId.remove(scanId);
     if (prefetch != null) {
       prefetch.expiry.cancel();
-      loop.observe(prefetch.page, ByteBuf::release, failure -> {});
+      loop.observe(
+          prefetch.page,
+          page -> {
+            page.release();
+            prefetch.releaseMemory();
+          },
+          failure -> prefetch.releaseMemory());
     }
   }
 }

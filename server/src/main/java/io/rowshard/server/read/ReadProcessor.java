@@ -6,19 +6,21 @@ import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.server.ServerContext;
-import io.rowshard.server.admission.ReadScheduler;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
-import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
  * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until that
@@ -28,33 +30,41 @@ import org.jspecify.annotations.Nullable;
 public final class ReadProcessor {
   private static final int GET_COST_BYTES = 16 << 10;
   private static final int MAX_PAGE_BYTES = 4 << 20;
-  private static final int QUEUED_READ_BYTES = 512;
-
-  /** A page takes one more slot of the scheduler for each multiple of this size. */
-  private static final int BYTES_PER_SLOT = 1 << 20;
-
   private static final long ALL_ROWS = -1L;
-  private static final String OVERLOAD_MESSAGE = "the server is overloaded: reads are behind";
+
+  private interface Evaluator {
+    CompletableFuture<ByteBuf> evaluate(RangeStore store, ClientAccount client);
+  }
 
   /** What a read addresses. {@code key} is its row, or the start of its page. */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
   private record Target(long rangeId, int epoch, byte[] key, long rowMask) {}
 
-  private final ServerContext context;
+  private final EventLoop loop;
+  private final Admission admission;
   private final RangeTable ranges;
   private final GroupCommitter groups;
-  private final ReadScheduler scheduler;
+  private final LongSupplier snapshotBytes;
+  private final ServerMetrics metrics;
   private final PagePrefetcher prefetcher;
-  private long reservedBytes;
 
-  public ReadProcessor(ServerContext context, RangeTable ranges, GroupCommitter groups) {
-    this.context = context;
+  /**
+   * {@code snapshotBytes} returns the memory that the stores' reads hold while they wait for runs.
+   */
+  public ReadProcessor(
+      EventLoop loop,
+      Admission admission,
+      RangeTable ranges,
+      GroupCommitter groups,
+      LongSupplier snapshotBytes,
+      ServerMetrics metrics) {
+    this.loop = loop;
+    this.admission = admission;
     this.ranges = ranges;
     this.groups = groups;
-    scheduler = new ReadScheduler(context.loop(), context.config().getMaxQueueBytes() / 8);
-    prefetcher =
-        new PagePrefetcher(
-            context.loop(), context.config().getMaxQueueBytes() / 4 / MAX_PAGE_BYTES);
+    this.snapshotBytes = snapshotBytes;
+    this.metrics = metrics;
+    prefetcher = new PagePrefetcher(loop, admission.getBudget().responses());
   }
 
   public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
@@ -62,9 +72,11 @@ public final class ReadProcessor {
     long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
     Target target = new Target(request.getRangeId(), request.getEpoch(), key, rowMask);
     submitRead(
-        new Read(
-            target, responder, GET_COST_BYTES, store -> store.get(request, responder.getCaller())),
-        request.getSerializedSize());
+        target,
+        responder,
+        request.getSerializedSize(),
+        GET_COST_BYTES,
+        (store, client) -> store.get(request, responder.getCaller()));
   }
 
   public void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
@@ -81,65 +93,75 @@ public final class ReadProcessor {
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
     Target target = new Target(request.getRangeId(), request.getEpoch(), startKey, ALL_ROWS);
     submitRead(
-        new Read(
-            target,
-            responder,
-            costBytes,
-            store -> prefetcher.readPage(store, limitedRequest, responder.getCaller())),
-        request.getSerializedSize());
+        target,
+        responder,
+        request.getSerializedSize(),
+        costBytes,
+        (store, client) ->
+            prefetcher.readPage(store, limitedRequest, responder.getCaller(), client));
   }
 
-  private void submitRead(Read read, int requestBytes) {
-    context.metrics().reads.increment();
-    scheduler.submit(
-        read, 1 + read.costBytes / BYTES_PER_SLOT, QUEUED_READ_BYTES + 2 * requestBytes);
+  private void submitRead(
+      Target target,
+      Responder<ByteBuf> responder,
+      int requestBytes,
+      int costBytes,
+      Evaluator evaluator) {
+    metrics.reads.increment();
+    ClientAccount client = admission.getAccount(responder.getPeer());
+    Range range = ranges.find(target.rangeId, target.epoch);
+    if (range == null) {
+      failAsWrongOwner(target, responder);
+    } else {
+      admission
+          .getReadScheduler()
+          .submit(new Read(client, range, target, responder, requestBytes, costBytes, evaluator));
+    }
+  }
+
+  private static void failAsWrongOwner(Target target, Responder<ByteBuf> responder) {
+    responder.fail(
+        Code.WRONG_OWNER,
+        "this server does not own range " + target.rangeId + " in epoch " + target.epoch);
   }
 
   /** One read, whose evaluation and barrier run concurrently. */
-  private final class Read implements ReadScheduler.Task, GroupCommitter.Waiter {
+  private final class Read extends Task implements GroupCommitter.Waiter {
+    private final Range range;
     private final Target target;
     private final Responder<ByteBuf> responder;
-    private final Function<RangeStore, CompletableFuture<ByteBuf>> evaluator;
-    private CompletableFuture<ByteBuf> result =
-        CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
-    private int costBytes;
+    private final int requestBytes;
+    private final int estimatedBytes;
+    private final Evaluator evaluator;
+
+    /** The body, or nothing if there was no memory for it. */
+    private CompletableFuture<Optional<ByteBuf>> result =
+        CompletableFuture.completedFuture(Optional.empty());
+
+    private long responseBytes;
 
     Read(
+        ClientAccount client,
+        Range range,
         Target target,
         Responder<ByteBuf> responder,
-        int costBytes,
-        Function<RangeStore, CompletableFuture<ByteBuf>> evaluator) {
+        int requestBytes,
+        int estimatedBytes,
+        Evaluator evaluator) {
+      super(client, client.getReadFlow(), range.getReadFlow());
+      this.range = range;
       this.target = target;
       this.responder = responder;
-      this.costBytes = costBytes;
+      this.requestBytes = requestBytes;
+      this.estimatedBytes = estimatedBytes;
       this.evaluator = evaluator;
     }
 
     @Override
-    public CompletableFuture<?> start() {
-      Range range = findReadableRange();
-      if (range != null) {
-        reservedBytes += costBytes;
-        result = evaluator.apply(range.getStore()).thenCompose(this::reserveBody);
-        holdResponse(range, target.rowMask);
-      }
-      return result;
-    }
-
-    @Override
-    public void refuse(int retryAfterMillis) {
-      context.metrics().refusedReads.increment();
-      responder.failAsOverloaded(retryAfterMillis, OVERLOAD_MESSAGE);
-    }
-
-    /** Returns the range to read, or answers with a failure and returns null. */
-    private @Nullable Range findReadableRange() {
-      Range range = ranges.find(target.rangeId, target.epoch);
-      if (range == null) {
-        responder.fail(
-            Code.WRONG_OWNER,
-            "this server does not own range " + target.rangeId + " in epoch " + target.epoch);
-        return null;
+    protected Status runStep(long deadlineNanos) {
+      if (range.getState() == Range.State.DROPPED) {
+        failAsWrongOwner(target, responder);
+        return Status.DONE;
       }
       String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
       if (denial != null) {
@@ -148,31 +170,66 @@ public final class ReadProcessor {
         responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
         responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
-      } else if (reservedBytes + context.engine().getReadBytes()
-              > context.config().getMaxQueueBytes()
-          || responder.isBacklogged()) {
-        refuse(scheduler.allocateRetryMillis());
+      } else if (!admission.admitsResponse(client, estimatedBytes)) {
+        refuse();
       } else {
-        return range;
+        startEvaluation();
+        holdResponse(target.rowMask);
       }
-      return null;
+      return Status.DONE;
+    }
+
+    @Override
+    protected int getRequestBytes() {
+      return requestBytes + target.key.length;
+    }
+
+    @Override
+    protected void refuse() {
+      metrics.refusedReads.increment();
+      admission.refuseAsOverloaded(responder, "reads are behind");
+    }
+
+    private void startEvaluation() {
+      long previousSnapshotBytes = snapshotBytes.getAsLong();
+      resizeReservation(estimatedBytes);
+      CompletableFuture<ByteBuf> evaluation = evaluator.evaluate(range.getStore(), client);
+      resizeReservation(
+          estimatedBytes + Math.max(0, snapshotBytes.getAsLong() - previousSnapshotBytes));
+      admission.occupyReadSlot(evaluation);
+      result =
+          evaluation
+              .whenComplete(
+                  (body, failure) -> {
+                    if (failure != null || body.readableBytes() > GET_COST_BYTES) {
+                      markExpensive();
+                    }
+                  })
+              .thenApply(this::reserveBody);
     }
 
     /** Replaces the estimate with the real size, or drops a body for which there is no memory. */
-    private CompletableFuture<ByteBuf> reserveBody(ByteBuf body) {
-      int excessBytes = Math.max(0, body.capacity() - costBytes);
-      if (excessBytes > 0 && reservedBytes - costBytes > 2 * context.config().getMaxQueueBytes()) {
+    private Optional<ByteBuf> reserveBody(ByteBuf body) {
+      resizeReservation(0);
+      boolean isAdmitted =
+          body.capacity() <= estimatedBytes || admission.admitsResponse(client, body.capacity());
+      resizeReservation(Math.max(GET_COST_BYTES, isAdmitted ? body.capacity() : 0));
+      if (!isAdmitted) {
         body.release();
-        return CompletableFuture.failedFuture(new IOException(OVERLOAD_MESSAGE));
+        return Optional.empty();
       }
-      costBytes += excessBytes;
-      reservedBytes += excessBytes;
-      return CompletableFuture.completedFuture(body);
+      return Optional.of(body);
     }
 
-    private void holdResponse(Range range, long rowMask) {
+    private void resizeReservation(long byteCount) {
+      client.releaseResponse(responseBytes);
+      client.reserveResponse(byteCount);
+      responseBytes = byteCount;
+    }
+
+    private void holdResponse(long rowMask) {
       if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
-        groups.holdForAllRecords(this, context.loop().getMonotonicNanos());
+        groups.holdForAllRecords(this, loop.getMonotonicNanos());
       } else {
         groups.holdForAppendedGroups(this);
       }
@@ -180,7 +237,7 @@ public final class ReadProcessor {
 
     @Override
     public void onCommit() {
-      awaitResult(this::sendResponse);
+      awaitResult(body -> body.ifPresentOrElse(responder::respond, this::refuse));
     }
 
     @Override
@@ -188,26 +245,18 @@ public final class ReadProcessor {
       awaitResult(body -> responder.fail(Code.WRONG_OWNER, "the server's log was closed"));
     }
 
-    private void sendResponse(ByteBuf body) {
-      if (!context.responses().trySend(responder, body, body.readableBytes())) {
-        responder.fail(Code.UNAVAILABLE, OVERLOAD_MESSAGE);
-      }
-    }
-
-    private void awaitResult(Consumer<ByteBuf> onResult) {
-      context
-          .loop()
-          .observe(
-              result,
-              body -> {
-                reservedBytes -= costBytes;
-                onResult.accept(body);
-                body.release();
-              },
-              failure -> {
-                reservedBytes -= costBytes;
-                responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
-              });
+    private void awaitResult(Consumer<Optional<ByteBuf>> onResult) {
+      loop.observe(
+          result,
+          body -> {
+            onResult.accept(body);
+            body.ifPresent(ByteBuf::release);
+            resizeReservation(0);
+          },
+          failure -> {
+            resizeReservation(0);
+            responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
+          });
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.rowshard.server.write;
 
 import io.rowshard.protocol.Limits;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
-import io.rowshard.server.ServerConfig;
-import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,11 @@ public final class Flusher {
    */
   private static final int ROW_FLUSH_BYTES = Limits.MAX_MUTATION_BYTES;
 
-  private final ServerContext context;
+  private final EventLoop loop;
+  private final long maxLogBytes;
+  private final long maxMemtableBytes;
+  private final LongSupplier memtableBytes;
+  private final ServerMetrics metrics;
   private final GroupCommitter groups;
   private final ReplicatedLog log;
 
@@ -53,8 +58,19 @@ public final class Flusher {
 
   private boolean polling;
 
-  public Flusher(ServerContext context, GroupCommitter groups, ReplicatedLog log) {
-    this.context = context;
+  public Flusher(
+      EventLoop loop,
+      long maxLogBytes,
+      long maxMemtableBytes,
+      LongSupplier memtableBytes,
+      GroupCommitter groups,
+      ReplicatedLog log,
+      ServerMetrics metrics) {
+    this.loop = loop;
+    this.maxLogBytes = maxLogBytes;
+    this.maxMemtableBytes = maxMemtableBytes;
+    this.memtableBytes = memtableBytes;
+    this.metrics = metrics;
     this.groups = groups;
     this.log = log;
   }
@@ -66,7 +82,7 @@ public final class Flusher {
       dirtyRanges.add(range);
     }
     position.addRecord(groups.getOpenLsn(), groups.getLogBytes(), length, rowMask);
-    if (getActiveBytes(range) >= context.config().getRangeFlushBytes()
+    if (getActiveBytes(range) >= getRangeFlushBytes()
         || range.getStore().getActiveMaxRowBytes() >= ROW_FLUSH_BYTES) {
       requests.putIfAbsent(range, new ArrayList<>());
     }
@@ -87,18 +103,27 @@ public final class Flusher {
   }
 
   /** Returns whether writes to {@code range} must wait for its own flushes. */
-  public boolean isRangeBehind(Range range) {
-    return getActiveBytes(range) >= 2 * context.config().getRangeFlushBytes()
+  boolean isRangeBehind(Range range) {
+    return getActiveBytes(range) >= 2 * getRangeFlushBytes()
         || range.getStore().getActiveMaxRowBytes() + range.getLogPosition().getFrozenRowBytes()
             >= 2 * ROW_FLUSH_BYTES;
   }
 
-  /** Returns whether writes to every range must wait for flushes. */
-  public boolean isServerBehind() {
-    ServerConfig config = context.config();
-    return context.engine().getMemtableBytes() >= config.getMaxMemtableBytes()
-        || getUnflushedLogBytes()
-            >= computeLogLimitBytes(config.maxLogBytes(), overdueCount, dirtyRanges.size());
+  /**
+   * Returns whether a client with {@code demandBytes} of waiting writes must wait for flushes. A
+   * large demand waits a little before the limits, so that a bulk load does not stop small writers.
+   */
+  boolean isServerBehind(long demandBytes) {
+    long logLimitBytes = computeLogLimitBytes(maxLogBytes, overdueCount, dirtyRanges.size());
+    long freeBytes =
+        Math.min(
+            maxMemtableBytes - memtableBytes.getAsLong(), logLimitBytes - getUnflushedLogBytes());
+    return freeBytes <= Math.min(demandBytes, getRangeFlushBytes());
+  }
+
+  /** Returns the memtable or log size at which one range is flushed, whatever the others hold. */
+  public long getRangeFlushBytes() {
+    return Math.min(maxMemtableBytes / 8, maxLogBytes / 4);
   }
 
   /**
@@ -119,7 +144,7 @@ public final class Flusher {
 
   private boolean isOverdue(Range range) {
     return groups.getLogBytes() - range.getLogPosition().getMemtableLogOffset()
-        >= computeOverdueBytes(context.config().maxLogBytes());
+        >= computeOverdueBytes(maxLogBytes);
   }
 
   /** Returns how far the log has grown since the oldest record in an active memtable. */
@@ -171,17 +196,16 @@ public final class Flusher {
   }
 
   private boolean isDue(Range oldest) {
-    ServerConfig config = context.config();
     RangeLogPosition position = oldest.getLogPosition();
     long logBytes = groups.getLogBytes();
-    long shareBytes = Math.max(1, config.maxLogBytes() / dirtyRanges.size());
+    long shareBytes = Math.max(1, maxLogBytes / dirtyRanges.size());
     if (logBytes - pacedLogOffset >= shareBytes) {
       pacedLogOffset =
           Math.max(pacedLogOffset + shareBytes, logBytes - MAX_CONCURRENT_FLUSHES * shareBytes);
       return true;
     }
     return isOverdue(oldest)
-        || context.engine().getMemtableBytes() >= config.getMaxMemtableBytes() * 3 / 4
+        || memtableBytes.getAsLong() >= maxMemtableBytes * 3 / 4
         || position.getMemtableFirstLsn() <= log.getRequiredFlushLsn();
   }
 
@@ -195,17 +219,15 @@ public final class Flusher {
     dirtyRanges.remove(range);
     runningFlushes.put(range, waiters);
     position.onFreeze(range.getStore().getActiveMaxRowBytes());
-    context
-        .loop()
-        .observe(
-            range.getStore().flush(range.getSessions().createCheckpoint()),
-            flushed -> {
-              context.metrics().flushes.increment();
-              position.onFlush(flushedLsn);
-              runningFlushes.remove(range);
-              waiters.forEach(Runnable::run);
-              poll();
-            });
+    loop.observe(
+        range.getStore().flush(range.getSessions().createCheckpoint()),
+        flushed -> {
+          metrics.flushes.increment();
+          position.onFlush(flushedLsn);
+          runningFlushes.remove(range);
+          waiters.forEach(Runnable::run);
+          poll();
+        });
   }
 
   private static long getActiveBytes(Range range) {

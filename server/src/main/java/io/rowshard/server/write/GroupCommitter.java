@@ -1,9 +1,11 @@
 package io.rowshard.server.write;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
-import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,7 +35,10 @@ public final class GroupCommitter {
     void onAbort();
   }
 
-  private final ServerContext context;
+  private final EventLoop loop;
+  private final ByteBufAllocator allocator;
+  private final MemoryPool memory;
+  private final ServerMetrics metrics;
   private final ReplicatedLog log;
   private final Runnable afterAppend;
   private @Nullable ByteBuf group;
@@ -49,10 +54,20 @@ public final class GroupCommitter {
   private long committedLsn;
   private long appendedBytes;
   private long committedBytes;
+  private boolean isClosed;
 
   /** Calls {@code afterAppend} at each group boundary. */
-  public GroupCommitter(ServerContext context, ReplicatedLog log, Runnable afterAppend) {
-    this.context = context;
+  public GroupCommitter(
+      EventLoop loop,
+      ByteBufAllocator allocator,
+      MemoryPool memory,
+      ReplicatedLog log,
+      ServerMetrics metrics,
+      Runnable afterAppend) {
+    this.loop = loop;
+    this.allocator = allocator;
+    this.memory = memory;
+    this.metrics = metrics;
     this.log = log;
     this.afterAppend = afterAppend;
   }
@@ -60,8 +75,7 @@ public final class GroupCommitter {
   /** Returns the open group. After adding a whole record to it, call {@link #finishRecord}. */
   ByteBuf getGroup() {
     if (group == null) {
-      group =
-          context.allocator().ioBuffer(4096 + Math.min(lastGroupBytes, MAX_GROUP_BYTES) * 5 / 4);
+      group = allocator.ioBuffer(4096 + Math.min(lastGroupBytes, MAX_GROUP_BYTES) * 5 / 4);
     }
     return group;
   }
@@ -85,12 +99,12 @@ public final class GroupCommitter {
     if (replyDueNanos < dueNanos) {
       cancelDueTimer();
       dueNanos = replyDueNanos;
-      long delayNanos = dueNanos - context.loop().getMonotonicNanos();
+      long delayNanos = dueNanos - loop.getMonotonicNanos();
       if (delayNanos > 0) {
-        dueTimer = context.loop().schedule(delayNanos, this::markDue);
+        dueTimer = loop.schedule(delayNanos, this::markDue);
       } else {
         dueNanos = DUE;
-        context.loop().execute(this::appendIfDue);
+        loop.execute(this::appendIfDue);
       }
     }
   }
@@ -102,6 +116,10 @@ public final class GroupCommitter {
 
   /** Holds a reply that reveals nothing of the open group. This costs a barrier, but no sync. */
   public void holdForAppendedGroups(Waiter waiter) {
+    if (isClosed) {
+      waiter.onAbort();
+      return;
+    }
     heldWaiters.add(List.of(waiter));
     log.confirmOwnership(this::releaseOldestWaiters);
   }
@@ -120,8 +138,9 @@ public final class GroupCommitter {
     groupWaiters = new ArrayList<>(groupWaiters.size());
     lastGroupBytes = length;
     appendedBytes += length;
-    context.metrics().logGroups.increment();
-    context.metrics().logBytes.increment(length);
+    memory.reserve(length);
+    metrics.logGroups.increment();
+    metrics.logBytes.increment(length);
     appendedLsn = log.append(records, () -> finishCommit(length));
     afterAppend.run();
   }
@@ -135,6 +154,7 @@ public final class GroupCommitter {
   private void finishCommit(int length) {
     committedLsn++;
     committedBytes += length;
+    memory.release(length);
     appendIfDue();
     releaseOldestWaiters();
   }
@@ -168,12 +188,10 @@ public final class GroupCommitter {
     return appendedBytes + getOpenBytes();
   }
 
-  public long getUncommittedBytes() {
-    return getLogBytes() - committedBytes;
-  }
-
-  /** Aborts every held reply. The log has been closed first. */
+  /** Aborts every held reply, and every later one. The log has been closed first. */
   public void close() {
+    isClosed = true;
+    memory.release(appendedBytes - committedBytes);
     cancelDueTimer();
     if (group != null) {
       group.release();

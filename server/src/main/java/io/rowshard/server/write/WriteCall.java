@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.Redirect;
 import io.rowshard.protocol.WriteBatch;
@@ -12,18 +13,42 @@ import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
-import io.rowshard.server.ServerContext;
-import io.rowshard.server.admission.Refusal;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.session.SessionId;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /** One write request, and its response as the request's batches are decided. */
-final class WriteCall implements GroupCommitter.Waiter {
+public final class WriteCall implements GroupCommitter.Waiter {
+  /** What all calls share. It lives as long as the process, whether or not it has a log. */
+  public record Factory(
+      EventLoop loop,
+      LongSupplier timeMillis,
+      ClusterMap map,
+      Admission admission,
+      ServerMetrics metrics,
+      long groupIntervalNanos) {
+    /** Answers a request that arrived while the server had no log, and so no range. */
+    public void refuseRequest(ByteBuf request, Responder<ByteBuf> responder) {
+      WriteCall call = new WriteCall(this, request, responder);
+      while (request.isReadable()) {
+        call.refuseRemainder(new WriteBatch(request), Refusal.WRONG_OWNER);
+      }
+      call.sendResponse();
+    }
+  }
+
   static final byte[] NO_PAYLOAD = new byte[0];
 
-  private final ServerContext context;
+  /** An estimate of the heap that a held reply takes, apart from its body. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  private final Factory factory;
+  private final ClientAccount client;
   private final Responder<ByteBuf> responder;
   private final long startNanos;
   private final long groupDelayNanos;
@@ -33,20 +58,26 @@ final class WriteCall implements GroupCommitter.Waiter {
   private int retryAfterMillis;
   private boolean revealsState;
 
-  /** The parked batches, plus one until the request's frame has been read. */
+  /** The unfinished batches, plus one until the request's frame has been read. */
   private int unfinishedPartCount = 1;
 
   /** Reads the header of {@code request}. */
-  WriteCall(ServerContext context, ByteBuf request, Responder<ByteBuf> responder) {
-    this.context = context;
+  WriteCall(Factory factory, ByteBuf request, Responder<ByteBuf> responder) {
+    this.factory = factory;
+    client = factory.admission.getAccount(responder.getPeer());
     this.responder = responder;
-    startNanos = context.loop().getMonotonicNanos();
-    groupDelayNanos = DelayBudget.getGroupNanos(context.config(), request.readUnsignedShort());
+    startNanos = factory.loop.getMonotonicNanos();
+    groupDelayNanos =
+        DelayBudget.getGroupNanos(factory.groupIntervalNanos, request.readUnsignedShort());
     sessionId = SessionId.read(request);
   }
 
   SessionId getSessionId() {
     return sessionId;
+  }
+
+  ClientAccount getClient() {
+    return client;
   }
 
   PeerIdentity getCaller() {
@@ -59,7 +90,8 @@ final class WriteCall implements GroupCommitter.Waiter {
   }
 
   /** Refuses the current mutation of {@code batch} and, to keep their order, all after it. */
-  void refuseRemainder(WriteBatch batch, MutationView view, Refusal refusal) {
+  void refuseRemainder(WriteBatch batch, Refusal refusal) {
+    MutationView view = new MutationView();
     retryAfterMillis = Math.max(retryAfterMillis, refusal.retryAfterMillis());
     WriteOutcome outcome = refusal.outcome();
     byte[] payload =
@@ -68,7 +100,7 @@ final class WriteCall implements GroupCommitter.Waiter {
             : refusal.reason().getBytes(UTF_8);
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
       outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
-      context.metrics().refusedRows.increment();
+      factory.metrics.refusedRows.increment();
       if (outcome != WriteOutcome.REFUSED) {
         payload = NO_PAYLOAD;
       } else if (!refusal.appliesToBatch()) {
@@ -79,11 +111,11 @@ final class WriteCall implements GroupCommitter.Waiter {
   }
 
   private byte[] encodeRedirect(WriteBatch batch) {
-    RangeRoute route = context.map().findRoute(batch.getRangeId());
+    RangeRoute route = factory.map.findRoute(batch.getRangeId());
     if (route == null || route.getEpoch() <= batch.getEpoch()) {
       return NO_PAYLOAD;
     }
-    TableInfo table = context.map().getTable(route.getTableId());
+    TableInfo table = factory.map.getTable(route.getTableId());
     return table != null && Grants.canLocate(getCaller(), table)
         ? new Redirect(route.getEpoch(), route.getServerId()).encode()
         : NO_PAYLOAD;
@@ -93,38 +125,39 @@ final class WriteCall implements GroupCommitter.Waiter {
     unfinishedPartCount++;
   }
 
-  /**
-   * After the last part, sends the response as soon as what it reveals is committed.
-   *
-   * @param groups null if the server has no open log
-   */
-  void finishPart(@Nullable GroupCommitter groups) {
+  /** After the last part, sends the response as soon as what it reveals is committed. */
+  void finishPart(GroupCommitter groups) {
     if (--unfinishedPartCount > 0) {
       return;
     }
-    if (!revealsState) {
-      sendResponse();
-    } else if (groups == null) {
-      onAbort();
-    } else {
+    if (revealsState) {
+      factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
       groups.holdForAllRecords(this, startNanos + groupDelayNanos);
+    } else {
+      sendResponse();
     }
+  }
+
+  private void releaseHeldReply() {
+    factory.admission.getBudget().log().release(OVERHEAD_BYTES + response.capacity());
   }
 
   @Override
   public void onCommit() {
+    releaseHeldReply();
     sendResponse();
-    context.metrics().recordWriteLatency(context.loop().getMonotonicNanos() - startNanos);
+    factory.metrics.recordWriteLatency(factory.loop.getMonotonicNanos() - startNanos);
   }
 
   @Override
   public void onAbort() {
+    releaseHeldReply();
     responder.fail(Code.UNAVAILABLE, "the server's log was closed before the write committed");
   }
 
   private void sendResponse() {
     WriteOutcome.setResponseHeader(
-        response, context.map().getVersion(), context.clock().getTimeMillis(), retryAfterMillis);
+        response, factory.map.getVersion(), factory.timeMillis.getAsLong(), retryAfterMillis);
     responder.respond(response);
   }
 }

@@ -187,11 +187,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pause(LocalNode node) {
-    sendSignal(node, "STOP");
+    runCommand("kill -STOP", node);
   }
 
   public void resume(LocalNode node) {
-    sendSignal(node, "CONT");
+    runCommand("kill -CONT", node);
+  }
+
+  /** Restricts all threads of a running node to one core. Needs Linux. */
+  public void pinToCore(LocalNode node, int coreIndex) {
+    runCommand("taskset -a -c -p " + coreIndex, node);
   }
 
   public void eraseDisk(LocalNode node) {
@@ -310,11 +315,12 @@ public final class TestCluster implements AutoCloseable {
     return process;
   }
 
-  private void sendSignal(LocalNode node, String signal) {
+  /** Runs a shell command whose last argument is the process ID of {@code node}. */
+  private void runCommand(String commandPrefix, LocalNode node) {
     checkNoProcessFailed();
     ProcessHandle process = processes.get(node);
     checkState(process != null, "%s is not running", node);
-    String command = "kill -" + signal + " " + process.pid();
+    String command = commandPrefix + " " + process.pid();
     int exitCode =
         callUnchecked(new ProcessBuilder("sh", "-c", command)::start).onExit().join().exitValue();
     checkState(exitCode == 0, "'%s' for %s exited with %s", command, node, exitCode);

@@ -51,6 +51,7 @@ final class RandomSettings {
     builder
         .memoryBytes(choices.chooseLong(512 << 10, 8 << 20))
         .groupIntervalNanos(choices.chooseNanos(1, 30))
+        .timeSliceNanos(choices.chooseLong(10_000, 4_000_000))
         .maxLogBytes(choices.chooseLong(8 << 10, 256 << 10))
         .splitBytes(choices.chooseLong(24 << 10, 1 << 20))
         .splitRowsPerSecond(choices.chooseInt(10, 1_000))

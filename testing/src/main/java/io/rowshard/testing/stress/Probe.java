@@ -12,7 +12,6 @@ import io.rowshard.testing.process.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -131,20 +130,11 @@ final class Probe {
     isStopped = true;
     generator.join();
     ledger.addFigures("probe_");
-    addLatencyFigures("probe_", writeNanos);
-    addLatencyFigures("probe_get_", getNanos);
+    run.addLatencyFigures("probe_", writeNanos);
+    run.addLatencyFigures("probe_get_", getNanos);
     run.addFigure("probe_get_failed", failedGetCount.get());
     for (int index = 0; index < rowCount; index++) {
       ledger.verifyCounter(index, 0, getValue(client.get(TABLE, Ints.toByteArray(index))));
     }
-  }
-
-  private void addLatencyFigures(String namePrefix, Histogram nanos) {
-    run.addFigure(namePrefix + "p99_ms", formatMillis(nanos.getValueAtPercentile(99)));
-    run.addFigure(namePrefix + "max_ms", formatMillis(nanos.getMaxValue()));
-  }
-
-  private static String formatMillis(long nanos) {
-    return String.format(Locale.ROOT, "%.1f", nanos / 1e6);
   }
 }

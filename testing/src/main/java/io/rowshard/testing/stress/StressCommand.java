@@ -4,6 +4,7 @@ import io.rowshard.testing.process.ClusterOptions;
 import io.rowshard.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,11 @@ public final class StressCommand implements Callable<Integer> {
   @Option(names = "--servers", description = "The number of servers.")
   private int serverCount = 4;
 
+  @Option(
+      names = "--overload-seconds",
+      description = "The duration of SUSTAINED_OVERLOAD's overload.")
+  private int overloadSeconds = 300;
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
@@ -59,7 +65,7 @@ public final class StressCommand implements Callable<Integer> {
                 serverCount,
                 scenario.getRouting(),
                 settings);
-        StressRun run = new StressRun(cluster)) {
+        StressRun run = new StressRun(cluster, Duration.ofSeconds(overloadSeconds))) {
       return run.runWorkload(scenario.getWorkload());
     }
   }

@@ -13,12 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.HdrHistogram.Histogram;
 
 /** One scenario's cluster, clients and figures. Thread-safe. */
 final class StressRun implements AutoCloseable {
@@ -28,17 +30,23 @@ final class StressRun implements AutoCloseable {
   private final TestCluster cluster;
   private final List<RowshardClient> clients = new CopyOnWriteArrayList<>();
   private final Admin admin;
+  private final Duration overloadDuration;
   private final Map<String, Object> figures = new LinkedHashMap<>();
   private final AtomicLong wrongAnswerCount = new AtomicLong();
   private final AtomicLong allowedEvictionCount = new AtomicLong();
 
-  StressRun(TestCluster cluster) {
+  StressRun(TestCluster cluster, Duration overloadDuration) {
+    this.overloadDuration = overloadDuration;
     this.cluster = cluster;
     admin = connectClient().admin();
   }
 
   TestCluster getCluster() {
     return cluster;
+  }
+
+  Duration getOverloadDuration() {
+    return overloadDuration;
   }
 
   Admin getAdmin() {
@@ -87,6 +95,15 @@ final class StressRun implements AutoCloseable {
     figures.put(name, value);
   }
 
+  void addLatencyFigures(String namePrefix, Histogram nanos) {
+    addFigure(namePrefix + "p99_ms", formatMillis(nanos.getValueAtPercentile(99)));
+    addFigure(namePrefix + "max_ms", formatMillis(nanos.getMaxValue()));
+  }
+
+  private static String formatMillis(long nanos) {
+    return String.format(Locale.ROOT, "%.1f", nanos / 1e6);
+  }
+
   /** Makes the scenario fail at its end. */
   @FormatMethod
   void reportWrongAnswer(String format, Object... arguments) {
@@ -115,7 +132,7 @@ final class StressRun implements AutoCloseable {
     List<?> crashedNodes = cluster.listCrashedNodes();
     boolean hasUnexpectedEviction = true;
     try {
-      long evictionCount = countEvictions();
+      long evictionCount = sumMetric(EVICTIONS_METRIC);
       hasUnexpectedEviction = evictionCount > allowedEvictionCount.get();
       addFigure("evictions", evictionCount);
     } catch (RowshardException | IllegalStateException e) {
@@ -132,12 +149,13 @@ final class StressRun implements AutoCloseable {
     return formatFigures();
   }
 
-  private long countEvictions() {
+  /** Returns the sum of a metric over the nodes that report it. */
+  long sumMetric(String name) {
     return admin.getNodeMetrics().stream()
-        .filter(node -> node.values().containsKey(EVICTIONS_METRIC))
-        .map(node -> node.values().getOrDefault(EVICTIONS_METRIC, 0.0).longValue())
+        .filter(node -> node.values().containsKey(name))
+        .map(node -> node.values().getOrDefault(name, 0.0).longValue())
         .reduce(Long::sum)
-        .orElseThrow(() -> new IllegalStateException("no node reports " + EVICTIONS_METRIC));
+        .orElseThrow(() -> new IllegalStateException("no node reports " + name));
   }
 
   private synchronized String formatFigures() {

@@ -20,6 +20,8 @@ enum StressScenario {
   FLEET_OUTAGE(DIRECT, ClusterOutage::interruptFleet),
   MANY_RANGES_OUTAGE(DIRECT, ClusterOutage::interruptManyRanges),
   NEW_COUNTER_COLUMNS(DIRECT, WideCounterRow::incrementNewColumns),
+  SUSTAINED_OVERLOAD(DIRECT, SustainedOverload::offerTripleLoad),
+  UNREAD_RESPONSES(DIRECT, UnreadResponses::requestLargeRow),
   WIDE_COUNTER_ROW(DIRECT, WideCounterRow::incrementExistingColumns),
   ;
 

@@ -1,4 +1,4 @@
-package io.rowshard.server.admission;
+package io.rowshard.server.write;
 
 import io.rowshard.protocol.WriteOutcome;
 
@@ -8,11 +8,10 @@ import io.rowshard.protocol.WriteOutcome;
  * @param appliesToBatch false if the reason concerns only one mutation, so that the later ones in
  *     its batch may be retried
  */
-public record Refusal(
-    WriteOutcome outcome, String reason, int retryAfterMillis, boolean appliesToBatch) {
-  public static final Refusal WRONG_OWNER = new Refusal(WriteOutcome.WRONG_OWNER, "", 0, true);
+record Refusal(WriteOutcome outcome, String reason, int retryAfterMillis, boolean appliesToBatch) {
+  static final Refusal WRONG_OWNER = new Refusal(WriteOutcome.WRONG_OWNER, "", 0, true);
 
-  public static Refusal retryAfter(int retryAfterMillis, String reason) {
+  static Refusal retryAfter(int retryAfterMillis, String reason) {
     return new Refusal(WriteOutcome.RETRY, reason, retryAfterMillis, true);
   }
 
@@ -25,7 +24,7 @@ public record Refusal(
     return new Refusal(WriteOutcome.REFUSED, reason, 0, true);
   }
 
-  public static Refusal failMutation(String reason) {
+  static Refusal failMutation(String reason) {
     return new Refusal(WriteOutcome.REFUSED, reason, 0, false);
   }
 }

@@ -1,0 +1,23 @@
+package io.rowshard.protocol.rpc;
+
+import org.jspecify.annotations.Nullable;
+
+/** One connection of an {@link RpcServer}, as its handlers see it. */
+public interface RpcPeer {
+  /** Returns the size of all responses so far. */
+  long getSentBytes();
+
+  /** Returns the part of those responses that waits in this process for the peer to read. */
+  long getPendingBytes();
+
+  /** Returns the state that a handler keeps for this connection, or null. */
+  @Nullable Object getAttachment();
+
+  void setAttachment(Object attachment);
+
+  /** Sets the task that runs after each response is sent. */
+  void setSendListener(Runnable listener);
+
+  /** Closes the connection, which leaves the outcome of all its calls indeterminate. */
+  void close();
+}

@@ -1,0 +1,150 @@
+package io.rowshard.server.admission;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Longs;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcPeer;
+import io.rowshard.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which requests get a server's memory and time, and when refused ones should be retried.
+ * It lives as long as the process, and is confined to the event loop. See
+ * journal/server-admission.md.
+ */
+public final class Admission {
+  /** A batch holds back the outcomes of the other ranges in its request for at most this long. */
+  public static final long WRITE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  static final long READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /**
+   * Further reads wait in the fair scheduler, instead of the FIFO queue of the disk threads. Bulk
+   * flows get half of the slots.
+   */
+  static final int READ_SLOT_COUNT = 32;
+
+  /** A slower read gives up its slot, so that an unreachable run does not block other reads. */
+  static final long READ_SLOT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long UNREAD_POLL_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
+
+  // Retries are spaced at several times the cost of receiving and refusing them.
+  private static final long RETRY_NANOS_PER_REQUEST = MICROSECONDS.toNanos(250);
+  private static final long RETRY_NANOS_PER_BYTE = 4;
+
+  private final EventLoop loop;
+  private final MemoryBudget budget;
+  private final FairScheduler writeScheduler;
+  private final FairScheduler readScheduler;
+  private final Set<ClientAccount> clientsWithUnreadResponses = new LinkedHashSet<>();
+  private int usedReadSlotCount;
+  private long lastRetryNanos;
+
+  public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
+    this.loop = loop;
+    this.budget = budget;
+    writeScheduler = new FairScheduler(loop, sliceNanos, WRITE_TIMEOUT_NANOS, isSparse -> true);
+    readScheduler =
+        new FairScheduler(
+            loop,
+            sliceNanos,
+            READ_TIMEOUT_NANOS,
+            isSparse -> usedReadSlotCount < (isSparse ? READ_SLOT_COUNT : READ_SLOT_COUNT / 2));
+  }
+
+  public MemoryBudget getBudget() {
+    return budget;
+  }
+
+  public FairScheduler getWriteScheduler() {
+    return writeScheduler;
+  }
+
+  public FairScheduler getReadScheduler() {
+    return readScheduler;
+  }
+
+  /** Returns the account of a connection, which lives as long as the connection does. */
+  public ClientAccount getAccount(RpcPeer peer) {
+    if (peer.getAttachment() instanceof ClientAccount account) {
+      return account;
+    }
+    ClientAccount account = new ClientAccount(peer, budget);
+    peer.setAttachment(account);
+    peer.setSendListener(() -> trackSentResponses(account));
+    return account;
+  }
+
+  /** Takes a read slot until {@code evaluation} completes in any way, or the slot times out. */
+  public void occupyReadSlot(CompletableFuture<?> evaluation) {
+    if (evaluation.isDone()) {
+      return;
+    }
+    usedReadSlotCount++;
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    EventLoop.Timer timeout = loop.schedule(READ_SLOT_TIMEOUT_NANOS, () -> released.complete(null));
+    loop.observe(evaluation, result -> released.complete(null), failure -> released.complete(null));
+    loop.observe(
+        released,
+        unused -> {
+          timeout.cancel();
+          usedReadSlotCount--;
+          readScheduler.scheduleSlice();
+        });
+  }
+
+  /** Returns whether there is memory for {@code byteCount} more bytes of responses to a client. */
+  public boolean admitsResponse(ClientAccount client, long byteCount) {
+    return budget.responses().admits(client.getResponseBytes() + byteCount);
+  }
+
+  /** Counts what has been sent to {@code client} as used memory, until the client has read it. */
+  private void trackSentResponses(ClientAccount client) {
+    if (client.updateUnreadBytes()
+        && clientsWithUnreadResponses.add(client)
+        && clientsWithUnreadResponses.size() == 1) {
+      loop.schedule(UNREAD_POLL_NANOS, this::pollUnreadResponses);
+    }
+  }
+
+  private void pollUnreadResponses() {
+    long nowNanos = loop.getMonotonicNanos();
+    clientsWithUnreadResponses.forEach(client -> client.enforceReadTimeout(nowNanos));
+    clientsWithUnreadResponses.removeIf(client -> !client.updateUnreadBytes());
+    if (!clientsWithUnreadResponses.isEmpty()) {
+      loop.schedule(UNREAD_POLL_NANOS, this::pollUnreadResponses);
+    }
+  }
+
+  /** Refuses a small request because of {@code cause}, with a retry hint. */
+  public void refuseAsOverloaded(Responder<?> responder, String cause) {
+    responder.failAsOverloaded(allocateRetryMillis(0), describeOverload(cause));
+  }
+
+  public static String describeOverload(String cause) {
+    return "the server is overloaded: " + cause;
+  }
+
+  /**
+   * Returns the retry hint for a request of which {@code refusedBytes} are refused as overload.
+   * Successive hints name successive times, so that retries do not become the load.
+   */
+  public int allocateRetryMillis(long refusedBytes) {
+    long nowNanos = loop.getMonotonicNanos();
+    lastRetryNanos =
+        Longs.constrainToRange(
+            lastRetryNanos + RETRY_NANOS_PER_REQUEST + RETRY_NANOS_PER_BYTE * refusedBytes,
+            nowNanos + MIN_RETRY_NANOS,
+            nowNanos + MAX_RETRY_NANOS);
+    return (int) NANOSECONDS.toMillis(lastRetryNanos - nowNanos);
+  }
+}

@@ -1,0 +1,100 @@
+package io.rowshard.server.admission;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.protocol.rpc.RpcPeer;
+
+/** What one client connection holds of the server's memory and of its schedulers' queues. */
+public final class ClientAccount {
+  /** Fewer unread bytes count as the connection's fixed cost, so small replies are not tracked. */
+  private static final int MIN_TRACKED_BYTES = 4 << 10;
+
+  static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private final RpcPeer peer;
+  private final MemoryBudget budget;
+  private final Flow writeFlow = new Flow();
+  private final Flow readFlow = new Flow();
+  private long requestBytes;
+
+  /** The responses that are being computed, or are held until a commit. */
+  private long unsentBytes;
+
+  private long unreadBytes;
+
+  /** The client must have read this much of its stream by {@link #readDeadlineNanos}. */
+  private long dueOffset;
+
+  private long readDeadlineNanos;
+
+  ClientAccount(RpcPeer peer, MemoryBudget budget) {
+    this.peer = peer;
+    this.budget = budget;
+  }
+
+  public Flow getWriteFlow() {
+    return writeFlow;
+  }
+
+  public Flow getReadFlow() {
+    return readFlow;
+  }
+
+  /** Returns the size of the client's waiting requests. */
+  public long getRequestBytes() {
+    return requestBytes;
+  }
+
+  public boolean tryReserveRequest(long byteCount) {
+    if (!budget.requests().admits(requestBytes + byteCount)) {
+      return false;
+    }
+    requestBytes += byteCount;
+    budget.requests().reserve(byteCount);
+    return true;
+  }
+
+  public void releaseRequest(long byteCount) {
+    requestBytes -= byteCount;
+    budget.requests().release(byteCount);
+  }
+
+  /** Returns the size of the client's responses, sent or not, that are still in this process. */
+  long getResponseBytes() {
+    return unsentBytes + unreadBytes;
+  }
+
+  public boolean hasUnreadResponses() {
+    return unreadBytes > 0;
+  }
+
+  /** Counts a response that {@link Admission#admitsResponse} has admitted, until it is sent. */
+  public void reserveResponse(long byteCount) {
+    unsentBytes += byteCount;
+    budget.responses().reserve(byteCount);
+  }
+
+  public void releaseResponse(long byteCount) {
+    unsentBytes -= byteCount;
+    budget.responses().release(byteCount);
+  }
+
+  /** Measures the responses that the client has not read, and returns whether there are any. */
+  boolean updateUnreadBytes() {
+    long pendingBytes = peer.getPendingBytes();
+    long trackedBytes = pendingBytes < MIN_TRACKED_BYTES ? 0 : pendingBytes;
+    budget.responses().resize(unreadBytes, trackedBytes);
+    unreadBytes = trackedBytes;
+    return unreadBytes > 0;
+  }
+
+  /** Closes the connection if memory is scarce and a response has been unread for the timeout. */
+  void enforceReadTimeout(long nowNanos) {
+    if (peer.getSentBytes() - peer.getPendingBytes() >= dueOffset) {
+      dueOffset = peer.getSentBytes();
+      readDeadlineNanos = nowNanos + READ_TIMEOUT_NANOS;
+    } else if (nowNanos >= readDeadlineNanos && budget.responses().isScarce()) {
+      peer.close();
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.rowshard.server.admission;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.primitives.Longs;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.admission.Task.Status;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Shares the event loop among clients and ranges. Tasks run for about one time slice in each
+ * iteration of the loop, so timers, heartbeats and log replication never wait behind a backlog.
+ *
+ * <p>Each task is in two flows, its client's and its range's, and runs in the turn of either. Many
+ * clients of one range therefore cannot delay another range, nor one client of many ranges another
+ * client. Flows take turns of one quantum. As in FQ-CoDel, <em>sparse</em> flows, which were idle
+ * and whose last step was cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
+ * request can be more expensive than it is accounted for.
+ */
+public final class FairScheduler {
+  /** Limits the background work that steps start. Call {@link #scheduleSlice} when it rises. */
+  interface Capacity {
+    boolean permitsStep(boolean isSparse);
+  }
+
+  static final int QUANTA_PER_SLICE = 16;
+  private static final long THROTTLE_NANOS = MILLISECONDS.toNanos(5);
+
+  /** An estimate of the heap that a retained task takes, apart from its request. */
+  private static final int TASK_OVERHEAD_BYTES = 512;
+
+  private final EventLoop loop;
+  private final long sliceNanos;
+  private final long quantumNanos;
+  private final long timeoutNanos;
+  private final Capacity capacity;
+  private final Deque<Flow> sparseFlows = new ArrayDeque<>();
+  private final Deque<Flow> bulkFlows = new ArrayDeque<>();
+  private final Deque<Flow> throttledFlows = new ArrayDeque<>();
+
+  /** How much longer sparse flows have recently run than bulk ones. Neither kind can starve. */
+  private long sparseLeadNanos;
+
+  private long usedSliceNanos;
+  private boolean isSliceScheduled;
+
+  /** Creates a scheduler that refuses a task {@code timeoutNanos} after its submission. */
+  FairScheduler(EventLoop loop, long sliceNanos, long timeoutNanos, Capacity capacity) {
+    this.loop = loop;
+    this.sliceNanos = sliceNanos;
+    this.timeoutNanos = timeoutNanos;
+    this.capacity = capacity;
+    quantumNanos = sliceNanos / QUANTA_PER_SLICE;
+  }
+
+  /** Runs, queues or refuses {@code task}. Without a backlog, its first step runs in this call. */
+  public void submit(Task task) {
+    boolean canRunNow =
+        usedSliceNanos < sliceNanos && !hasRunnableFlows() && capacity.permitsStep(false);
+    Status status = canRunNow ? runStep(task) : Status.RUNNABLE;
+    scheduleSlice();
+    if (status == Status.DONE) {
+      return;
+    }
+    int byteCount = TASK_OVERHEAD_BYTES + task.getRequestBytes();
+    if (!task.client.tryReserveRequest(byteCount)) {
+      task.refuse();
+      return;
+    }
+    task.reservedBytes = byteCount;
+    task.retainRequest();
+    task.timeout = loop.schedule(timeoutNanos, () -> cancel(task));
+    if (status != Status.PARKED) {
+      enqueue(task);
+    }
+  }
+
+  /** Makes a parked task runnable, unless it has ended. */
+  public void resume(Task task) {
+    if (task.isRetained()) {
+      enqueue(task);
+      scheduleSlice();
+    }
+  }
+
+  /** Refuses a task between its steps, unless it has ended. */
+  public void cancel(Task task) {
+    if (task.isRetained()) {
+      dequeue(task);
+      release(task);
+      task.refuse();
+    }
+  }
+
+  void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      loop.execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    isSliceScheduled = false;
+    usedSliceNanos = 0;
+    while (true) {
+      boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
+      boolean canRunBulk = !bulkFlows.isEmpty() && capacity.permitsStep(false);
+      if (!canRunSparse && !canRunBulk) {
+        return;
+      }
+      if (usedSliceNanos >= sliceNanos) {
+        scheduleSlice();
+        return;
+      }
+      boolean isSparse = canRunSparse && (!canRunBulk || sparseLeadNanos <= 0);
+      long previousNanos = usedSliceNanos;
+      runTurn((isSparse ? sparseFlows : bulkFlows).remove());
+      long turnNanos = usedSliceNanos - previousNanos;
+      sparseLeadNanos =
+          Longs.constrainToRange(
+              sparseLeadNanos + (isSparse ? turnNanos : -turnNanos), -sliceNanos, sliceNanos);
+    }
+  }
+
+  private void runTurn(Flow flow) {
+    long endNanos = usedSliceNanos + quantumNanos;
+    while (!flow.tasks.isEmpty()) {
+      if (runQueuedStep(flow.tasks.iterator().next()) == Status.THROTTLED) {
+        throttle(flow);
+        return;
+      }
+      if (!flow.tasks.isEmpty() && (usedSliceNanos >= endNanos || !capacity.permitsStep(false))) {
+        bulkFlows.add(flow);
+        return;
+      }
+    }
+    flow.isQueued = false;
+  }
+
+  private Status runQueuedStep(Task task) {
+    dequeue(task);
+    Status status = runStep(task);
+    if (status == Status.DONE) {
+      release(task);
+    } else if (status != Status.PARKED) {
+      enqueue(task);
+    }
+    return status;
+  }
+
+  private Status runStep(Task task) {
+    long startNanos = loop.getMonotonicNanos();
+    Status status = task.runStep(startNanos + quantumNanos);
+    long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+    usedSliceNanos += elapsedNanos;
+    boolean isCheap = elapsedNanos < quantumNanos;
+    task.clientFlow.isCheap = isCheap;
+    task.rangeFlow.isCheap = isCheap;
+    return status;
+  }
+
+  /**
+   * Throttled flows keep their order, so returning capacity goes to the one that waited longest.
+   */
+  private void throttle(Flow flow) {
+    if (throttledFlows.isEmpty()) {
+      loop.schedule(THROTTLE_NANOS, this::resumeThrottledFlows);
+    }
+    throttledFlows.add(flow);
+  }
+
+  private void resumeThrottledFlows() {
+    bulkFlows.addAll(throttledFlows);
+    throttledFlows.clear();
+    scheduleSlice();
+  }
+
+  private void enqueue(Task task) {
+    addToFlow(task, task.clientFlow);
+    addToFlow(task, task.rangeFlow);
+  }
+
+  private void addToFlow(Task task, Flow flow) {
+    flow.tasks.add(task);
+    if (!flow.isQueued) {
+      flow.isQueued = true;
+      (flow.isCheap ? sparseFlows : bulkFlows).add(flow);
+    }
+  }
+
+  private static void dequeue(Task task) {
+    task.clientFlow.tasks.remove(task);
+    task.rangeFlow.tasks.remove(task);
+  }
+
+  private static void release(Task task) {
+    requireNonNull(task.timeout).cancel();
+    task.timeout = null;
+    task.client.releaseRequest(task.reservedBytes);
+  }
+
+  private boolean hasRunnableFlows() {
+    return !sparseFlows.isEmpty() || !bulkFlows.isEmpty();
+  }
+}

@@ -1,0 +1,15 @@
+package io.rowshard.server.admission;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The runnable tasks of one client or one range in one {@link FairScheduler}. */
+public final class Flow {
+  final Set<Task> tasks = new LinkedHashSet<>();
+
+  /** Whether the flow is in one of the scheduler's queues, or has its turn. */
+  boolean isQueued;
+
+  /** Whether the flow's last step took less than a quantum. A new flow has yet to show that. */
+  boolean isCheap;
+}

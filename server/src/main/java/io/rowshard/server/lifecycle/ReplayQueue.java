@@ -1,0 +1,188 @@
+package io.rowshard.server.lifecycle;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.server.admission.MemoryPool;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the records of recovering ranges from closed logs, within a memory limit. Each read passes
+ * over a whole log, so it serves as many ranges as the limit allows.
+ */
+final class ReplayQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplayQueue.class);
+
+  /** See {@link SegmentService#recover}. */
+  interface LogReader {
+    CompletableFuture<List<List<ByteBuf>>> readRecords(
+        LogRecord closedLog, List<ReplayFilter> filters);
+  }
+
+  private final EventLoop loop;
+  private final MemoryPool memory;
+  private final LogReader reader;
+  private final Set<Request> waitingRequests = new LinkedHashSet<>();
+  private int activeRangeCount;
+  private boolean isScheduled;
+
+  ReplayQueue(EventLoop loop, MemoryPool memory, LogReader reader) {
+    this.loop = loop;
+    this.memory = memory;
+    this.reader = reader;
+  }
+
+  /**
+   * Queues a read of one range's records, whose size is unknown until they are read. Exactly one of
+   * the callbacks runs, unless the request is closed before its read starts.
+   */
+  Request add(
+      RangeRecord range,
+      LogRecord closedLog,
+      long estimatedBytes,
+      Consumer<List<ByteBuf>> onRecords,
+      Consumer<IOException> onFailure) {
+    Request request = new Request(range, closedLog, estimatedBytes, onRecords, onFailure);
+    waitingRequests.add(request);
+    scheduleReads(); // The other ranges of the same assignment are added first.
+    return request;
+  }
+
+  /** Returns the number of ranges that hold memory. */
+  int getActiveRangeCount() {
+    return activeRangeCount;
+  }
+
+  private void scheduleReads() {
+    if (!isScheduled) {
+      isScheduled = true;
+      loop.execute(this::startReads);
+    }
+  }
+
+  /** Starts the reads for which there is memory. */
+  void startReads() {
+    isScheduled = false;
+    while (!waitingRequests.isEmpty()) {
+      List<Request> batch = selectBatch();
+      if (memory.getUsedBytes() > 0 && sumBytes(batch) > memory.getFreeBytes()) {
+        return;
+      }
+      batch.forEach(Request::reserveMemory);
+      readLog(batch);
+    }
+  }
+
+  /**
+   * Takes every nth range of the oldest request's log, because neighbors are often equally busy.
+   */
+  private List<Request> selectBatch() {
+    int logId = waitingRequests.iterator().next().closedLog.getLogId();
+    List<Request> requests =
+        waitingRequests.stream().filter(request -> request.closedLog.getLogId() == logId).toList();
+    int stride = (int) (1 + sumBytes(requests) / memory.getLimitBytes());
+    return IntStream.iterate(0, index -> index < requests.size(), index -> index + stride)
+        .mapToObj(requests::get)
+        .toList();
+  }
+
+  private static long sumBytes(List<Request> requests) {
+    return requests.stream().mapToLong(request -> request.sizeBytes).sum();
+  }
+
+  private static ReplayFilter createFilter(Request request) {
+    RangeRecord range = request.range;
+    return new ReplayFilter(
+        range.getRangeId(), range.getDataEpoch(), range.getManifest().getFlushedLsn());
+  }
+
+  private void readLog(List<Request> batch) {
+    LogRecord closedLog = batch.get(0).closedLog;
+    long startNanos = loop.getMonotonicNanos();
+    loop.observe(
+        reader.readRecords(closedLog, batch.stream().map(ReplayQueue::createFilter).toList()),
+        records -> {
+          LOG.info(
+              "Read {} ranges from log {} in {} ms",
+              batch.size(),
+              closedLog.getLogId(),
+              NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos));
+          for (int index = 0; index < batch.size(); index++) {
+            batch.get(index).deliverRecords(records.get(index));
+          }
+        },
+        failure -> {
+          LOG.warn(
+              "Cannot recover {} ranges from log {}: {}",
+              batch.size(),
+              closedLog.getLogId(),
+              failure.getMessage());
+          batch.forEach(request -> request.onFailure.accept(failure));
+        });
+  }
+
+  /** One range's position in the queue, and then the memory of its records. */
+  final class Request {
+    private final RangeRecord range;
+    private final LogRecord closedLog;
+    private final Consumer<List<ByteBuf>> onRecords;
+    private final Consumer<IOException> onFailure;
+    private long sizeBytes;
+    private boolean holdsMemory;
+
+    private Request(
+        RangeRecord range,
+        LogRecord closedLog,
+        long sizeBytes,
+        Consumer<List<ByteBuf>> onRecords,
+        Consumer<IOException> onFailure) {
+      this.range = range;
+      this.closedLog = closedLog;
+      this.sizeBytes = sizeBytes;
+      this.onRecords = onRecords;
+      this.onFailure = onFailure;
+    }
+
+    private void reserveMemory() {
+      waitingRequests.remove(this);
+      holdsMemory = true;
+      activeRangeCount++;
+      memory.reserve(sizeBytes);
+    }
+
+    private void deliverRecords(List<ByteBuf> records) {
+      long actualBytes = records.stream().mapToLong(ByteBuf::readableBytes).sum();
+      memory.resize(sizeBytes, actualBytes);
+      sizeBytes = actualBytes;
+      scheduleReads();
+      onRecords.accept(records);
+    }
+
+    boolean isWaiting() {
+      return waitingRequests.contains(this);
+    }
+
+    /** Leaves the queue, or declares that nothing refers to the records any more. */
+    void close() {
+      waitingRequests.remove(this);
+      if (holdsMemory) {
+        holdsMemory = false;
+        activeRangeCount--;
+        memory.release(sizeBytes);
+        scheduleReads();
+      }
+    }
+  }
+}

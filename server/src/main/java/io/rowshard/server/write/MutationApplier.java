@@ -1,0 +1,212 @@
+package io.rowshard.server.write;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeLogPosition;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.storage.RangeStore;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides mutations. For each, without yielding, it detects a duplicate, applies the mutation to
+ * the memtable, advances the session and adds a record to the open log group. Nothing is locked
+ * while the group commits, because no reply leaves before it has.
+ */
+public final class MutationApplier {
+  /** Why {@link #applyBatch} returned. */
+  enum Stop {
+    /** Every mutation has an outcome or a refusal. */
+    END_OF_BATCH,
+    END_OF_STEP,
+    /** The current mutation needs cells that are in runs. */
+    NEEDS_LOAD
+  }
+
+  /** Admission is checked between steps, and an append of one byte may log a whole cell. */
+  private static final int MAX_STEP_LOG_BYTES = 256 << 10;
+
+  private static final long MAX_DEADLINE_LEAD_MILLIS = 2 * Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
+
+  private final EventLoop loop;
+  private final Supplier<RangeSessions.Now> clock;
+  private final GroupCommitter groups;
+  private final Flusher flusher;
+  private final WriteAdmission admission;
+  private final ServerMetrics metrics;
+  private final MutationView mutation = new MutationView();
+
+  public MutationApplier(
+      EventLoop loop,
+      Supplier<RangeSessions.Now> clock,
+      GroupCommitter groups,
+      Flusher flusher,
+      WriteAdmission admission,
+      ServerMetrics metrics) {
+    this.loop = loop;
+    this.clock = clock;
+    this.groups = groups;
+    this.flusher = flusher;
+    this.admission = admission;
+    this.metrics = metrics;
+  }
+
+  /** Decides the current mutation of {@code batch}, and later ones until {@code deadlineNanos}. */
+  Stop applyBatch(
+      WriteCall call, Range range, WriteBatch batch, long acknowledgedBelow, long deadlineNanos) {
+    RangeSessions.Now now = clock.get();
+    RangeSessions sessions = range.getSessions();
+    long endLogBytes = groups.getLogBytes() + MAX_STEP_LOG_BYTES;
+    // Sequences ascend within a batch, so only a retry, between two steps, can make duplicates.
+    long highestSequence = sessions.getHighestSequence(call.getSessionId());
+    do {
+      long sequence = batch.peek(mutation).getSequence();
+      // A violation depends only on the mutation, so every attempt finds it and it needs no record.
+      String violation = mutation.findViolation();
+      if (violation != null) {
+        metrics.rejectedRows.increment();
+        call.addOutcome(sequence, WriteOutcome.REJECTED, violation.getBytes(UTF_8));
+      } else {
+        boolean duplicate = sequence <= highestSequence;
+        Refusal refusal = findRefusal(range, now);
+        if (refusal == null) {
+          refusal =
+              duplicate
+                  ? answerDuplicate(call, sessions)
+                  : admission.findSessionRefusal(
+                      sessions, highestSequence == 0, mutation.getType());
+        }
+        if (refusal != null) {
+          call.refuseRemainder(batch, refusal);
+          return Stop.END_OF_BATCH;
+        }
+        if (!duplicate && !tryApply(call, range, acknowledgedBelow, now)) {
+          return Stop.NEEDS_LOAD;
+        }
+        if (mutation.getType() == MutationType.RESOLVE) {
+          answerResolve(call, batch, sessions);
+        }
+      }
+      batch.advance();
+    } while (batch.getRemainingBytes() > 0
+        && groups.getLogBytes() < endLogBytes
+        && loop.getMonotonicNanos() < deadlineNanos);
+    return batch.getRemainingBytes() > 0 ? Stop.END_OF_STEP : Stop.END_OF_BATCH;
+  }
+
+  private @Nullable Refusal findRefusal(Range range, RangeSessions.Now now) {
+    long deadlineMillis = mutation.getDeadlineMillis();
+    if (range.getSessions().isExpired(deadlineMillis)) {
+      return Refusal.failMutation(
+          "deadlineMillis %d is too old for duplicate detection in %s at clusterTimeMillis %d; check the machines' clocks"
+              .formatted(deadlineMillis, range, now.clusterMillis()));
+    }
+    if (deadlineMillis - now.clusterMillis() > MAX_DEADLINE_LEAD_MILLIS) {
+      return Refusal.failMutation(
+          "deadlineMillis %d is too far ahead of clusterTimeMillis %d; check the machines' clocks"
+              .formatted(deadlineMillis, now.clusterMillis()));
+    }
+    if (!range.containsKey(
+        mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength())) {
+      return Refusal.failMutation("the row key is outside " + range);
+    }
+    return null;
+  }
+
+  /** Repeats the outcome of the current mutation, or returns a refusal if that is not known. */
+  private @Nullable Refusal answerDuplicate(WriteCall call, RangeSessions sessions) {
+    metrics.duplicateRows.increment();
+    long sequence = mutation.getSequence();
+    if (mutation.getType().isReadModifyWrite()) {
+      RetainedOutcome retained = sessions.findOutcome(call.getSessionId(), sequence);
+      if (retained == null) {
+        return Refusal.failMutation(
+            "the outcome of sequence " + sequence + " is no longer retained");
+      }
+      call.addOutcome(sequence, retained.outcome(), retained.payload());
+    } else if (mutation.getType() != MutationType.RESOLVE) {
+      call.addOutcome(sequence, WriteOutcome.SAVED, WriteCall.NO_PAYLOAD);
+    }
+    return null;
+  }
+
+  /** Applies and logs the current mutation. Returns false if it first needs a run read. */
+  private boolean tryApply(
+      WriteCall call, Range range, long acknowledgedBelow, RangeSessions.Now now) {
+    long sequence = mutation.getSequence();
+    long deadlineMillis = mutation.getDeadlineMillis();
+    ByteBuf group = groups.getGroup();
+    int recordOffset =
+        MutationRecord.begin(group, range, call.getSessionId(), mutation, acknowledgedBelow);
+    RetainedOutcome retained = null;
+    if (mutation.getType() != MutationType.RESOLVE) {
+      RangeStore.Result result = range.getStore().apply(mutation, group);
+      if (result instanceof RangeStore.Result.Applied applied) {
+        metrics.writeRows.increment();
+        WriteOutcome outcome = applied.isDuplicate() ? WriteOutcome.DUPLICATE : WriteOutcome.SAVED;
+        call.addOutcome(sequence, outcome, applied.values());
+        if (mutation.getType().isReadModifyWrite()) {
+          retained = new RetainedOutcome(sequence, deadlineMillis, outcome, applied.values());
+        }
+      } else if (result instanceof RangeStore.Result.Rejected rejected) {
+        checkState(
+            mutation.getType().isReadModifyWrite(), "a blind write was rejected: %s", rejected);
+        metrics.rejectedRows.increment();
+        retained =
+            new RetainedOutcome(
+                sequence, deadlineMillis, WriteOutcome.REJECTED, rejected.reason().getBytes(UTF_8));
+        call.addOutcome(sequence, WriteOutcome.REJECTED, retained.payload());
+      } else {
+        group.writerIndex(recordOffset);
+        return false;
+      }
+    }
+    MutationRecord.end(group, recordOffset, retained);
+    range.getSessions().advanceSession(call.getSessionId(), sequence, deadlineMillis, now);
+    if (retained != null) {
+      range.getSessions().retainOutcome(call.getSessionId(), retained);
+    }
+    range.getLoad().addWrite(mutation);
+    flusher.addRecord(
+        range,
+        group.writerIndex() - recordOffset,
+        RangeLogPosition.getRowMask(
+            mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength()));
+    groups.finishRecord();
+    return true;
+  }
+
+  /** Reports the original's outcome. The session's highest sequence is now above the original's. */
+  private void answerResolve(WriteCall call, WriteBatch batch, RangeSessions sessions) {
+    metrics.resolves.increment();
+    CellCursor target = mutation.openCells();
+    target.next();
+    long targetSequence = target.getBuffer().getLong(target.getValueOffset());
+    long targetDeadlineMillis = target.getBuffer().getLong(target.getValueOffset() + Long.BYTES);
+    RetainedOutcome retained = sessions.findOutcome(call.getSessionId(), targetSequence);
+    if (retained != null) {
+      call.addOutcome(mutation.getSequence(), retained.outcome(), retained.payload());
+      return;
+    }
+    boolean provenAbsent =
+        sessions.hasAllOutcomes(targetDeadlineMillis)
+            && Arrays.binarySearch(batch.getUnknownSequences(), targetSequence) >= 0;
+    call.addOutcome(
+        mutation.getSequence(),
+        provenAbsent ? WriteOutcome.REJECTED : WriteOutcome.UNKNOWN,
+        WriteCall.NO_PAYLOAD);
+  }
+}

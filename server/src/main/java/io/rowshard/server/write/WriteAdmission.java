@@ -1,0 +1,149 @@
+package io.rowshard.server.write;
+
+import com.google.common.primitives.Ints;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Grants;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.session.RangeSessions;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditions under which a batch may take its next step. A problem of one range refuses the
+ * batch at once, so that it holds back no other outcome of its request. For a backlog of the whole
+ * server, the batch waits.
+ */
+public final class WriteAdmission {
+  private static final int MIN_RECOVERY_RETRY_MILLIS = 25;
+  private static final int MAX_RECOVERY_RETRY_MILLIS = 300;
+  private static final int RETRY_MILLIS_PER_RECOVERING_RANGE = 8;
+
+  /** Each other step of a move or split takes about one sync. */
+  private static final int MOVE_RETRY_MILLIS = 5;
+
+  private static final int RANGE_RETRY_MILLIS = 50;
+  private static final Refusal RANGE_FLUSH_BEHIND =
+      createRangeOverload("the range's flushes are behind");
+  private static final Refusal COMPACTION_BEHIND = createRangeOverload("compaction is behind");
+  private static final Refusal SESSIONS_FULL = createRangeOverload("session memory is full");
+  private static final Refusal CLUSTER_FULL =
+      Refusal.failBatch(
+          "the cluster is full: fewer than three machines have disk space; drop a table, shorten a time to live or add servers");
+
+  private final Admission admission;
+  private final MemoryBudget budget;
+  private final Flusher flusher;
+  private final RandomGenerator random;
+  private final IntSupplier recoveringRangeCount;
+
+  // Sampled at each tick.
+  private boolean clusterFull;
+  private long meanSessionBytes;
+
+  public WriteAdmission(
+      Admission admission,
+      Flusher flusher,
+      RandomGenerator random,
+      IntSupplier recoveringRangeCount) {
+    this.admission = admission;
+    this.flusher = flusher;
+    this.random = random;
+    this.recoveringRangeCount = recoveringRangeCount;
+    budget = admission.getBudget();
+  }
+
+  private static Refusal createRangeOverload(String cause) {
+    return Refusal.retryAfter(RANGE_RETRY_MILLIS, Admission.describeOverload(cause));
+  }
+
+  /**
+   * Takes the state of the cluster's disks, and the session memory of {@code rangeCount} ranges.
+   */
+  public void updateSamples(boolean clusterFull, long sessionBytes, int rangeCount) {
+    this.clusterFull = clusterFull;
+    budget.sessions().resize(budget.sessions().getUsedBytes(), sessionBytes);
+    meanSessionBytes = sessionBytes / Math.max(1, rangeCount);
+  }
+
+  /** Returns why {@code range} takes no new batch from this caller now, or null if it does. */
+  @Nullable Refusal findArrivalRefusal(Range range, PeerIdentity caller) {
+    Refusal refusal = findRefusal(range, caller);
+    if (refusal != null) {
+      return refusal;
+    }
+    // Refusing a growing fraction of batches slows ingest smoothly, and never stops it.
+    double pressure = range.getStore().getCompactionPressure();
+    return pressure > 0 && random.nextDouble() < 0.95 * pressure ? COMPACTION_BEHIND : null;
+  }
+
+  /** Returns why {@code range} takes no further mutation from this caller, or null if it does. */
+  @Nullable Refusal findRefusal(Range range, PeerIdentity caller) {
+    String denial = Grants.findWriteDenial(caller, range.getTable());
+    if (denial != null) {
+      return Refusal.failBatch(denial);
+    }
+    if (range.getState() != Range.State.OPEN) {
+      return Refusal.retryAfter(
+          range.isRecovering() ? computeRecoveryRetryMillis() : MOVE_RETRY_MILLIS,
+          range.describeUnavailability());
+    }
+    if (clusterFull) {
+      return CLUSTER_FULL;
+    }
+    return flusher.isRangeBehind(range) ? RANGE_FLUSH_BEHIND : null;
+  }
+
+  /**
+   * Both the rest of a recovery and the number of waiting clients grow with the ranges that are
+   * left. A delay in proportion to them keeps retries from taking the CPU that the recovery needs.
+   */
+  private int computeRecoveryRetryMillis() {
+    return Ints.constrainToRange(
+        recoveringRangeCount.getAsInt() * RETRY_MILLIS_PER_RECOVERING_RANGE,
+        MIN_RECOVERY_RETRY_MILLIS,
+        MAX_RECOVERY_RETRY_MILLIS);
+  }
+
+  /** Returns what the writes of {@code client} must wait for, or null. */
+  @Nullable String findBacklog(ClientAccount client) {
+    if (!budget.log().admits(client.getRequestBytes())) {
+      return "the log is behind";
+    }
+    if (flusher.isServerBehind(client.getRequestBytes())) {
+      return "flushes are behind";
+    }
+    return client.hasUnreadResponses() && !admission.admitsResponse(client, 0)
+        ? "the client has not read its responses"
+        : null;
+  }
+
+  /** Returns the refusal of {@code byteCount} bytes of writes that cannot wait any longer. */
+  Refusal createOverload(ClientAccount client, int byteCount) {
+    String cause = Objects.requireNonNullElse(findBacklog(client), "writes are behind");
+    return Refusal.pauseServer(
+        admission.allocateRetryMillis(byteCount), Admission.describeOverload(cause));
+  }
+
+  /** Returns why {@code sessions} has no memory for the state that a mutation adds, or null. */
+  @Nullable Refusal findSessionRefusal(
+      RangeSessions sessions, boolean isNewSession, MutationType type) {
+    MemoryPool pool = budget.sessions();
+    if (!pool.isScarce()) {
+      return null;
+    }
+    // The rest of the pool is for ranges with few sessions, and for known sessions, whose requests
+    // acknowledge outcomes and so free memory.
+    boolean isRefused =
+        pool.getFreeBytes() > 0
+            ? isNewSession && 2 * sessions.getMemoryBytes() > meanSessionBytes
+            : isNewSession || type.isReadModifyWrite();
+    return isRefused ? SESSIONS_FULL : null;
+  }
+}

@@ -1,0 +1,129 @@
+package io.rowshard.server;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.storage.RangeStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A store that records its mutations, and whose background work completes when a test says so. */
+public final class FakeStore implements RangeStore {
+  public final List<Long> appliedSequences = new ArrayList<>();
+  public final CompletableFuture<Void> load = new CompletableFuture<>();
+  public final CompletableFuture<Void> replay = new CompletableFuture<>();
+  public final CompletableFuture<Void> flush = new CompletableFuture<>();
+  public Runnable onApply = () -> {};
+  public double compactionPressure;
+  public int openLoadCount;
+  public int replayCount;
+  public boolean isClosed;
+
+  /** An increment needs a load. */
+  @Override
+  public Result apply(MutationView mutation, ByteBuf redo) {
+    checkState(!isClosed, "the store is closed");
+    if (mutation.getType().isReadModifyWrite() && !load.isDone()) {
+      return new Result.NeedsLoad();
+    }
+    onApply.run();
+    appliedSequences.add(mutation.getSequence());
+    return new Result.Applied(new byte[0], false);
+  }
+
+  @Override
+  public Load startLoad(WriteBatch batch) {
+    openLoadCount++;
+    return new Load() {
+      @Override
+      public CompletableFuture<Void> getCompletion() {
+        return load;
+      }
+
+      @Override
+      public void close() {
+        openLoadCount--;
+      }
+    };
+  }
+
+  @Override
+  public CompletableFuture<Void> replay(List<ByteBuf> redoRecords) {
+    replayCount++;
+    return replay;
+  }
+
+  @Override
+  public CompletableFuture<Void> flush(byte[] checkpoint) {
+    return flush;
+  }
+
+  @Override
+  public byte[] takeCheckpoint() {
+    return new byte[0];
+  }
+
+  @Override
+  public double getCompactionPressure() {
+    return compactionPressure;
+  }
+
+  @Override
+  public long getActiveMemtableBytes() {
+    return 0;
+  }
+
+  @Override
+  public int getActiveMaxRowBytes() {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> get(GetRequest request, PeerIdentity caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> scan(ScanRequest request, PeerIdentity caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<RunInfo> getRuns() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<FileInfo> getPinnedFiles() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCompactions() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long getStoredBytes() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<byte @Nullable []> findSplitKey() {
+    throw new UnsupportedOperationException();
+  }
+}

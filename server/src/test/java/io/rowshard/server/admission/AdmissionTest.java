@@ -1,0 +1,94 @@
+package io.rowshard.server.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class AdmissionTest {
+  private static final int LARGE_BYTES = 1 << 20;
+
+  private final Simulation simulation = new Simulation(1);
+  private final MemoryBudget budget = MemoryBudget.divide(256 << 20);
+  private final Admission admission =
+      new Admission(
+          simulation.addMachine("server").startProcess(), budget, MILLISECONDS.toNanos(4));
+
+  private boolean trySendResponse(FakePeer peer, int byteCount) {
+    boolean isAdmitted = admission.admitsResponse(admission.getAccount(peer), byteCount);
+    if (isAdmitted) {
+      peer.sendResponse(byteCount);
+    }
+    return isAdmitted;
+  }
+
+  /** Returns the ones of 300 clients that are admitted a large response. */
+  private List<FakePeer> fillResponseMemory() {
+    return Stream.generate(FakePeer::new)
+        .limit(300)
+        .filter(peer -> trySendResponse(peer, LARGE_BYTES))
+        .toList();
+  }
+
+  @Test
+  void unreadLargeResponsesLeaveMemoryForSmallOnes() {
+    assertThat(fillResponseMemory()).hasSize(15);
+    assertThat(trySendResponse(new FakePeer(), 16 << 10)).isTrue();
+    assertThat(budget.responses().getFreeBytes()).isPositive();
+  }
+
+  @Test
+  void oneClientGetsAboutHalfOfAPool() {
+    FakePeer peer = new FakePeer();
+    assertThat(IntStream.range(0, 300).filter(index -> trySendResponse(peer, LARGE_BYTES)))
+        .hasSize(9);
+    assertThat(trySendResponse(new FakePeer(), LARGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void responseLargerThanThePoolIsAdmittedAlone() {
+    assertThat(trySendResponse(new FakePeer(), 20 * LARGE_BYTES)).isTrue();
+    assertThat(trySendResponse(new FakePeer(), 20 * LARGE_BYTES)).isFalse();
+  }
+
+  @Test
+  void responseHoldsMemoryUntilItIsRead() {
+    FakePeer peer = new FakePeer();
+    assertThat(trySendResponse(peer, LARGE_BYTES)).isTrue();
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(budget.responses().getUsedBytes()).isEqualTo(LARGE_BYTES);
+
+    peer.readResponse(LARGE_BYTES);
+    simulation.runFor(Duration.ofMillis(20));
+    assertThat(budget.responses().getUsedBytes()).isZero();
+    assertThat(peer.isClosed()).isFalse();
+  }
+
+  @Test
+  void scarceMemoryDisconnectsOnlyTheClientsThatDoNotRead() {
+    List<FakePeer> peers = fillResponseMemory();
+    FakePeer reader = peers.get(0);
+    for (int round = 0; round < 4; round++) {
+      simulation.runFor(Duration.ofNanos(ClientAccount.READ_TIMEOUT_NANOS / 3));
+      reader.sendResponse(LARGE_BYTES);
+      reader.readResponse(LARGE_BYTES);
+    }
+    assertThat(peers).filteredOn(peer -> !peer.isClosed()).containsExactly(reader);
+    assertThat(trySendResponse(new FakePeer(), LARGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void retryHintsSpreadWithTheRefusedWorkAndThenDecay() {
+    int[] hints = IntStream.generate(() -> admission.allocateRetryMillis(0)).limit(5_000).toArray();
+    assertThat(hints).isSorted().startsWith(50).contains(500).endsWith(1_000);
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(admission.allocateRetryMillis(0)).isEqualTo(50);
+    assertThat(admission.allocateRetryMillis(25_000_000)).isEqualTo(150);
+  }
+}

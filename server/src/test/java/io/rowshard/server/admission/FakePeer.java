@@ -1,0 +1,57 @@
+package io.rowshard.server.admission;
+
+import io.rowshard.protocol.rpc.RpcPeer;
+import org.jspecify.annotations.Nullable;
+
+/** A connection whose client reads only when a test says so. */
+final class FakePeer implements RpcPeer {
+  private @Nullable Object attachment;
+  private Runnable sendListener = () -> {};
+  private long sentBytes;
+  private long pendingBytes;
+  private boolean isClosed;
+
+  void sendResponse(int byteCount) {
+    sentBytes += byteCount;
+    pendingBytes += byteCount;
+    sendListener.run();
+  }
+
+  void readResponse(int byteCount) {
+    pendingBytes -= byteCount;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public long getSentBytes() {
+    return sentBytes;
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return isClosed ? 0 : pendingBytes;
+  }
+
+  @Override
+  public @Nullable Object getAttachment() {
+    return attachment;
+  }
+
+  @Override
+  public void setAttachment(Object attachment) {
+    this.attachment = attachment;
+  }
+
+  @Override
+  public void setSendListener(Runnable listener) {
+    sendListener = listener;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

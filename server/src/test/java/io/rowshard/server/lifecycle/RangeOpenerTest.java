@@ -1,0 +1,205 @@
+package io.rowshard.server.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.segment.LogRecords;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.server.FakeStore;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.SessionId;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class RangeOpenerTest {
+  private static final int LIMIT_BYTES = 1_000;
+  private static final int REDO_BYTES = 400;
+
+  private record LogRead(List<Long> rangeIds, CompletableFuture<List<List<ByteBuf>>> result) {
+    void complete() {
+      result.complete(rangeIds.stream().map(rangeId -> List.of(createRecord(rangeId))).toList());
+    }
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess loop = simulation.addMachine("server").startProcess();
+  private final MemoryPool memory = new MemoryPool(LIMIT_BYTES);
+  private final Deque<LogRead> reads = new ArrayDeque<>();
+  private final FakeStore store = new FakeStore();
+  private final List<Range> recoveredRanges = new ArrayList<>();
+  private boolean isRunDamaged;
+  private final RangeOpener opener =
+      new RangeOpener(
+          loop,
+          () -> new RangeSessions.Now(1_000, 1_000),
+          new ReplayQueue(loop, memory, this::readRecords),
+          range ->
+              isRunDamaged
+                  ? CompletableFuture.failedFuture(new IOException("damaged run"))
+                  : CompletableFuture.completedFuture(store),
+          recoveredRanges::add,
+          new ServerMetrics(new SimpleMeterRegistry()));
+
+  private CompletableFuture<List<List<ByteBuf>>> readRecords(
+      LogRecord unused, List<SegmentService.ReplayFilter> filters) {
+    reads.add(
+        new LogRead(
+            filters.stream().map(SegmentService.ReplayFilter::rangeId).toList(),
+            new CompletableFuture<>()));
+    return reads.getLast().result;
+  }
+
+  private static Range createRange(long rangeId) {
+    return new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), new ClusterMap());
+  }
+
+  private static ByteBuf createRecord(long rangeId) {
+    ByteBuf record = Unpooled.buffer();
+    int offset = LogRecords.begin(record, rangeId, 0);
+    new SessionId(1, 1).write(record);
+    record.writeLong(7).writeLong(30_000).writeLong(0).writeInt(REDO_BYTES).writeZero(REDO_BYTES);
+    LogRecords.end(record, offset);
+    return record;
+  }
+
+  /** Starts recoveries of which two fit in memory. */
+  private List<Range> recoverRanges(int rangeCount) {
+    List<Range> ranges =
+        LongStream.rangeClosed(1, rangeCount).mapToObj(RangeOpenerTest::createRange).toList();
+    opener.recover(
+        ranges, LogRecord.newBuilder().setLogId(9).build(), (long) REDO_BYTES * rangeCount);
+    runTasks();
+    return ranges;
+  }
+
+  private void runTasks() {
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void completeRead() {
+    reads.remove().complete();
+    runTasks();
+  }
+
+  private void completeReplayAndFlush() {
+    store.replay.complete(null);
+    store.flush.complete(null);
+    runTasks();
+  }
+
+  private void dropRange(Range range) {
+    range.enterState(Range.State.DROPPED);
+    opener.remove(range);
+  }
+
+  @Test
+  void rangeIsRecoveredOnlyAfterItsRecordsAreFlushed() {
+    Range range = recoverRanges(1).get(0);
+    completeRead();
+    store.replay.complete(null);
+    assertThat(recoveredRanges).isEmpty();
+
+    store.flush.complete(null);
+    assertThat(recoveredRanges).containsExactly(range);
+    assertThat(range.getSessions().getHighestSequence(new SessionId(1, 1))).isEqualTo(7);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void logIsReadForAsManyRangesAsFitInMemory() {
+    List<Range> ranges = recoverRanges(4);
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 3L));
+    completeRead();
+    assertThat(reads).isEmpty();
+
+    completeReplayAndFlush();
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(2L, 4L));
+    completeRead();
+    assertThat(recoveredRanges).containsExactlyInAnyOrderElementsOf(ranges);
+  }
+
+  @Test
+  void rangeThatCannotOpenDiscardsItsRecordsAndReadsThemAgainOnceItCan() {
+    isRunDamaged = true;
+    Range range = recoverRanges(1).get(0);
+    completeRead();
+    assertThat(range.describeUnavailability()).contains("damaged run");
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(reads).isEmpty();
+
+    isRunDamaged = false;
+    completeReplayAndFlush();
+    assertThat(recoveredRanges).isEmpty();
+    completeRead();
+    assertThat(recoveredRanges).containsExactly(range);
+  }
+
+  @Test
+  void manySmallRangesAreReplayedAFewAtATime() {
+    List<Range> ranges =
+        LongStream.rangeClosed(1, 500).mapToObj(RangeOpenerTest::createRange).toList();
+    opener.recover(ranges, LogRecord.getDefaultInstance(), ranges.size());
+    runTasks();
+    completeRead();
+    assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
+    completeReplayAndFlush();
+    assertThat(recoveredRanges).hasSameSizeAs(ranges);
+  }
+
+  @Test
+  void rangesOfAFailedReadShareTheNextOne() {
+    List<Range> ranges = recoverRanges(2);
+    reads.remove().result.completeExceptionally(new IOException("no evidence"));
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(ranges.get(0).describeUnavailability()).contains("log 9: no evidence");
+    runTasks();
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  void droppedRangeHoldsItsMemoryUntilItsReadEnds() {
+    dropRange(recoverRanges(1).get(0));
+    assertThat(memory.getUsedBytes()).isPositive();
+    completeRead();
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void droppedRangeHoldsItsMemoryUntilItsReplayEnds() {
+    Range range = recoverRanges(1).get(0);
+    completeRead();
+    dropRange(range);
+    runTasks();
+    assertThat(memory.getUsedBytes()).isPositive();
+    store.replay.complete(null);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void droppedRangeDoesNotWaitForItsFlush() {
+    Range range = recoverRanges(1).get(0);
+    completeRead();
+    store.replay.complete(null);
+    dropRange(range);
+    assertThat(memory.getUsedBytes()).isZero();
+    store.flush.complete(null);
+    assertThat(recoveredRanges).isEmpty();
+  }
+}

@@ -1,0 +1,97 @@
+package io.rowshard.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class GroupCommitterTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess loop = simulation.addMachine("server").startProcess();
+  private final MemoryPool memory = new MemoryPool(8 << 20);
+  private final FakeLog log = new FakeLog();
+  private final GroupCommitter groups =
+      new GroupCommitter(
+          loop,
+          loop.getNetwork().getAllocator(),
+          memory,
+          log,
+          new ServerMetrics(new SimpleMeterRegistry()),
+          () -> {});
+  private final List<String> replies = new ArrayList<>();
+
+  private GroupCommitter.Waiter createWaiter(String name) {
+    return new GroupCommitter.Waiter() {
+      @Override
+      public void onCommit() {
+        replies.add(name);
+      }
+
+      @Override
+      public void onAbort() {
+        replies.add("aborted " + name);
+      }
+    };
+  }
+
+  private void writeRecord(String name, int delayMillis) {
+    groups.getGroup().writeZero(100);
+    groups.finishRecord();
+    groups.holdForAllRecords(
+        createWaiter(name), loop.getMonotonicNanos() + MILLISECONDS.toNanos(delayMillis));
+    simulation.runFor(Duration.ofMillis(2));
+  }
+
+  @Test
+  void recordsShareAGroupUntilTheEarliestIsDue() {
+    writeRecord("a", 100);
+    writeRecord("b", 10);
+    assertThat(log.getGroupCount()).isZero();
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(log.getGroupCount()).isOne();
+    assertThat(replies).isEmpty();
+    assertThat(memory.getUsedBytes()).isEqualTo(200);
+
+    log.completeOldest();
+    assertThat(replies).containsExactly("a", "b");
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void partialGroupWaitsForACommitWhenThePipelineIsFull() {
+    List.of("a", "b", "c", "d").forEach(name -> writeRecord(name, 0));
+    assertThat(log.getGroupCount()).isEqualTo(2);
+    log.completeOldest();
+    assertThat(log.getGroupCount()).isEqualTo(3);
+    assertThat(replies).containsExactly("a");
+  }
+
+  @Test
+  void readWaitsForABarrierBehindEarlierGroups() {
+    writeRecord("write", 0);
+    groups.holdForAppendedGroups(createWaiter("read"));
+    log.completeOldest();
+    assertThat(replies).containsExactly("write");
+    log.completeOldest();
+    assertThat(replies).containsExactly("write", "read");
+    assertThat(log.getGroupCount()).isOne();
+  }
+
+  @Test
+  void closeAbortsHeldAndLaterRepliesAndReleasesMemory() {
+    writeRecord("appended", 0);
+    writeRecord("open", 100);
+    groups.close();
+    groups.holdForAllRecords(createWaiter("later"), 0);
+    assertThat(replies).containsExactly("aborted appended", "aborted open", "aborted later");
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+}

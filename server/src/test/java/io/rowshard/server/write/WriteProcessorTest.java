@@ -1,0 +1,248 @@
+package io.rowshard.server.write;
+
+import static io.rowshard.protocol.MutationType.INCREMENT;
+import static io.rowshard.protocol.MutationType.PUT;
+import static io.rowshard.protocol.WriteOutcome.OVERLOADED;
+import static io.rowshard.protocol.WriteOutcome.RETRY;
+import static io.rowshard.protocol.WriteOutcome.SAVED;
+import static io.rowshard.protocol.WriteOutcome.WRONG_OWNER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.CellCursor;
+import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcServer;
+import io.rowshard.runtime.Address;
+import io.rowshard.server.BusyLoop;
+import io.rowshard.server.FakeStore;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class WriteProcessorTest {
+  private static final int MAX_COUNT = Limits.MAX_REQUEST_MUTATION_COUNT;
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(4);
+  private static final int MUTATIONS_PER_SLICE = 400;
+  private static final RangeSessions.Now NOW = new RangeSessions.Now(1_000, 1_000);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess server = simulation.addMachine("server").startProcess();
+  private final SimulatedProcess client = simulation.addMachine("client").startProcess();
+  private final Address address = server.getMachine().getAddress(7400);
+  private final BusyLoop loop = new BusyLoop(server);
+  private final MemoryBudget budget = MemoryBudget.divide(1 << 30);
+  private final ClusterMap map = new ClusterMap();
+  private final RangeTable ranges = new RangeTable();
+  private final FakeLog log = new FakeLog();
+
+  /** The stores of ranges 1 and 2. */
+  private final FakeStore store = new FakeStore();
+
+  private final FakeStore otherStore = new FakeStore();
+  private final WriteAdmission writeAdmission;
+
+  WriteProcessorTest() throws IOException {
+    ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
+    Admission admission = new Admission(loop, budget, SLICE_NANOS);
+    GroupCommitter groups =
+        new GroupCommitter(
+            loop, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {});
+    Flusher flusher =
+        new Flusher(loop, 256 << 20, budget.memtableBytes(), () -> 0, groups, log, metrics);
+    writeAdmission = new WriteAdmission(admission, flusher, loop.getRandom(), () -> 0);
+    WriteProcessor processor =
+        new WriteProcessor(
+            new WriteCall.Factory(loop, () -> 0, map, admission, metrics, 0),
+            ranges,
+            groups,
+            writeAdmission,
+            new MutationApplier(loop, () -> NOW, groups, flusher, writeAdmission, metrics));
+    RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);
+    rpc.register(Methods.WRITE, processor::handleRequest);
+    rpc.listen(address, Limits.MAX_FRAME_BYTES);
+    map.apply(
+        MapUpdate.newBuilder()
+            .setVersion(1)
+            .addTables(TableInfo.newBuilder().setMapVersion(1))
+            .build());
+    addRange(1, store);
+    addRange(2, otherStore);
+    store.onApply = () -> loop.spendTime(SLICE_NANOS / MUTATIONS_PER_SLICE);
+  }
+
+  private void addRange(long rangeId, FakeStore rangeStore) throws IOException {
+    Range range = new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), map);
+    range.setStore(rangeStore);
+    range.finishRecovery(new RangeSessions(new byte[0], NOW));
+    range.enterState(Range.State.OPEN);
+    ranges.add(range);
+  }
+
+  /** Sends the sequences from 1 to {@code mutationCount} of one session, on a new connection. */
+  private CompletableFuture<List<WriteOutcome>> sendBatch(
+      long rangeId, MutationType type, int mutationCount) {
+    ByteBuf cells =
+        CellCursor.writeHeader(Unpooled.buffer(), 1, Long.BYTES).writeZero(1 + Long.BYTES);
+    ByteBuf request = Unpooled.buffer();
+    WriteRequest.writeHeader(request, 0, 1, 1);
+    WriteRequest.writeBatchHeader(request, rangeId, 0, 0, mutationCount);
+    for (int sequence = 1; sequence <= mutationCount; sequence++) {
+      MutationView.writePrefix(
+          request, type, sequence, 30_000, new byte[1], new byte[0], cells.readableBytes());
+      request.writeBytes(cells.duplicate());
+    }
+    return new RpcChannel(client, client.getNetwork(), address)
+        .call(Methods.WRITE, request, SECONDS.toNanos(10))
+        .thenApply(WriteProcessorTest::readOutcomes);
+  }
+
+  private static List<WriteOutcome> readOutcomes(ByteBuf response) {
+    List<WriteOutcome> outcomes = new ArrayList<>();
+    for (response.skipBytes(WriteOutcome.RESPONSE_HEADER_BYTES); response.isReadable(); ) {
+      assertThat(response.readLong()).isEqualTo(outcomes.size() + 1);
+      outcomes.add(assertDoesNotThrow(() -> WriteOutcome.fromId(response.readByte())));
+      response.skipBytes(response.readInt());
+    }
+    return outcomes;
+  }
+
+  private List<WriteOutcome> commitAndAwait(CompletableFuture<List<WriteOutcome>> reply) {
+    simulation.runUntil(
+        () -> {
+          log.completeAll();
+          return reply.isDone();
+        });
+    return reply.join();
+  }
+
+  @AfterEach
+  void assertMemoryIsReleased() {
+    assertThat(budget.requests().getUsedBytes()).isZero();
+    assertThat(budget.log().getUsedBytes()).isZero();
+    assertThat(store.openLoadCount).isZero();
+  }
+
+  @Test
+  void replyWaitsForTheCommitButARefusalDoesNot() {
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, 2);
+    assertThat(simulation.await(sendBatch(3, PUT, 1))).containsExactly(WRONG_OWNER);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(reply).isNotDone();
+    assertThat(commitAndAwait(reply)).containsExactly(SAVED, SAVED);
+  }
+
+  @Test
+  void largestRequestYieldsAfterEachSlice() {
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, MAX_COUNT);
+    while (store.appliedSequences.size() < MAX_COUNT) {
+      int previousCount = store.appliedSequences.size();
+      simulation.runUntil(() -> store.appliedSequences.size() > previousCount);
+      assertThat(store.appliedSequences.size() - previousCount)
+          .isLessThanOrEqualTo(MUTATIONS_PER_SLICE);
+    }
+    assertThat(commitAndAwait(reply)).isEqualTo(Collections.nCopies(MAX_COUNT, SAVED));
+  }
+
+  @Test
+  void retryThatInterleavesWithItsOriginalAppliesEachMutationOnceAndInOrder() {
+    List<CompletableFuture<List<WriteOutcome>>> replies =
+        List.of(sendBatch(1, INCREMENT, 1_000), sendBatch(1, INCREMENT, 1_000));
+    simulation.runUntil(() -> store.openLoadCount == 2);
+    store.load.complete(null);
+    replies.forEach(reply -> assertThat(commitAndAwait(reply)).hasSize(1_000).containsOnly(SAVED));
+    assertThat(store.appliedSequences).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+  }
+
+  @Test
+  void rangeThatClosesBetweenStepsRefusesTheRemainder() {
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, 1_000);
+    simulation.runUntil(() -> !store.appliedSequences.isEmpty());
+    int appliedCount = store.appliedSequences.size();
+    ranges.getAll().get(0).enterState(Range.State.CLOSING);
+
+    List<WriteOutcome> outcomes = commitAndAwait(reply);
+    assertThat(outcomes.subList(0, appliedCount)).containsOnly(SAVED);
+    assertThat(outcomes.subList(appliedCount, 1_000)).containsOnly(RETRY);
+    assertThat(store.appliedSequences).hasSize(appliedCount);
+  }
+
+  @Test
+  void slowLoadDelaysNoOtherRangeAndIsClosedAtTheTimeout() {
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, INCREMENT, 2);
+    simulation.runUntil(() -> store.openLoadCount == 1);
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
+    assertThat(reply).isNotDone();
+    assertThat(commitAndAwait(reply)).containsExactly(RETRY, RETRY);
+
+    store.load.complete(null);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(store.appliedSequences).isEmpty();
+  }
+
+  @Test
+  void compactionBacklogThrottlesOnlyItsRange() {
+    store.compactionPressure = 0.5;
+    assertThat(
+            IntStream.range(0, 30).mapToObj(index -> commitAndAwait(sendBatch(1, PUT, 1)).get(0)))
+        .containsOnly(SAVED, RETRY);
+    assertThat(
+            IntStream.range(0, 30).mapToObj(index -> commitAndAwait(sendBatch(2, PUT, 1)).get(0)))
+        .containsOnly(SAVED);
+  }
+
+  @Test
+  void logBacklogStopsALargeWriterBeforeASmallOne() {
+    long backlogBytes = budget.log().getLimitBytes() - (1 << 20);
+    budget.log().reserve(backlogBytes);
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, MAX_COUNT);
+    simulation.runUntil(() -> !store.appliedSequences.isEmpty());
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
+    assertThat(commitAndAwait(reply)).endsWith(OVERLOADED);
+    budget.log().release(backlogBytes);
+  }
+
+  @Test
+  void scarceSessionMemoryRefusesNewSessionsOfTheLargerRanges() {
+    assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
+    long sessionBytes = budget.sessions().getLimitBytes() * 3 / 4;
+    writeAdmission.updateSamples(false, sessionBytes, Integer.MAX_VALUE);
+    assertThat(commitAndAwait(sendBatch(1, PUT, 2))).as("a known session").containsOnly(SAVED);
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
+        .as("a range above the mean")
+        .containsExactly(RETRY);
+    writeAdmission.updateSamples(false, sessionBytes, 2);
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
+        .as("a range below the mean")
+        .containsExactly(SAVED);
+  }
+}
