@@ -2,6 +2,7 @@ package io.rowshard.coordinator.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.rpc.RpcException;
@@ -25,7 +26,7 @@ final class LossOperation implements ReplicaOperation {
   private @Nullable Plan plan;
   private @Nullable LossReport report;
 
-  /** {@code planner} runs once each responsive one of {@code servers} has been checked again. */
+  /** {@code planner} runs once each of {@code servers} is down or has been checked again. */
   LossOperation(ReplicaAuditor auditor, Collection<Server> servers, Supplier<Plan> planner) {
     this.auditor = auditor;
     this.servers = servers;
@@ -37,7 +38,7 @@ final class LossOperation implements ReplicaOperation {
   public @Nullable String advanceCommand() throws RpcException {
     if (plan == null) {
       for (Server server : servers) {
-        if (server.isResponsive() && !auditor.isCheckedSince(server, checkSequence)) {
+        if (!isDown(server) && !auditor.isCheckedSince(server, checkSequence)) {
           return auditor.describePendingCheck(server);
         }
       }
@@ -55,5 +56,10 @@ final class LossOperation implements ReplicaOperation {
   @Override
   public LossReport getReport() {
     return requireNonNull(report);
+  }
+
+  /** One late heartbeat must not turn a command about a few replicas into one about all of them. */
+  private static boolean isDown(Server server) {
+    return server.log == null || server.contact.getLiveness().isAtLeast(Liveness.UNREACHABLE);
   }
 }

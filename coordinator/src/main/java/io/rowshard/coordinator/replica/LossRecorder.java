@@ -117,6 +117,9 @@ final class LossRecorder {
 
   /** An owner reads a closed log's record once for each epoch of a range. */
   private void restartRecoveries(Set<Log> logs) {
+    if (logs.isEmpty()) {
+      return;
+    }
     List<Range> unopenedRanges =
         metadata.getServers().stream()
             .filter(server -> server.getOpeningRangeCount() > 0)

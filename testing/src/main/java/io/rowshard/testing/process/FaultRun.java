@@ -9,6 +9,7 @@ import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -237,9 +238,38 @@ final class FaultRun implements AutoCloseable {
     Waits.retryUntilSuccess("all replicas are verified", getAdmin()::waitUntilReplicated);
   }
 
+  /**
+   * Waits until all ranges are open. Any replica that blocks this and is missing from the running
+   * {@code server} is declared lost.
+   */
+  void recoverWithoutReplicasOf(LocalNode server) {
+    Waits.waitUntil(
+        "all ranges are open",
+        () -> {
+          ClusterStatus status = getAdmin().getClusterStatus();
+          if (isBlockingRecovery(status, cluster.getAddress(server))) {
+            getAdmin().declareReplicasLost(cluster.getAddress(server));
+          }
+          return status.getUnavailableRangeCount() == 0;
+        });
+  }
+
   /** Lets a fault last for a time between the two bounds. */
   void holdFault(long minMillis, long maxMillis) {
     Waits.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis + 1)));
+  }
+
+  private static boolean isBlockingRecovery(ClusterStatus status, String address) {
+    int serverId =
+        status.getServersList().stream()
+            .map(ServerStatus::getServer)
+            .filter(server -> server.getClientAddress().equals(address))
+            .findAny()
+            .orElseThrow()
+            .getServerId();
+    return status.getReplicas().getBlockedRecoveriesList().stream()
+        .flatMap(recovery -> recovery.getMissingReplicasList().stream())
+        .anyMatch(replica -> replica.getServerId() == serverId);
   }
 
   private Stream<TableRange> listAllRanges() {

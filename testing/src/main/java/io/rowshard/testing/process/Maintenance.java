@@ -23,6 +23,7 @@ final class Maintenance {
       cluster.stop(server);
       cluster.start(server);
       run.getAdmin().undrainServer(address);
+      run.getAdmin().waitUntilReplicated();
       run.waitForWrites();
     }
     for (LocalNode coordinator : cluster.getCoordinators()) {

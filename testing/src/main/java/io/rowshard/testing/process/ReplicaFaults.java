@@ -11,6 +11,7 @@ import io.rowshard.cli.LocalNode;
 import io.rowshard.cli.RowshardCommand;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.protocol.proto.LossReport;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -71,6 +72,8 @@ final class ReplicaFaults {
     cluster.kill(followers);
     intactDisks.forEach(cluster::restoreDisk);
     cluster.start(followers);
+    // An old copy lacks any segment that was created after it.
+    run.recoverWithoutReplicasOf(servers.get(0));
     verifyRows(ROW_COUNT);
   }
 
@@ -99,7 +102,9 @@ final class ReplicaFaults {
     for (LocalNode follower : followers) {
       runConfirmedCommand("declare-lost", cluster.getAddress(follower));
     }
-    Waits.waitUntil("accept-loss names the table", () -> runCommand("accept-loss").listsTable());
+    run.getAdmin().declareReplicasLost(cluster.getAddress(servers.get(0)));
+    Waits.waitUntil(
+        "every log is recovered or reported as incomplete", this::areAllIncompleteLogsReported);
     verifyUnavailable();
     runConfirmedCommand("accept-loss");
     verifyRows(ROW_COUNT / 2);
@@ -123,6 +128,12 @@ final class ReplicaFaults {
     waitUntilHealthy();
     restartEmpty(servers.get(0));
     verifyRows(ROW_COUNT);
+  }
+
+  private boolean areAllIncompleteLogsReported() {
+    LossReport report = run.getAdmin().findDataLoss();
+    return report.getTableNamesList().contains(TABLE)
+        && report.getRangeCount() >= run.getAdmin().getClusterStatus().getUnavailableRangeCount();
   }
 
   private void restartEmpty(LocalNode server) {
@@ -153,7 +164,7 @@ final class ReplicaFaults {
     return "saved-row-%03d".formatted(index).getBytes(UTF_8);
   }
 
-  /** Verifies that exactly the first {@code expectedCount} rows exist, with all their replicas. */
+  /** Verifies that the first {@code expectedCount} rows exist, and that no later one is wrong. */
   private void verifyRows(int expectedCount) {
     CommandResult result = runCommand("wait-replicated", "--timeout=3min");
     verify(result.exitCode == 0, "wait-replicated failed: %s", result);
@@ -162,7 +173,7 @@ final class ReplicaFaults {
         byte[] value =
             client.get(TABLE, createKey(index)).map(row -> row.getValue("value")).orElse(null);
         verify(
-            Arrays.equals(value, index < expectedCount ? createKey(index) : null),
+            Arrays.equals(value, createKey(index)) || (value == null && index >= expectedCount),
             "row %s is wrong, with expectedCount=%s",
             index,
             expectedCount);

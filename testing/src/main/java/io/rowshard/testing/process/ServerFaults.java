@@ -95,6 +95,7 @@ final class ServerFaults {
     cluster.kill(cluster.getServers());
     cluster.restoreDisk(server, copy);
     cluster.start(cluster.getServers());
+    run.recoverWithoutReplicasOf(server);
   }
 
   /** No original disk survives, so the first rows are readable only if repair works. */

@@ -62,6 +62,10 @@ final class Administrator {
     return admin.createTable(table, WorkloadConfig.createSplitKeys(rangeCount));
   }
 
+  CompletableFuture<Void> waitUntilReplicated() {
+    return admin.waitUntilReplicated();
+  }
+
   /** Schedules up to {@code maxCount} commands, of a random subset of the kinds. */
   void scheduleCommands(Duration period, int maxCount) {
     List<Command> commands = choices.chooseSubset(List.of(Command.values()), 0.5);

@@ -94,7 +94,8 @@ final class FleetSimulation {
       cluster.addServer("rack-" + index % RACK_COUNT);
     }
     measurePhase("Servers join", this::waitUntilAvailable);
-    measurePhase("Tables are created", this::createTables);
+    Administrator administrator = new Administrator(cluster, "administrator");
+    measurePhase("Tables are created", () -> createTables(administrator));
     for (int index = 0; index < shape.clientCount; index++) {
       addClient();
     }
@@ -123,14 +124,16 @@ final class FleetSimulation {
     measureFault("A rack of 10% loses power", rack, FleetSimulation::cutPower);
 
     measurePhase("The whole cluster restarts", this::restartCluster);
+    measurePhase(
+        "All replicas are verified",
+        () -> simulation.await(administrator.waitUntilReplicated(), TIMEOUT));
   }
 
   long getMetadataBytes() {
     return cluster.getStore().getStoredBytes();
   }
 
-  private void createTables() {
-    Administrator administrator = new Administrator(cluster, "administrator");
+  private void createTables(Administrator administrator) {
     tables.stream()
         .map(table -> administrator.createTable(table, shape.rangeCount / shape.tableCount))
         .toList()

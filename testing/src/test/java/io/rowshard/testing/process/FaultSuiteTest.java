@@ -21,7 +21,13 @@ class FaultSuiteTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"PAUSE_SERVER", "DROP_REPLIES_THEN_KILL", "KILL_ACTIVE_COORDINATOR", "KILL_CLUSTER"})
+      names = {
+        "PAUSE_SERVER",
+        "DROP_REPLIES_THEN_KILL",
+        "KILL_ACTIVE_COORDINATOR",
+        "KILL_CLUSTER",
+        "OLD_DISK_AND_TWO_EMPTY"
+      })
   void keepsPromises(
       FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     CheckReport report = FaultRun.runScenario(scenario, directory, OPTIONS);

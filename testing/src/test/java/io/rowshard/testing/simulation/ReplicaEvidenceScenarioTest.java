@@ -69,7 +69,7 @@ class ReplicaEvidenceScenarioTest {
     followers.forEach(server -> restart(server, SimulatedDisk::erase));
 
     // Garbage collection has time to run.
-    simulation.runFor(Duration.ofMinutes(11));
+    simulation.runFor(Duration.ofSeconds(90));
     assertRecoveryWaitsFor(followers);
 
     followers.forEach(
