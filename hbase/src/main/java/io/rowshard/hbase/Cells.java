@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import org.apache.hadoop.hbase.Cell;
-import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Cells {
   /** HBase forbids it in family names. */
   private static final byte SEPARATOR = ':';
-
-  /** Rowshard returns no timestamps. */
-  private static final long TIMESTAMP = 0;
 
   private Cells() {}
 
@@ -33,8 +28,10 @@ final class Cells {
     return column;
   }
 
-  static Cell createCell(byte[] rowKey, byte[] family, byte[] qualifier, byte[] value) {
-    return new KeyValue(rowKey, family, qualifier, TIMESTAMP, value);
+  /** Returns a result's cell for the column of {@code cell}. */
+  static Cell createResultCell(Cell cell, byte @Nullable [] value) {
+    return new RowshardCell(
+        CellUtil.cloneRow(cell), CellUtil.cloneFamily(cell), CellUtil.cloneQualifier(cell), value);
   }
 
   /**
@@ -59,15 +56,10 @@ final class Cells {
           || (selection.containsKey(family)
               && (qualifiers == null || qualifiers.isEmpty() || qualifiers.contains(qualifier)))) {
         cells.add(
-            createCell(row.getKey(), family, qualifier, requireNonNull(row.getValue(column))));
+            new RowshardCell(
+                row.getKey(), family, qualifier, requireNonNull(row.getValue(column))));
       }
     }
-    return toResult(cells);
-  }
-
-  static Result toResult(List<Cell> cells) {
-    // Rowshard orders "a1:" before "a:"; HBase orders family a first.
-    cells.sort(CellComparator.getInstance());
-    return Result.create(cells);
+    return new RowshardResult(cells);
   }
 }

@@ -72,7 +72,8 @@ final class Failures {
       case TABLE_EXISTS -> new TableExistsException(message);
       case PERMISSION_DENIED -> new AccessDeniedException(message);
       case INTERRUPTED -> new InterruptedIOException(message);
-      case INVALID_ARGUMENT, CLIENT_CLOSED, INTERNAL -> new DoNotRetryIOException(message);
+      case INVALID_ARGUMENT, CLIENT_CLOSED, UNSUPPORTED, INTERNAL ->
+          new DoNotRetryIOException(message);
       default -> new HBaseIOException(message);
     };
   }

@@ -12,10 +12,9 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.RawCell;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.Delete;
-import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
@@ -28,7 +27,7 @@ final class Mutations {
   private Mutations() {}
 
   /** Validates {@code mutation} and converts it. Nothing is written. */
-  static io.rowshard.client.Mutation convert(TableName name, Mutation mutation, Schemas schemas)
+  static io.rowshard.client.Mutation convert(Mutation mutation, TableCall call, int maxCellBytes)
       throws IOException {
     Unsupported.rejectAttributes(mutation);
     Unsupported.rejectIf(
@@ -37,27 +36,49 @@ final class Mutations {
     for (Cell cell : cells) {
       Unsupported.rejectIf(
           cell.getTimestamp() != HConstants.LATEST_TIMESTAMP, "explicit timestamps");
+      Unsupported.rejectIf(
+          cell instanceof RawCell rawCell && rawCell.getTags().hasNext(), "cell tags");
+      Unsupported.rejectIf(
+          (cell.getType() == Cell.Type.Put) == (mutation instanceof Delete),
+          "a cell whose type differs from that of its mutation");
     }
-    schemas.checkAccess(name, mutation.getFamilyCellMap().keySet());
+    call.checkAccess(mutation.getFamilyCellMap().keySet());
     if (mutation instanceof Delete delete) {
-      return convertDelete(name, delete, cells, schemas);
+      return convertDelete(delete, cells, call);
     }
-    String table = name.getNameAsString();
+    String table = call.getTableName().getNameAsString();
     if (mutation instanceof Put) {
       checkArgument(!cells.isEmpty(), "the put has no columns");
       var put = new io.rowshard.client.Put(table, mutation.getRow());
-      cells.forEach(cell -> put.add(Cells.toColumn(cell), CellUtil.cloneValue(cell)));
+      for (Cell cell : cells) {
+        checkArgument(
+            maxCellBytes <= 0 || cell.getSerializedSize() <= maxCellBytes,
+            "a cell of %s bytes exceeds %s=%s",
+            cell.getSerializedSize(),
+            ConnectionSettings.MAX_CELL_BYTES_KEY,
+            maxCellBytes);
+        put.add(Cells.toColumn(cell), CellUtil.cloneValue(cell));
+      }
       return put;
     }
     if (cells.isEmpty()) {
       throw new DoNotRetryIOException(
           "the " + mutation.getClass().getSimpleName() + " has no columns");
     }
+    // HBase applies each operand to the old value, so all but one are lost.
+    Unsupported.rejectIf(
+        cells.stream().map(Cells::toColumn).map(Bytes::new).distinct().count() < cells.size(),
+        "the same column twice in one increment or append");
     if (mutation instanceof Increment source) {
       Unsupported.rejectTimeRange(source.getTimeRange());
       var increment = new io.rowshard.client.Increment(table, mutation.getRow());
-      cells.forEach(
-          cell -> increment.add(Cells.toColumn(cell), Bytes.toLong(CellUtil.cloneValue(cell))));
+      for (Cell cell : cells) {
+        if (cell.getValueLength() != Long.BYTES) {
+          throw new DoNotRetryIOException(
+              "an increment's amount has " + cell.getValueLength() + " bytes, expected 8");
+        }
+        increment.add(Cells.toColumn(cell), Bytes.toLong(CellUtil.cloneValue(cell)));
+      }
       return increment;
     }
     if (mutation instanceof Append source) {
@@ -69,31 +90,23 @@ final class Mutations {
     throw Unsupported.create(mutation.getClass().getSimpleName());
   }
 
-  static Result toResult(Increment increment, WriteResult result) {
-    List<Cell> values = new ArrayList<>();
-    for (Cell cell : getCells(increment)) {
-      byte[] value = Bytes.toBytes(result.getLong(Cells.toColumn(cell)));
-      values.add(
-          Cells.createCell(
-              increment.getRow(),
-              CellUtil.cloneFamily(cell),
-              CellUtil.cloneQualifier(cell),
-              value));
+  static Result toResult(Mutation mutation, WriteResult result) {
+    List<Cell> cells = new ArrayList<>();
+    if (mutation instanceof Increment increment && increment.isReturnResults()) {
+      for (Cell cell : getCells(increment)) {
+        cells.add(
+            Cells.createResultCell(cell, Bytes.toBytes(result.getLong(Cells.toColumn(cell)))));
+      }
+    } else if (mutation instanceof Append append && append.isReturnResults()) {
+      getCells(append).forEach(cell -> cells.add(Cells.createResultCell(cell, null)));
     }
-    return Cells.toResult(values);
-  }
-
-  /** Returns a get of the cells that {@code append} changes. */
-  static Get toGet(Append append) {
-    Get get = new Get(append.getRow());
-    getCells(append)
-        .forEach(cell -> get.addColumn(CellUtil.cloneFamily(cell), CellUtil.cloneQualifier(cell)));
-    return get;
+    return new RowshardResult(cells);
   }
 
   private static io.rowshard.client.Delete convertDelete(
-      TableName name, Delete source, List<Cell> cells, Schemas schemas) throws IOException {
-    var delete = new io.rowshard.client.Delete(name.getNameAsString(), source.getRow());
+      Delete source, List<Cell> cells, TableCall call) throws IOException {
+    var delete =
+        new io.rowshard.client.Delete(call.getTableName().getNameAsString(), source.getRow());
     Set<byte[]> deletedFamilies = new TreeSet<>(Bytes.BYTES_COMPARATOR);
     for (Cell cell : cells) {
       Unsupported.rejectIf(cell.getType() == Cell.Type.DeleteFamilyVersion, "cell versions");
@@ -105,7 +118,7 @@ final class Mutations {
       cells.forEach(cell -> delete.add(Cells.toColumn(cell)));
     } else {
       // This deletes the whole row, so it must not rely on a cached list of families.
-      TableDescriptor descriptor = schemas.loadSchema(name).requireDescriptor();
+      TableDescriptor descriptor = call.getCurrentSchema().requireDescriptor();
       Unsupported.rejectIf(
           !deletedFamilies.containsAll(descriptor.getColumnFamilyNames()),
           "deleting some of a row's families");

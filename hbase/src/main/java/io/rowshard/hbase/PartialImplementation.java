@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
 
 /**
  * Implements an interface with the public methods of an object that has only some of them. HBase's
@@ -14,27 +15,44 @@ import java.lang.reflect.Proxy;
 final class PartialImplementation {
   private PartialImplementation() {}
 
-  /** A method that {@code target} lacks runs its default, or throws if it has none. */
+  /** A method that {@code target} lacks runs its default, or throws an error that names it. */
   static <T> T create(Class<T> type, Object target) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          Method implementation;
-          try {
-            implementation =
-                target.getClass().getMethod(method.getName(), method.getParameterTypes());
-          } catch (NoSuchMethodException e) {
-            Unsupported.rejectIf(
-                !method.isDefault(), type.getSimpleName() + "." + method.getName());
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          Optional<Method> implementation = findImplementation(target, method);
+          if (implementation.isEmpty()) {
+            return invokeDefault(proxy, method, arguments);
           }
           try {
             return method.getName().equals("equals")
                 ? (Object) (proxy == arguments[0])
-                : implementation.invoke(target, arguments);
+                : implementation.get().invoke(target, arguments);
           } catch (InvocationTargetException e) {
             throw requireNonNullElse(e.getCause(), e);
           }
         };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Optional<Method> findImplementation(Object target, Method method) {
+    try {
+      return Optional.of(target.getClass().getMethod(method.getName(), method.getParameterTypes()))
+          .filter(implementation -> !implementation.isDefault());
+    } catch (NoSuchMethodException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Object invokeDefault(Object proxy, Method method, Object[] arguments)
+      throws Throwable {
+    String feature = method.getDeclaringClass().getSimpleName() + "." + method.getName();
+    Unsupported.rejectIf(!method.isDefault(), feature);
+    try {
+      return InvocationHandler.invokeDefault(proxy, method, arguments);
+    } catch (UnsupportedOperationException e) {
+      // Its message is "Add an implementation!", and its package differs in the shaded client.
+      Unsupported.rejectIf(e.getClass().getSimpleName().equals("NotImplementedException"), feature);
+      throw e;
+    }
   }
 }

@@ -17,7 +17,6 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotDisabledException;
 import org.apache.hadoop.hbase.TableNotEnabledException;
-import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -84,6 +83,9 @@ final class RowshardAdmin {
               + " needs a column family, and a namespace other than hbase");
     }
     int seconds = descriptor.getColumnFamilies()[0].getTimeToLive();
+    if (seconds <= 0) {
+      throw new DoNotRetryIOException("timeToLive=" + seconds + " must be positive");
+    }
     TableOptions options =
         TableOptions.DEFAULT.withTimeToLive(
             Duration.ofSeconds(seconds == HConstants.FOREVER ? 0 : seconds));
@@ -97,8 +99,7 @@ final class RowshardAdmin {
   }
 
   public boolean tableExists(TableName name) throws IOException {
-    return Failures.call(admin::listTables).stream()
-        .anyMatch(table -> table.name().equals(name.getNameAsString()));
+    return schemas.findTable(name).isPresent();
   }
 
   /** Omits Rowshard tables whose names HBase does not allow. */
@@ -111,7 +112,7 @@ final class RowshardAdmin {
   }
 
   public TableDescriptor getDescriptor(TableName name) throws IOException {
-    return loadSchema(name).requireDescriptor();
+    return schemas.loadDescriptor(name);
   }
 
   public boolean isTableEnabled(TableName name) throws IOException {
@@ -119,7 +120,7 @@ final class RowshardAdmin {
   }
 
   public boolean isTableDisabled(TableName name) throws IOException {
-    return loadSchema(name).disabled();
+    return schemas.loadSchema(name).disabled();
   }
 
   public boolean isTableAvailable(TableName name) throws IOException {
@@ -131,21 +132,21 @@ final class RowshardAdmin {
   }
 
   public void disableTable(TableName name) throws IOException {
-    if (isTableDisabled(name)) {
+    Schema schema = schemas.loadSchema(name);
+    if (schema.disabled()) {
       throw new TableNotEnabledException(name);
     }
-    schemas.saveDisabled(name, true);
+    schemas.saveDisabled(schema, true);
   }
 
   public void enableTable(TableName name) throws IOException {
-    requireDisabled(name);
-    schemas.saveDisabled(name, false);
+    schemas.saveDisabled(loadDisabledSchema(name), false);
   }
 
   public void deleteTable(TableName name) throws IOException {
-    requireDisabled(name);
+    Schema schema = loadDisabledSchema(name);
     Failures.run(() -> admin.dropTable(name.getNameAsString()));
-    schemas.deleteSchema(name);
+    schemas.deleteSchema(schema);
   }
 
   public void flush(TableName name) throws IOException {
@@ -154,17 +155,12 @@ final class RowshardAdmin {
 
   public void close() {}
 
-  private void requireDisabled(TableName name) throws IOException {
-    if (!isTableDisabled(name)) {
+  private Schema loadDisabledSchema(TableName name) throws IOException {
+    Schema schema = schemas.loadSchema(name);
+    if (!schema.disabled()) {
       throw new TableNotDisabledException(name);
     }
-  }
-
-  private Schema loadSchema(TableName name) throws IOException {
-    if (!tableExists(name)) {
-      throw new TableNotFoundException(name);
-    }
-    return schemas.loadSchema(name);
+    return schema;
   }
 
   private static Optional<TableName> parseTableName(String name) {

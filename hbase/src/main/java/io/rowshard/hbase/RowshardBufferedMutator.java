@@ -5,17 +5,15 @@ import static com.google.common.base.Preconditions.checkState;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.Mutation;
-import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 
 /**
  * An HBase mutator on the connection's buffered client, which sends rows in the background. As in
@@ -23,37 +21,44 @@ import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
  * Thread-safe.
  */
 final class RowshardBufferedMutator implements BufferedMutator {
-  private record Failure(Mutation mutation, IOException cause) {}
+  private static final String FLUSH_TIMEOUT_KEY =
+      "hbase.client.write.buffer.periodicflush.timeout.ms";
 
   private final BufferedMutatorParams parameters;
-  private final Configuration configuration;
+  private final ConnectionSettings settings;
   private final RowshardClient client;
-  private final int lingerMillis;
   private final Schemas schemas;
+  private final Consumer<RowshardBufferedMutator> closeListener;
+  private final MutatorFailures failures;
 
-  /** Each completes after its write's failure, if any, is in {@link #unreportedFailures}. */
+  /** Each completes after its write's failure, if any, is in {@link #failures}. */
   private final Set<CompletableFuture<?>> pendingWrites = ConcurrentHashMap.newKeySet();
 
-  private final Queue<Failure> unreportedFailures = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
 
   RowshardBufferedMutator(
       BufferedMutatorParams parameters,
-      Configuration configuration,
+      ConnectionSettings settings,
       RowshardClient client,
-      int lingerMillis,
-      Schemas schemas) {
+      Schemas schemas,
+      Consumer<RowshardBufferedMutator> closeListener) {
     this.parameters = parameters;
-    this.configuration = configuration;
+    this.settings = settings;
     this.client = client;
-    this.lingerMillis = lingerMillis;
     this.schemas = schemas;
+    this.closeListener = closeListener;
+    failures = new MutatorFailures(parameters.getListener());
     Unsupported.rejectIf(
         parameters.getOperationTimeout() > 0 || parameters.getRpcTimeout() > 0,
         "a timeout for one mutator");
     Unsupported.rejectIf(parameters.getMaxKeyValueSize() > 0, "a cell size limit for one mutator");
     Unsupported.rejectIf(!parameters.getRequestAttributes().isEmpty(), "request attributes");
-    setWriteBufferPeriodicFlush(parameters.getWriteBufferPeriodicFlushTimeoutMs(), 0);
+    long flushTimeoutMillis = parameters.getWriteBufferPeriodicFlushTimeoutMs();
+    setWriteBufferPeriodicFlush(
+        flushTimeoutMillis >= 0
+            ? flushTimeoutMillis
+            : getConfiguration().getLong(FLUSH_TIMEOUT_KEY, 0),
+        0);
   }
 
   @Override
@@ -63,7 +68,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
 
   @Override
   public Configuration getConfiguration() {
-    return configuration;
+    return settings.configuration();
   }
 
   @Override
@@ -74,14 +79,15 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void mutate(List<? extends Mutation> mutations) throws IOException {
     checkState(!closed, "the mutator of table=%s is closed", getName());
-    for (Mutation mutation : mutations) {
-      try {
-        trackWrite(mutation, client.write(Mutations.convert(getName(), mutation, schemas)));
-      } catch (IOException e) {
-        unreportedFailures.add(new Failure(mutation, e));
-      }
+    TableCall call = new TableCall(getName(), schemas, settings.operationTimeoutMillis());
+    // An unsupported mutation throws before any mutation is buffered.
+    var prepared = mutations.stream().map(mutation -> prepareWrite(mutation, call)).toList();
+    prepared.forEach(Runnable::run);
+    if (closed) {
+      flush(); // A concurrent close may have missed these writes.
+    } else {
+      failures.reportFailures(this);
     }
-    reportFailures();
   }
 
   @Override
@@ -90,14 +96,19 @@ final class RowshardBufferedMutator implements BufferedMutator {
     // This only ends the linger. Its result also covers other mutators' writes, so it is not used.
     var unused = client.flushAsync();
     Failures.await(CompletableFuture.allOf(earlierWrites));
-    reportFailures();
+    failures.reportFailures(this);
   }
 
+  /** Flushes on every call, because an interrupted call has reported nothing. */
   @Override
   public void close() throws IOException {
-    if (!closed) {
-      closed = true;
+    closed = true;
+    try {
       flush();
+    } finally {
+      if (!Thread.currentThread().isInterrupted()) {
+        closeListener.accept(this);
+      }
     }
   }
 
@@ -105,41 +116,40 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void setWriteBufferPeriodicFlush(long timeoutMillis, long timerTickMillis) {
     Unsupported.rejectIf(
-        timeoutMillis > 0 && timeoutMillis < lingerMillis,
+        timeoutMillis > 0 && timeoutMillis < settings.lingerMillis(),
         "a flush timeout of "
             + timeoutMillis
             + " ms with "
             + RowshardConnection.LINGER_KEY
             + "="
-            + lingerMillis);
+            + settings.lingerMillis());
   }
 
   @Override
   public long getWriteBufferPeriodicFlushTimeoutMs() {
-    return lingerMillis;
+    return settings.lingerMillis();
+  }
+
+  /** Validates {@code mutation}, and returns a task that buffers it or records its failure. */
+  private Runnable prepareWrite(Mutation mutation, TableCall call) {
+    try {
+      var converted = Mutations.convert(mutation, call, settings.maxCellBytes());
+      return () -> trackWrite(mutation, client.write(converted));
+    } catch (IOException e) {
+      return () -> failures.addFailure(mutation, e, Thread.currentThread());
+    }
   }
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private void trackWrite(Mutation mutation, CompletableFuture<?> write) {
+    Thread writer = Thread.currentThread();
     CompletableFuture<?> recorded =
         write.exceptionally(
             failure -> {
-              unreportedFailures.add(new Failure(mutation, Failures.toIoException(failure)));
+              failures.addFailure(mutation, failure, writer);
               return null;
             });
     pendingWrites.add(recorded);
     var unused = recorded.thenRun(() -> pendingWrites.remove(recorded));
-  }
-
-  private void reportFailures() throws RetriesExhaustedWithDetailsException {
-    BatchFailures failures = new BatchFailures();
-    for (Failure failure = unreportedFailures.poll();
-        failure != null;
-        failure = unreportedFailures.poll()) {
-      failures.add(failure.mutation(), failure.cause());
-    }
-    if (!failures.isEmpty()) {
-      parameters.getListener().onException(failures.toException(), this);
-    }
   }
 }

@@ -1,19 +1,19 @@
 package io.rowshard.hbase;
 
+import com.google.common.io.Closer;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ClientResources;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
-import io.rowshard.client.TlsSettings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -40,17 +40,14 @@ public final class RowshardConnection implements Connection {
   /** Optional: the longest wait of a row in a {@link BufferedMutator}, in milliseconds. */
   public static final String LINGER_KEY = "rowshard.mutator.linger.ms";
 
-  private static final int DEFAULT_LINGER_MILLIS = 100;
-  private static final int DEFAULT_OPERATION_TIMEOUT_MILLIS = 30_000;
-
-  private final Configuration configuration;
-  private final int operationTimeoutMillis;
-  private final int lingerMillis;
+  private final ConnectionSettings settings;
   private final ClientResources resources;
   private final RowshardClient directClient;
   private final RowshardClient bufferedClient;
   private final Schemas schemas;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final Set<RowshardBufferedMutator> openMutators = ConcurrentHashMap.newKeySet();
+  private volatile boolean aborted;
 
   /** Called by {@code ConnectionFactory} since HBase 2.6. */
   public RowshardConnection(
@@ -60,16 +57,16 @@ public final class RowshardConnection implements Connection {
       @Nullable Map<String, byte[]> attributes)
       throws IOException {
     Unsupported.rejectIf(attributes != null && !attributes.isEmpty(), "connection attributes");
-    this.configuration = configuration;
-    operationTimeoutMillis =
-        configuration.getInt(
-            HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, DEFAULT_OPERATION_TIMEOUT_MILLIS);
-    lingerMillis = configuration.getInt(LINGER_KEY, DEFAULT_LINGER_MILLIS);
-    ClientConfig.Builder config = createConfig();
+    // This also protects an application that sets only hbase.client.connection.impl.
+    configuration.set(
+        HConstants.CLIENT_CONNECTION_REGISTRY_IMPL_CONF_KEY, RowshardRegistry.class.getName());
+    settings = ConnectionSettings.from(configuration);
+    ClientConfig.Builder config = settings.createClientConfig();
     resources = ClientResources.create(1);
     try {
       config.resources(resources);
-      ClientConfig bufferedConfig = config.linger(Duration.ofMillis(lingerMillis)).build();
+      ClientConfig bufferedConfig =
+          config.linger(Duration.ofMillis(settings.lingerMillis())).build();
       directClient = RowshardClient.connect(config.linger(Duration.ZERO).build());
       bufferedClient = RowshardClient.connect(bufferedConfig);
     } catch (RowshardException | IllegalArgumentException e) {
@@ -88,7 +85,7 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public Configuration getConfiguration() {
-    return configuration;
+    return settings.configuration();
   }
 
   @Override
@@ -122,7 +119,8 @@ public final class RowshardConnection implements Connection {
 
       @Override
       public Table build() {
-        return new RowshardTable(name, configuration, directClient, schemas);
+        return PartialImplementation.create(
+            Table.class, new RowshardTable(name, settings, directClient, schemas));
       }
     };
   }
@@ -134,15 +132,18 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public BufferedMutator getBufferedMutator(BufferedMutatorParams parameters) {
-    return new RowshardBufferedMutator(
-        parameters, configuration, bufferedClient, lingerMillis, schemas);
+    var mutator =
+        new RowshardBufferedMutator(
+            parameters, settings, bufferedClient, schemas, openMutators::remove);
+    openMutators.add(mutator);
+    return mutator;
   }
 
   @Override
   public Admin getAdmin() {
     return PartialImplementation.create(
         Admin.class,
-        new RowshardAdmin(this, directClient.admin(), schemas, operationTimeoutMillis));
+        new RowshardAdmin(this, directClient.admin(), schemas, settings.operationTimeoutMillis()));
   }
 
   @Override
@@ -155,11 +156,16 @@ public final class RowshardConnection implements Connection {
   public void clearRegionLocationCache() {}
 
   @Override
-  public void close() {
-    if (closed.compareAndSet(false, true)) {
-      closeClient(bufferedClient);
-      closeClient(directClient);
-      resources.close();
+  public String getClusterId() {
+    throw Unsupported.create("Connection.getClusterId");
+  }
+
+  /** Also closes the open mutators, so that none of their failures remains unreported. */
+  @Override
+  public void close() throws IOException {
+    try (Closer closer = Closer.create()) {
+      closer.register(this::closeClients); // A Closer closes in reverse order.
+      openMutators.forEach(closer::register);
     }
   }
 
@@ -170,28 +176,21 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public void abort(String reason, @Nullable Throwable cause) {
-    close();
+    aborted = true;
+    closeClients();
   }
 
   @Override
   public boolean isAborted() {
-    return isClosed();
+    return aborted;
   }
 
-  private ClientConfig.Builder createConfig() throws IOException {
-    String bootstrapServers = configuration.get(BOOTSTRAP_SERVERS_KEY);
-    if (bootstrapServers == null) {
-      throw new DoNotRetryIOException(
-          BOOTSTRAP_SERVERS_KEY + " is not set; expected host:port,host:port");
+  private void closeClients() {
+    if (closed.compareAndSet(false, true)) {
+      closeClient(bufferedClient);
+      closeClient(directClient);
+      resources.close();
     }
-    ClientConfig.Builder config =
-        ClientConfig.builder()
-            .bootstrapServers(bootstrapServers)
-            .deliveryTimeout(Duration.ofMillis(operationTimeoutMillis));
-    String tlsDirectory = configuration.get(TLS_DIRECTORY_KEY);
-    return tlsDirectory == null
-        ? config
-        : config.tls(TlsSettings.fromDirectory(Path.of(tlsDirectory)));
   }
 
   private static void closeClient(RowshardClient client) {

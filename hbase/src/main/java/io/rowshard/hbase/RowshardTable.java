@@ -3,14 +3,13 @@ package io.rowshard.hbase;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.WriteResult;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.Delete;
@@ -29,25 +28,17 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An HBase table. The interface's defaults throw {@link UnsupportedOperationException} for the
- * methods that are not overridden. Thread-safe.
- */
+/** An HBase table, called through {@link PartialImplementation}. Thread-safe. */
 final class RowshardTable implements Table {
-  /** An action that was validated. Starting it sends it. */
-  private interface PreparedAction {
-    CompletableFuture<Result> start();
-  }
-
   private final TableName name;
-  private final Configuration configuration;
+  private final ConnectionSettings settings;
   private final RowshardClient client;
   private final Schemas schemas;
 
   RowshardTable(
-      TableName name, Configuration configuration, RowshardClient client, Schemas schemas) {
+      TableName name, ConnectionSettings settings, RowshardClient client, Schemas schemas) {
     this.name = name;
-    this.configuration = configuration;
+    this.settings = settings;
     this.client = client;
     this.schemas = schemas;
   }
@@ -59,14 +50,12 @@ final class RowshardTable implements Table {
 
   @Override
   public Configuration getConfiguration() {
-    return configuration;
+    return settings.configuration();
   }
 
   @Override
   public TableDescriptor getDescriptor() throws IOException {
-    Failures.run(
-        () -> client.admin().listRanges(name.getNameAsString())); // Fails unless it exists.
-    return schemas.loadSchema(name).requireDescriptor();
+    return schemas.loadDescriptor(name);
   }
 
   @Override
@@ -81,6 +70,9 @@ final class RowshardTable implements Table {
 
   @Override
   public Result[] get(List<Get> gets) throws IOException {
+    if (gets.size() == 1) {
+      return new Result[] {get(gets.get(0))}; // As in HBase, its failure is not wrapped.
+    }
     return Arrays.copyOf(executeAll(gets), gets.size(), Result[].class);
   }
 
@@ -103,8 +95,9 @@ final class RowshardTable implements Table {
   @Override
   public ResultScanner getScanner(Scan scan) throws IOException {
     Unsupported.rejectOptions(scan);
-    schemas.checkAccess(name, scan.getFamilyMap().keySet());
-    return Failures.call(() -> new RowshardResultScanner(client, name, scan));
+    startCall().checkAccess(scan.getFamilyMap().keySet());
+    Scan copy = new Scan(scan); // The caller may change its Scan while the scanner is open.
+    return Failures.call(() -> new RowshardResultScanner(client, name, copy));
   }
 
   @Override
@@ -177,14 +170,15 @@ final class RowshardTable implements Table {
         results == null || results.length == actions.size(),
         "results must have one element for each of the %s actions",
         actions.size());
+    TableCall call = startCall();
     // An unsupported action throws before any action has started.
-    List<PreparedAction> prepared = actions.stream().map(this::prepareOrFail).toList();
-    List<CompletableFuture<Result>> futures = prepared.stream().map(PreparedAction::start).toList();
+    var prepared = actions.stream().map(action -> prepareOrFail(action, call)).toList();
+    List<CompletableFuture<Result>> futures = prepared.stream().map(call::startAction).toList();
     BatchFailures failures = new BatchFailures();
     for (int index = 0; index < futures.size(); index++) {
       Object result;
       try {
-        result = Failures.await(futures.get(index));
+        result = call.awaitAction(futures.get(index));
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -203,8 +197,13 @@ final class RowshardTable implements Table {
   @Override
   public void close() {}
 
+  private TableCall startCall() {
+    return new TableCall(name, schemas, settings.operationTimeoutMillis());
+  }
+
   private Result executeAction(Row action) throws IOException {
-    return Failures.await(prepareAction(action).start());
+    TableCall call = startCall();
+    return call.awaitAction(call.startAction(prepareAction(action, call)));
   }
 
   private Object[] executeAll(List<? extends Row> actions) throws IOException {
@@ -213,41 +212,28 @@ final class RowshardTable implements Table {
     return results;
   }
 
-  private PreparedAction prepareOrFail(Row action) {
+  private Supplier<CompletableFuture<Result>> prepareOrFail(Row action, TableCall call) {
     try {
-      return prepareAction(action);
+      return prepareAction(action, call);
     } catch (IOException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
   }
 
-  private PreparedAction prepareAction(Row action) throws IOException {
+  /** Validates {@code action}, and returns a function that sends it. */
+  private Supplier<CompletableFuture<Result>> prepareAction(Row action, TableCall call)
+      throws IOException {
     if (action instanceof Get get) {
       Unsupported.rejectOptions(get);
-      schemas.checkAccess(name, get.familySet());
+      call.checkAccess(get.familySet());
       return () -> readRow(get);
     }
     if (action instanceof Mutation mutation) {
-      var converted = Mutations.convert(name, mutation, schemas);
-      return () -> client.write(converted).thenCompose(result -> getResult(mutation, result));
+      var converted = Mutations.convert(mutation, call, settings.maxCellBytes());
+      return () ->
+          client.write(converted).thenApply(result -> Mutations.toResult(mutation, result));
     }
     throw Unsupported.create(action.getClass().getSimpleName());
-  }
-
-  private CompletableFuture<Result> getResult(Mutation mutation, WriteResult result) {
-    if (mutation instanceof Increment increment && increment.isReturnResults()) {
-      return CompletableFuture.completedFuture(Mutations.toResult(increment, result));
-    }
-    if (mutation instanceof Append append && append.isReturnResults()) {
-      // Rowshard does not return the appended cells, so they are read afterwards.
-      return readRow(Mutations.toGet(append))
-          .exceptionallyCompose(
-              failure ->
-                  CompletableFuture.failedFuture(
-                      new DoNotRetryIOException(
-                          "the append was saved, but reading its result failed", failure)));
-    }
-    return CompletableFuture.completedFuture(Result.create(List.of()));
   }
 
   private CompletableFuture<Result> readRow(Get get) {
@@ -256,7 +242,7 @@ final class RowshardTable implements Table {
         .thenApply(
             row ->
                 row.map(cells -> Cells.toResult(cells, get.getFamilyMap()))
-                    .orElseGet(() -> Result.create(List.of())))
+                    .orElseGet(() -> new RowshardResult(List.of())))
         .thenApply(
             result ->
                 get.isCheckExistenceOnly() ? Result.create(List.of(), !result.isEmpty()) : result);

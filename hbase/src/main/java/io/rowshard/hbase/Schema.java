@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What HBase knows about a table and Rowshard does not.
  *
+ * @param tableId the ID of the Rowshard table that this schema belongs to
  * @param descriptor null for a table that was not created through the HBase API; such a table
  *     accepts any family
  */
-record Schema(TableName name, @Nullable TableDescriptor descriptor, boolean disabled) {
+record Schema(TableName name, int tableId, @Nullable TableDescriptor descriptor, boolean disabled) {
   /** Throws unless the table is enabled and has all {@code families}. */
   void checkAccess(Collection<byte[]> families) throws IOException {
     if (disabled) {

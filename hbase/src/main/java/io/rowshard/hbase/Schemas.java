@@ -1,166 +1,163 @@
 package io.rowshard.hbase;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.SettableFuture;
-import io.rowshard.client.ErrorCode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.RowshardException;
+import io.rowshard.client.TableDescription;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.exceptions.DeserializationException;
-import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Stores each table's {@link Schema} in one row of a Rowshard table. Cached schemas are refreshed
- * in the background, so that operations continue while that table's range is unavailable.
+ * Reads, caches and writes each table's {@link Schema}. A cached schema is a lease: no connection
+ * uses it after {@link #LEASE_DURATION}, and disabling a table waits that long. Leases are renewed
+ * in the background, so that operations continue during a failover of the schemas' range.
  * Thread-safe.
  */
 final class Schemas {
-  /** HBase reserves the namespace, so no user table has this name. */
-  static final String TABLE = "hbase:schemas";
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(5);
+  private static final Duration RENEWAL_AGE = Duration.ofSeconds(2);
 
-  private static final String DESCRIPTOR_COLUMN = "descriptor";
-  private static final String DISABLED_COLUMN = "disabled";
-  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+  /** A schema whose read began at {@code startNanos}. */
+  private record Lease(Schema schema, long startNanos, AtomicBoolean isRenewalStarted) {}
 
   private final RowshardClient client;
-  private final LoadingCache<TableName, Schema> cache;
+  private final Cache<TableName, Lease> leases =
+      CacheBuilder.newBuilder().maximumSize(10_000).build();
 
   Schemas(RowshardClient client) {
     this.client = client;
-    cache =
-        CacheBuilder.newBuilder()
-            .maximumSize(10_000)
-            .refreshAfterWrite(REFRESH_INTERVAL)
-            .build(
-                new CacheLoader<>() {
-                  @Override
-                  public Schema load(TableName name) throws IOException {
-                    return Failures.await(fetchSchema(name));
-                  }
-
-                  @Override
-                  public ListenableFuture<Schema> reload(TableName name, Schema previous) {
-                    SettableFuture<Schema> result = SettableFuture.create();
-                    var unused =
-                        fetchSchema(name)
-                            .whenComplete(
-                                (schema, failure) ->
-                                    result.set(failure == null ? schema : previous));
-                    return result;
-                  }
-                });
   }
 
-  /** Throws unless the schema permits access to {@code families}. A refusal is never stale. */
-  void checkAccess(TableName name, Collection<byte[]> families) throws IOException {
-    Schema cached = getCachedSchema(name);
-    try {
-      cached.checkAccess(families);
-    } catch (IOException e) {
-      loadSchema(name).checkAccess(families);
+  /**
+   * Returns the latest stored schema. It may belong to a dropped table, but then any successor has
+   * no schema and permits every access, so only a refusal needs {@link #loadSchema}.
+   */
+  CompletableFuture<Schema> getCachedSchema(TableName name) {
+    Lease lease = leases.getIfPresent(name);
+    if (lease == null) {
+      return renewLease(name, 0);
     }
+    long ageNanos = System.nanoTime() - lease.startNanos();
+    if (ageNanos >= LEASE_DURATION.toNanos()) {
+      return renewLease(name, lease.schema().tableId());
+    }
+    if (ageNanos >= RENEWAL_AGE.toNanos() && !lease.isRenewalStarted().getAndSet(true)) {
+      var unused =
+          renewLease(name, lease.schema().tableId()); // After a failure, the lease expires.
+    }
+    return CompletableFuture.completedFuture(lease.schema());
   }
 
-  /** Returns the current schema. */
+  /** Returns the schema of the table that has {@code name} now. */
   Schema loadSchema(TableName name) throws IOException {
-    Schema schema = Failures.await(fetchSchema(name));
-    cache.put(name, schema);
-    return schema;
+    return loadSchema(name, describeTable(name).id());
+  }
+
+  private Schema loadSchema(TableName name, int tableId) throws IOException {
+    long startNanos = System.nanoTime();
+    SchemaRow row = Failures.await(fetchRow(name));
+    // An identity without a write grant leaves the migration to the next one that has it.
+    var unused = row.encodeMigration(tableId).map(client::tryWrite);
+    return cacheSchema(row.decodeSchema(tableId), startNanos);
+  }
+
+  /** Returns the stored descriptor with the time to live that the table has now. */
+  TableDescriptor loadDescriptor(TableName name) throws IOException {
+    TableDescription table = describeTable(name);
+    TableDescriptor stored = loadSchema(name, table.id()).requireDescriptor();
+    Duration timeToLive = table.options().timeToLive();
+    Unsupported.rejectIf(
+        timeToLive.toMillisPart() != 0 || timeToLive.toSeconds() >= HConstants.FOREVER,
+        "a descriptor for table=%s, whose time to live of %s is no 32-bit number of seconds"
+            .formatted(name, timeToLive));
+    int seconds = timeToLive.isZero() ? HConstants.FOREVER : (int) timeToLive.toSeconds();
+    TableDescriptorBuilder descriptor = TableDescriptorBuilder.newBuilder(stored);
+    for (ColumnFamilyDescriptor family : stored.getColumnFamilies()) {
+      descriptor.modifyColumnFamily(
+          ColumnFamilyDescriptorBuilder.newBuilder(family).setTimeToLive(seconds).build());
+    }
+    return descriptor.build();
+  }
+
+  Optional<TableDescription> findTable(TableName name) throws IOException {
+    return Failures.call(client.admin()::listTables).stream()
+        .filter(table -> table.name().equals(name.getNameAsString()))
+        .findAny();
   }
 
   void saveDescriptor(TableDescriptor descriptor) throws IOException {
     TableName name = descriptor.getTableName();
-    write(
-        name,
-        createPut(name)
-            .add(DESCRIPTOR_COLUMN, TableDescriptorBuilder.toByteArray(descriptor))
-            .add(DISABLED_COLUMN, Bytes.toBytes(false)));
+    writeRow(name, SchemaRow.encodeDescriptor(describeTable(name).id(), descriptor));
   }
 
-  void saveDisabled(TableName name, boolean disabled) throws IOException {
-    write(name, createPut(name).add(DISABLED_COLUMN, Bytes.toBytes(disabled)));
-  }
-
-  void deleteSchema(TableName name) throws IOException {
-    write(name, new io.rowshard.client.Delete(TABLE, name.getName()));
-  }
-
-  private Schema getCachedSchema(TableName name) throws IOException {
-    try {
-      return cache.get(name);
-    } catch (ExecutionException e) {
-      throw Failures.toIoException(requireNonNullElse(e.getCause(), e));
+  /** Returns when the change holds for every call that any connection starts afterwards. */
+  void saveDisabled(Schema schema, boolean disabled) throws IOException {
+    writeRow(schema.name(), SchemaRow.encodeDisabled(schema, disabled));
+    if (disabled) {
+      Uninterruptibles.sleepUninterruptibly(LEASE_DURATION);
     }
   }
 
-  private static io.rowshard.client.Put createPut(TableName name) {
-    return new io.rowshard.client.Put(TABLE, name.getName());
+  void deleteSchema(Schema schema) throws IOException {
+    writeRow(schema.name(), SchemaRow.encodeDeletion(schema));
   }
 
-  private void write(TableName name, io.rowshard.client.Mutation mutation) throws IOException {
+  private TableDescription describeTable(TableName name) throws IOException {
+    return findTable(name).orElseThrow(() -> new TableNotFoundException(name));
+  }
+
+  private CompletableFuture<Schema> renewLease(TableName name, int knownTableId) {
+    long startNanos = System.nanoTime();
+    return fetchRow(name)
+        .thenApply(row -> row.decodeSchema(Math.max(knownTableId, row.getLatestTableId())))
+        .thenApply(schema -> cacheSchema(schema, startNanos));
+  }
+
+  private Schema cacheSchema(Schema schema, long startNanos) {
+    leases.put(schema.name(), new Lease(schema, startNanos, new AtomicBoolean()));
+    return schema;
+  }
+
+  private CompletableFuture<SchemaRow> fetchRow(TableName name) {
+    return client
+        .getAsync(SchemaRow.TABLE, name.getName())
+        .exceptionallyCompose(
+            failure ->
+                Failures.toIoException(failure) instanceof TableNotFoundException
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(row -> new SchemaRow(name, row));
+  }
+
+  private void writeRow(TableName name, Mutation mutation) throws IOException {
     try {
       Failures.await(client.write(mutation));
     } catch (TableNotFoundException e) {
       createSchemaTable();
       Failures.await(client.write(mutation));
     }
-    cache.invalidate(name);
+    leases.invalidate(name);
   }
 
   private void createSchemaTable() throws IOException {
     try {
-      Failures.run(() -> client.admin().createTable(TABLE, List.of()));
+      Failures.run(() -> client.admin().createTable(SchemaRow.TABLE, List.of()));
     } catch (TableExistsException e) {
       // Another connection created it.
-    }
-  }
-
-  private CompletableFuture<Schema> fetchSchema(TableName name) {
-    return client
-        .getAsync(TABLE, name.getName())
-        .exceptionallyCompose(
-            failure ->
-                Throwables.getCausalChain(failure).stream()
-                        .anyMatch(
-                            cause ->
-                                cause instanceof RowshardException e
-                                    && e.getCode() == ErrorCode.TABLE_NOT_FOUND)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(failure))
-        .thenApply(
-            row ->
-                new Schema(
-                    name,
-                    row.map(cells -> cells.getValue(DESCRIPTOR_COLUMN))
-                        .map(Schemas::parseDescriptor)
-                        .orElse(null),
-                    row.map(cells -> cells.getValue(DISABLED_COLUMN))
-                        .map(Bytes::toBoolean)
-                        .orElse(false)));
-  }
-
-  private static TableDescriptor parseDescriptor(byte[] encoded) {
-    try {
-      return TableDescriptorBuilder.parseFrom(encoded);
-    } catch (DeserializationException e) {
-      throw new IllegalStateException("table=" + TABLE + " holds a malformed descriptor", e);
     }
   }
 }

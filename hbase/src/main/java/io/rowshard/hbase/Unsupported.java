@@ -1,5 +1,6 @@
 package io.rowshard.hbase;
 
+import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
@@ -20,6 +21,19 @@ final class Unsupported {
   private static final Set<String> SUPPORTED_ATTRIBUTES =
       Set.of("_rr_", "_isolationlevel_", OperationWithAttributes.ID_ATRIBUTE);
 
+  private static final Map<String, String> FEATURES_BY_ATTRIBUTE =
+      Map.of(
+          "_ttl",
+          "cell time to live",
+          "acl",
+          "cell ACLs",
+          "VISIBILITY",
+          "visibility labels",
+          "_raw_",
+          "raw scans",
+          "scan.attributes.metrics.enable",
+          "scan metrics");
+
   private Unsupported() {}
 
   static UnsupportedOperationException create(String feature) {
@@ -32,11 +46,10 @@ final class Unsupported {
     }
   }
 
-  /** Cell time to live, ACLs, visibility labels, raw scans and scan metrics are all attributes. */
   static void rejectAttributes(OperationWithAttributes operation) {
     for (String name : operation.getAttributesMap().keySet()) {
       if (!SUPPORTED_ATTRIBUTES.contains(name)) {
-        throw create("the operation attribute " + name);
+        throw create(FEATURES_BY_ATTRIBUTE.getOrDefault(name, "the operation attribute " + name));
       }
     }
   }

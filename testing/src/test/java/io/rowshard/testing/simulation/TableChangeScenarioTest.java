@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.client.ClientConfig;
@@ -276,7 +277,8 @@ final class TableChangeScenarioTest {
     }
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(simulation.await(admin.listTables()))
-        .containsExactly(new TableDescription(TABLE, LONG_OPTIONS, new TreeMap<>()));
+        .extracting(TableDescription::name, TableDescription::options, TableDescription::grants)
+        .containsExactly(tuple(TABLE, LONG_OPTIONS, new TreeMap<>()));
   }
 
   private static AdminRequest parseCommand(ByteBuffer frame) {

@@ -458,6 +458,7 @@ public final class AsyncAdmin {
     options.getWritersList().forEach(identity -> addGrant.accept(identity, Permission.WRITE));
     long retentionMillis = options.getIdempotencyKeyRetentionMillis();
     return new TableDescription(
+        table.getTableId(),
         table.getName(),
         new TableOptions(
             Duration.ofMillis(options.getTimeToLiveMillis()),

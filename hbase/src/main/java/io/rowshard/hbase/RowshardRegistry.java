@@ -1,0 +1,52 @@
+package io.rowshard.hbase;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.RegionLocations;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.client.ConnectionRegistry;
+import org.apache.hadoop.hbase.security.User;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of {@code hbase.client.registry.impl}. {@code ConnectionFactory.createAsyncConnection}
+ * ignores {@code hbase.client.connection.impl} and finds its cluster through the registry. This one
+ * fails every lookup, so that no part of an application keeps using an HBase cluster.
+ */
+public final class RowshardRegistry implements ConnectionRegistry {
+  /** Called by {@code ConnectionFactory}. */
+  public RowshardRegistry(Configuration configuration, @Nullable User user) {}
+
+  /** Called by {@code ConnectionFactory} of older HBase releases. */
+  public RowshardRegistry(Configuration configuration) {}
+
+  @Override
+  public CompletableFuture<String> getClusterId() {
+    return rejectLookup();
+  }
+
+  @Override
+  public CompletableFuture<RegionLocations> getMetaRegionLocations() {
+    return rejectLookup();
+  }
+
+  @Override
+  public CompletableFuture<ServerName> getActiveMaster() {
+    return rejectLookup();
+  }
+
+  @Override
+  public String getConnectionString() {
+    return "rowshard";
+  }
+
+  @Override
+  public void close() {}
+
+  private static <T> CompletableFuture<T> rejectLookup() {
+    return CompletableFuture.failedFuture(
+        Unsupported.create(
+            "AsyncConnection; call createConnection with hbase.client.connection.impl="
+                + RowshardConnection.class.getName()));
+  }
+}

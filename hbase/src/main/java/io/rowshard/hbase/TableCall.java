@@ -1,0 +1,93 @@
+package io.rowshard.hbase;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HBaseIOException;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a table or mutator. All its actions share one deadline, and one outcome of loading
+ * the schema, so that a list does not wait for one timeout per action. Not thread-safe.
+ */
+final class TableCall {
+  /** The client's own timeout gets time to arrive, because it says whether a write was applied. */
+  private static final long OUTCOME_GRACE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final TableName name;
+  private final Schemas schemas;
+  private final int timeoutMillis;
+  private final long deadlineNanos;
+  private @Nullable CompletableFuture<Schema> cachedSchema;
+  private @Nullable CompletableFuture<Schema> currentSchema;
+
+  TableCall(TableName name, Schemas schemas, int timeoutMillis) {
+    this.name = name;
+    this.schemas = schemas;
+    this.timeoutMillis = timeoutMillis;
+    deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  TableName getTableName() {
+    return name;
+  }
+
+  /** Throws unless the schema permits access to {@code families}. A refusal is never stale. */
+  void checkAccess(Collection<byte[]> families) throws IOException {
+    if (cachedSchema == null) {
+      cachedSchema = schemas.getCachedSchema(name);
+    }
+    Schema schema = Failures.await(cachedSchema);
+    try {
+      schema.checkAccess(families);
+    } catch (IOException e) {
+      getCurrentSchema().checkAccess(families);
+    }
+  }
+
+  /** Returns a schema that was read during this call. */
+  Schema getCurrentSchema() throws IOException {
+    if (currentSchema == null) {
+      try {
+        currentSchema = CompletableFuture.completedFuture(schemas.loadSchema(name));
+      } catch (IOException e) {
+        currentSchema = CompletableFuture.failedFuture(e);
+      }
+    }
+    return Failures.await(currentSchema);
+  }
+
+  <T> CompletableFuture<T> startAction(Supplier<CompletableFuture<T>> action) {
+    return getRemainingNanos() > 0
+        ? action.get()
+        : CompletableFuture.failedFuture(new HBaseIOException(describeTimeout("was not sent")));
+  }
+
+  <T> T awaitAction(CompletableFuture<T> action) throws IOException {
+    try {
+      return Failures.await(
+          action.orTimeout(getRemainingNanos() + OUTCOME_GRACE_NANOS, NANOSECONDS));
+    } catch (DoNotRetryIOException e) {
+      throw e.getCause() instanceof TimeoutException
+          ? new DoNotRetryIOException(describeTimeout("may still take effect"), e.getCause())
+          : e;
+    }
+  }
+
+  private long getRemainingNanos() {
+    return deadlineNanos - System.nanoTime();
+  }
+
+  private String describeTimeout(String outcome) {
+    return "a call of table=%s exceeded %s=%d; the action %s"
+        .formatted(name, HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, timeoutMillis, outcome);
+  }
+}
