@@ -1,0 +1,186 @@
+package io.rowshard.testing.process;
+
+import static io.rowshard.testing.process.Fixtures.UNBOUNDED;
+import static io.rowshard.testing.process.Fixtures.readRows;
+import static io.rowshard.testing.process.UpgradeDataset.EXPIRED_TABLE;
+import static io.rowshard.testing.process.UpgradeDataset.MIXED_TABLE;
+import static io.rowshard.testing.process.UpgradeDataset.RECREATED_TABLE;
+import static io.rowshard.testing.process.UpgradeDataset.RETAINED_TABLE;
+import static io.rowshard.testing.process.UpgradeDataset.ROUND_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.rowshard.client.Admin;
+import io.rowshard.client.Append;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Permission;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TableDescription;
+import io.rowshard.client.WriteResult;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Starts this release on the directories of a cluster that commit 07e0e70 wrote until a SIGKILL.
+ */
+final class UpgradeTest {
+  private static final String FIXTURE = "src/test/resources/upgrade/07e0e70.tar.gz";
+
+  /** The fixture's metadata records the nodes' addresses. */
+  private static final int BASE_PORT = 24_000;
+
+  private static final List<String> TABLES =
+      List.of(EXPIRED_TABLE, MIXED_TABLE, RECREATED_TABLE, RETAINED_TABLE);
+
+  /** A mutation with an idempotency key, and the value of its column just after it. */
+  private record KeyedWrite(Mutation mutation, Optional<Long> counterValue) {}
+
+  /** The expected cells by table, row key and column. A deleted row has no cells. */
+  private final Map<String, Map<byte[], Map<byte[], byte[]>>> expectedTables = new HashMap<>();
+
+  private final List<KeyedWrite> keyedWrites = new ArrayList<>();
+
+  @Test
+  void opensEveryRowAndIdempotencyKey(@TempDir Path directory) throws Exception {
+    Process tar = new ProcessBuilder("tar", "-xzf", FIXTURE, "-C", directory.toString()).start();
+    assertThat(tar.waitFor()).as("exit code of tar").isZero();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      UpgradeDataset.createMutations(round).forEach(this::applyToModel);
+    }
+
+    try (TestCluster cluster =
+            TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
+        RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      assertMetadata(client.admin());
+      assertContent(client);
+      client.admin().waitUntilReplicated();
+
+      // Compactions merge the old runs with new ones, and the last round stays in the logs.
+      for (int round = ROUND_COUNT; round < 2 * ROUND_COUNT; round++) {
+        TABLES.forEach(client.admin()::flushTable);
+        List<Mutation> mutations = UpgradeDataset.createMutations(round);
+        assertThat(writeAll(client, mutations)).noneMatch(WriteResult::isDuplicate);
+        mutations.forEach(this::applyToModel);
+      }
+      cluster.kill(cluster.getNodes());
+      cluster.start(cluster.getNodes());
+
+      assertMetadata(client.admin());
+      assertContent(client);
+      cluster.checkNoProcessFailed();
+    }
+  }
+
+  private static void assertMetadata(Admin admin) {
+    assertThat(admin.listTables())
+        .extracting(TableDescription::name, TableDescription::options, TableDescription::grants)
+        .containsExactly(
+            tuple(EXPIRED_TABLE, UpgradeDataset.EXPIRED_OPTIONS, Map.of()),
+            tuple(MIXED_TABLE, UpgradeDataset.MIXED_OPTIONS, Map.of()),
+            tuple(RECREATED_TABLE, UpgradeDataset.MIXED_OPTIONS, Map.of()),
+            tuple(
+                RETAINED_TABLE,
+                UpgradeDataset.RETAINED_OPTIONS,
+                Map.of(UpgradeDataset.READER_IDENTITY, Set.of(Permission.READ))));
+    assertThat(admin.listRanges(MIXED_TABLE))
+        .extracting(range -> new String(range.startKey(), UTF_8))
+        .containsExactly("", UpgradeDataset.INITIAL_SPLIT_KEY, UpgradeDataset.LATER_SPLIT_KEY);
+  }
+
+  /** Repeats the keyed writes first, so that the rows also prove that they had no effect. */
+  private void assertContent(RowshardClient client) {
+    List<WriteResult> results =
+        writeAll(client, keyedWrites.stream().map(KeyedWrite::mutation).toList());
+    assertThat(results).isNotEmpty().allMatch(WriteResult::isDuplicate);
+    for (int index = 0; index < results.size(); index++) {
+      KeyedWrite write = keyedWrites.get(index);
+      if (write.mutation() instanceof Increment increment) {
+        assertThat(write.counterValue())
+            .as("result of %s", increment)
+            .contains(results.get(index).getLong(increment.getColumn(0)));
+      }
+    }
+    TABLES.forEach(table -> assertRows(client, table));
+  }
+
+  private void assertRows(RowshardClient client, String table) {
+    List<Row> expectedRows = new ArrayList<>();
+    getExpectedRows(table)
+        .forEach(
+            (key, cells) -> {
+              Optional<Row> expected = toRow(key, cells);
+              assertThat(client.get(table, key)).as("get of table=%s", table).isEqualTo(expected);
+              expected.ifPresent(expectedRows::add);
+            });
+    assertThat(readRows(client.scan(table, UNBOUNDED, UNBOUNDED)))
+        .as("scan of table=%s", table)
+        .isEqualTo(expectedRows);
+  }
+
+  private void applyToModel(Mutation mutation) {
+    Map<byte[], byte[]> cells =
+        getExpectedRows(mutation.getTable())
+            .computeIfAbsent(mutation.getRowKey(), key -> new TreeMap<>(Arrays::compareUnsigned));
+    if (mutation instanceof Delete && mutation.getColumnCount() == 0) {
+      cells.clear();
+    }
+    for (int index = 0; index < mutation.getColumnCount(); index++) {
+      byte[] column = mutation.getColumn(index);
+      byte[] operand = mutation.getValue(index);
+      if (mutation instanceof Delete) {
+        cells.remove(column);
+      } else if (mutation instanceof Append) {
+        cells.merge(column, operand, Bytes::concat);
+      } else if (mutation instanceof Increment) {
+        cells.merge(column, operand, UpgradeTest::addCounters);
+      } else {
+        cells.put(column, operand);
+      }
+    }
+    if (mutation.getIdempotencyKey() != null) {
+      keyedWrites.add(
+          new KeyedWrite(
+              mutation,
+              mutation instanceof Increment
+                  ? Optional.of(Longs.fromByteArray(cells.get(mutation.getColumn(0))))
+                  : Optional.empty()));
+    }
+  }
+
+  private Map<byte[], Map<byte[], byte[]>> getExpectedRows(String table) {
+    return expectedTables.computeIfAbsent(table, name -> new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  private static byte[] addCounters(byte[] left, byte[] right) {
+    return Longs.toByteArray(Longs.fromByteArray(left) + Longs.fromByteArray(right));
+  }
+
+  private static Optional<Row> toRow(byte[] key, Map<byte[], byte[]> cells) {
+    return cells.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Row(
+                key, cells.keySet().toArray(byte[][]::new), cells.values().toArray(byte[][]::new)));
+  }
+
+  private static List<WriteResult> writeAll(RowshardClient client, List<Mutation> mutations) {
+    List<CompletableFuture<WriteResult>> writes = mutations.stream().map(client::write).toList();
+    return writes.stream().map(CompletableFuture::join).toList();
+  }
+}
