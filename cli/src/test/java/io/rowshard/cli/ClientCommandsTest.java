@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
+import io.rowshard.protocol.Limits;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -134,6 +136,7 @@ final class ClientCommandsTest {
   @ValueSource(
       strings = {
         CLEAN_CSV,
+        ",key,city,note\n0,t1,Zürich,\"a,b\"\n1,t2,Oslo,\n",
         "\uFEFFsep=;\nFleet report;;\n\n Key ;city;note;\nt1;Zürich;a,b;\n;;;\nt2;Oslo;;\n",
         "note\tkey\tcity\r\"a,b\"\tt1\tZürich\r\tt2\tOslo",
       })
@@ -215,6 +218,138 @@ final class ClientCommandsTest {
     runSuccessfully("table", "create", table + "-copy");
     runSuccessfully("import", table + "-copy", file, "--counter", "n");
     assertThat(runSuccessfully("scan", table + "-copy")).isEqualTo(runSuccessfully("scan", table));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "tsv", "jsonl"})
+  void importNeedsNoFlagOfTheExport(String format) {
+    runSuccessfully("increment", table, "r", "n=12345678");
+    runSuccessfully("put", table, "r", "empty=", "text=x;=1+1;y");
+    Path file = directory.resolve("flags." + format);
+    runSuccessfully("export", table, file, "--counter=n", "--key-encoding=hex");
+    String expectedRows = runSuccessfully("scan", table);
+    runSuccessfully("delete", table, "r");
+
+    runSuccessfully("import", table, file);
+
+    assertThat(runSuccessfully("scan", table)).isEqualTo(expectedRows);
+    assertThat(runSuccessfully("increment", table, "r", "n=1")).isEqualTo("n=12345679\n");
+  }
+
+  @Test
+  void selectedColumnsKeepEmptyCells() {
+    runSuccessfully("put", table, "r", "a=", "b=x;=1+1;y", "c=3");
+
+    assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=c"))
+        .isEqualTo("key,c\r\nr,3\r\n");
+    assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=b,a"))
+        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,empty=a&escaping=all\r\n");
+  }
+
+  @Test
+  void exportWithoutMetadataIsStillRead() throws IOException {
+    // Commit 07e0e70 exported these bytes.
+    Path file = writeFile("old.csv", "\uFEFFkey,a,b,c,n\r\n-5,'=1,x;'=2,\"p,q\r\nr,s,t,u\",7\r\n");
+
+    runSuccessfully("import", table, file, "--counter=n");
+
+    assertThat(runSuccessfully("scan", table, "--counter=n", "--json"))
+        .isEqualTo(
+            "{\"key\":\"-5\",\"cells\":{\"a\":\"=1\",\"b\":\"x;'=2\",\"c\":\"p,q\\r\\nr,s,t,u\",\"n\":7}}\n");
+  }
+
+  @Test
+  void rowAboveTheMutationLimitRoundTripsInHex() throws IOException {
+    String value = "ab".repeat(Limits.MAX_CELL_BYTES);
+    Path input =
+        writeFile(
+            "large.jsonl",
+            "{\"key\":\"r\",\"a\":\"%s\",\"b\":\"%s\",\"_rowshard\":\"value-encoding=hex\"}\n"
+                .formatted(value, value));
+    Path output = directory.resolve("large-export.jsonl");
+
+    runSuccessfully("import", table, input);
+    runSuccessfully("export", table, output, "--value-encoding=hex");
+
+    assertThat(Files.mismatch(input, output)).isEqualTo(-1);
+  }
+
+  @Test
+  void strayQuotesDoNotJoinRecords() throws IOException {
+    Path file =
+        writeFile("albums.tsv", "key\ttitle\nk1\t\"Heroes\nk2\tLow\nk3\tSingle 12\"\nk4\tLodger\n");
+
+    assertFailure(run("import", table, file), 4, "quotes join lines 2 to 4");
+    assertThat(runSuccessfully("import", table, file, "--quoting=standard"))
+        .isEqualTo("imported 2 rows\n");
+    assertThat(runSuccessfully("import", table, file, "--quoting=none"))
+        .isEqualTo("imported 4 rows\n");
+    assertThat(runSuccessfully("get", table, "k1")).isEqualTo("k1\ttitle\t\"Heroes\n");
+    assertFailure(
+        run("import", table, writeFile("short.csv", "key,a,b\nk1,\"x\nk2,y\"\n")), 4, "lines 2 to 3");
+    assertFailure(
+        run("import", table, writeFile("open.csv", "key,a\nk1,\"x\nk2,y\n")), 1, "line 2: a field starts with a quote");
+    assertFailure(
+        run("import", table, writeFile("address.csv", "key,a,b\nk,x,\"1 Main St\nOslo, NO\"\n")), 0, "warning: quotes join lines 2 to 3");
+  }
+
+  @Test
+  void summaryDistinguishesRecordsFromRows() throws IOException {
+    Path file = writeFile("repeated.csv", "key,c\n" + "a,1\nb,1\nc,1\nd,1\ne,1\n".repeat(112));
+
+    assertThat(runSuccessfully("import", table, file)).isEqualTo("imported 560 records into 5 rows\n");
+  }
+
+  @Test
+  void ambiguousFilesAreRefused() throws IOException {
+    assertFailure(
+        run("import", table, writeFile("header.csv", "id,part\n1,key\n2,lock\n")), 1, "the header is ambiguous");
+    assertFailure(
+        run("import", table, writeFile("renamed.csv", "key,N,_rowshard\nr,7,counter=n\n")), 4, "names the column 'n'");
+    assertThat(runSuccessfully("scan", table)).isEmpty();
+  }
+
+  @Test
+  void unnamedFirstColumnCanBeTheKey() throws IOException {
+    runSuccessfully("import", table, writeFile("index.csv", ",a\nk,1\n"), "--key-column", "");
+
+    assertThat(runSuccessfully("scan", table)).isEqualTo("k\ta\t1\n");
+  }
+
+  @Test
+  void failedImportKeepsThePreviousRejectsFile(@TempDir Path outputDirectory) throws IOException {
+    Path rejects = Files.writeString(outputDirectory.resolve("rejects.csv"), "previous");
+    Path input = writeFile("failing.csv", "key,a\n" + ",no key\n".repeat(70_000) + "k,\"open");
+
+    assertFailure(run("import", table, input, "--rejects", rejects), 1, "rejected line 2");
+
+    assertThat(outputDirectory.toFile().list()).containsExactly("rejects.csv");
+    assertThat(rejects).hasContent("previous");
+  }
+
+  @Test
+  void overwriteKeepsLinksAndPermissions() throws IOException {
+    Path file = writeFile("private.jsonl", "previous");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Path link = Files.createSymbolicLink(directory.resolve("link.jsonl"), file);
+
+    runSuccessfully("export", table, link, "--overwrite");
+
+    assertThat(file).isEmptyFile();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"increment", "append"})
+  void suppressedWriteIsReported(String command) {
+    Object[] arguments = {command, table, "r", "c=7", "--idempotency-key=e1", "--json"};
+
+    assertThat(runSuccessfully(arguments)).contains("\"duplicate\":false");
+    CommandResult repetition = run(arguments);
+
+    assertFailure(repetition, 0, "duplicate: an earlier write with --idempotency-key=e1");
+    assertThat(repetition.output()).contains("\"duplicate\":true");
+    assertFailure(run("append", table, "r", "log=x", "--idempotency-key=e1"), 1, "NOT_APPLIED");
   }
 
   @Test

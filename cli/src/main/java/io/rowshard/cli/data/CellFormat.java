@@ -1,5 +1,8 @@
 package io.rowshard.cli.data;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -25,6 +28,17 @@ final class CellFormat {
       paramLabel = "COLUMN",
       description = "A column of 8-byte counters, written as decimal integers. Repeatable.")
   Set<String> counters = new LinkedHashSet<>();
+
+  /** Returns a copy of this format with the properties that {@code metadata} sets. */
+  CellFormat applyMetadata(RecordMetadata metadata) {
+    CellFormat format = new CellFormat();
+    format.columnEncoding = requireNonNullElse(metadata.columnEncoding, columnEncoding);
+    format.valueEncoding = requireNonNullElse(metadata.valueEncoding, valueEncoding);
+    // An encoded value is already binary, and its hex digits must not be read as a decimal number.
+    format.counters =
+        metadata.valueEncoding == null ? Sets.union(counters, metadata.counters) : metadata.counters;
+    return format;
+  }
 
   byte[] parseValue(String column, String text) {
     return counters.contains(column)

@@ -2,68 +2,104 @@ package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.collect.Iterables;
-import java.io.CharArrayReader;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.PushbackReader;
-import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.nio.CharBuffer;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads CSV as spreadsheets save it. The header is the first line that names the key column, which
- * also reveals the delimiter; titles above it are skipped.
- */
+/** Reads CSV as export writes it and as spreadsheets save it. */
 final class CsvRecordReader implements RecordReader {
-  private static final int HEADER_SEARCH_CHARS = 1 << 16;
-  private static final int HEADER_SEARCH_LINES = 20;
+  /** The meaning of a double quote at the start of a field. */
+  enum Quoting {
+    /** Like {@link #STANDARD}, but reports {@link StrayQuotes}. */
+    CHECKED,
+    /** It starts a quoted field, as in RFC 4180. */
+    STANDARD,
+    /** It is text. */
+    NONE
+  }
 
-  private final FileOptions options;
-  private final CSVFormat format;
+  /** The header's names under one escaping. */
+  private record ColumnNames(List<String> list, Set<String> set) {}
+
+  private static final int HEADER_SEARCH_CHARS = 1 << 16;
+
+  private final Quoting quoting;
+  private final FormulaEscaping defaultEscaping;
+  private final PrintWriter warnings;
+  private final CsvHeader header;
+  private final Map<FormulaEscaping, ColumnNames> columnNames =
+      new EnumMap<>(FormulaEscaping.class);
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
-  private final List<String> header;
 
-  /** The leading columns that hold the causes of earlier rejections, and are not imported. */
-  private final int errorColumnCount;
+  /** Columns before this index hold the causes of earlier rejections, or a data frame's index. */
+  private final int firstImportedIndex;
 
-  CsvRecordReader(Reader source, FileOptions options, PrintWriter warnings) throws IOException {
-    this.options = options;
-    PushbackReader reader = new PushbackReader(source, HEADER_SEARCH_CHARS);
-    char[] prefix = new char[HEADER_SEARCH_CHARS];
-    int length = 0;
-    for (int count;
-        length < prefix.length
-            && (count = reader.read(prefix, length, prefix.length - length)) > 0; ) {
-      length += count;
-    }
-    reader.unread(prefix, 0, length);
-    format = chooseFormat(Arrays.copyOf(prefix, length));
-    parser = format.parse(reader);
+  /** The index of the metadata column, or -1. */
+  private final int metadataIndex;
+
+  /** Whether the file starts like an export without metadata, whose quotes are never stray. */
+  private final boolean resemblesExport;
+
+  private boolean hasWarnedOfQuotes;
+
+  CsvRecordReader(BufferedReader source, FileOptions options, Quoting quoting, PrintWriter warnings)
+      throws IOException {
+    this.quoting = quoting;
+    this.warnings = warnings;
+    defaultEscaping = options.getDefaultEscaping();
+    boolean hasByteOrderMark = RecordReader.skipByteOrderMark(source);
+    CSVFormat baseFormat =
+        CSVFormat.RFC4180
+            .builder()
+            .setIgnoreSurroundingSpaces(!options.isRaw)
+            .setQuote(quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
+            .get();
+    CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options);
+    parser = found.format().parse(source);
     records = parser.iterator();
-    List<String> fields = readFields();
-    while (fields != null && !isHeader(fields)) {
-      if (!isBlank(fields)) {
+    for (List<String> title : found.titles()) {
+      readFields();
+      if (!CsvHeader.isBlank(title)) {
         warnings.println(
             "skipped line " + parser.getCurrentLineNumber() + ", which is above the header");
       }
-      fields = readFields();
     }
-    errorColumnCount = (int) requireNonNull(fields).stream().takeWhile(ERROR_FIELD::equals).count();
-    header = parseHeader(fields);
+    // The prefix may have ended inside the header.
+    List<String> fields = requireNonNull(readFields());
+    header = new CsvHeader(found.format(), found.titles(), fields, found.keyIndex());
+    firstImportedIndex =
+        (int)
+            fields.stream()
+                .limit(header.keyIndex())
+                .takeWhile(name -> name.isEmpty() || name.equals(ERROR_FIELD))
+                .count();
+    metadataIndex = Iterables.indexOf(fields, RecordMetadata::isField);
+    resemblesExport =
+        hasByteOrderMark
+            && metadataIndex < 0
+            && header.titles().isEmpty()
+            && header.keyIndex() == 0
+            && "\r\n".equals(parser.getFirstEndOfLine());
+    checkColumnNames();
   }
 
   @Override
@@ -71,107 +107,87 @@ final class CsvRecordReader implements RecordReader {
     while (true) {
       long lineNumber = parser.getCurrentLineNumber() + 1;
       List<String> fields = readFields();
-      if (fields == null || !isBlank(fields)) {
+      if (fields == null || !CsvHeader.isBlank(fields)) {
         return fields == null ? null : new Line(lineNumber, fields);
       }
     }
   }
 
   @Override
+  public String getKeyField() {
+    return getColumnNames(defaultEscaping).list().get(header.keyIndex());
+  }
+
+  @Override
   public boolean allowsField(String name) {
-    return header.contains(name);
+    return getColumnNames(defaultEscaping).set().contains(name);
   }
 
   @Override
   public String formatRejectionHeader() {
-    return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, header);
+    return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, header.fields());
   }
 
-  /** Returns the format under which the header has the most fields. */
-  private CSVFormat chooseFormat(char[] prefix) throws IOException {
-    CSVFormat best = null;
-    int bestFieldCount = 1;
-    for (String delimiter : options.getDelimiters()) {
-      CSVFormat candidate =
-          CSVFormat.RFC4180
-              .builder()
-              .setDelimiter(delimiter)
-              .setIgnoreSurroundingSpaces(!options.isRaw)
-              .get();
-      int fieldCount = countHeaderFields(candidate, prefix);
-      if (fieldCount > bestFieldCount) {
-        best = candidate;
-        bestFieldCount = fieldCount;
-      }
+  private static String peekPrefix(BufferedReader source) throws IOException {
+    CharBuffer prefix = CharBuffer.allocate(HEADER_SEARCH_CHARS);
+    source.mark(HEADER_SEARCH_CHARS);
+    boolean hasInput = true;
+    while (hasInput && prefix.hasRemaining()) {
+      hasInput = source.read(prefix) >= 0;
     }
-    if (best == null) {
-      throw new IOException(
-          "found no header with the column '%s' and another one in the first %d lines; name the key's column with --key-column. The file starts with '%s'"
-              .formatted(
-                  options.keyColumn,
-                  HEADER_SEARCH_LINES,
-                  ByteEncoding.abbreviate(new String(prefix).lines().findFirst().orElse(""))));
-    }
-    return best;
+    source.reset();
+    return prefix.flip().toString();
   }
 
-  private int countHeaderFields(CSVFormat candidate, char[] prefix) throws IOException {
-    try (CSVParser trial = candidate.parse(new CharArrayReader(prefix))) {
-      return trial.stream()
-          .limit(HEADER_SEARCH_LINES)
-          .map(CSVRecord::toList)
-          .filter(this::isHeader)
-          .findFirst()
-          .map(List::size)
-          .orElse(0);
-    } catch (UncheckedIOException e) {
-      return 0; // The quotes do not fit this delimiter.
-    }
+  private ColumnNames getColumnNames(FormulaEscaping escaping) {
+    return columnNames.computeIfAbsent(
+        escaping,
+        unused -> {
+          List<String> names = header.fields().stream().map(escaping::unescape).toList();
+          return new ColumnNames(names, new HashSet<>(names));
+        });
   }
 
-  private boolean isHeader(List<String> fields) {
-    return fields.size() > 1 && fields.stream().anyMatch(this::isKeyColumn);
-  }
-
-  private boolean isKeyColumn(String field) {
-    return CharMatcher.whitespace().trimFrom(field).equalsIgnoreCase(options.keyColumn);
-  }
-
-  private List<String> parseHeader(List<String> fields) throws IOException {
-    List<String> names = new ArrayList<>();
-    boolean hasExactKeyColumn = fields.contains(options.keyColumn);
-    for (String field : fields) {
-      String name = !hasExactKeyColumn && isKeyColumn(field) ? options.keyColumn : unescape(field);
-      if (!name.isEmpty() && Iterables.contains(Iterables.skip(names, errorColumnCount), name)) {
+  private void checkColumnNames() throws IOException {
+    List<String> names = getColumnNames(defaultEscaping).list();
+    Set<String> seenNames = new HashSet<>();
+    for (int i = 0; i < names.size(); i++) {
+      String name = names.get(i);
+      if (i < firstImportedIndex && name.isEmpty()) {
+        warnings.println("skipped column " + (i + 1) + ", which has no name in the header");
+      } else if (i >= firstImportedIndex && !name.isEmpty() && !seenNames.add(name)) {
         throw new IOException(
             "the header on line %d has two columns named '%s'"
-                .formatted(parser.getCurrentLineNumber(), name));
+                .formatted(header.getLineNumber(), name));
       }
-      names.add(name);
     }
-    return names;
   }
 
   private @Nullable List<String> readFields() throws IOException {
+    long lineNumber = parser.getCurrentLineNumber() + 1;
     try {
-      return records.hasNext() ? records.next().toList() : null;
+      return records.hasNext() ? List.of(records.next().values()) : null;
     } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw new IOException(
+            "line %d: a field starts with a quote but does not end with one; correct it, or pass --quoting none if quotes are text"
+                .formatted(lineNumber),
+            e);
+      }
       throw e.getCause();
     }
   }
 
-  private static boolean isBlank(List<String> fields) {
-    return fields.stream().allMatch(CharMatcher.whitespace()::matchesAllOf);
-  }
-
-  private String unescape(String field) {
-    return options.isRaw ? field : FormulaEscaping.unescape(field);
-  }
-
   private String formatLine(String firstField, List<String> fields) {
-    Stream<String> escaped =
-        fields.stream().map(field -> options.isRaw ? field : FormulaEscaping.escape(field));
-    return format.format(Stream.concat(Stream.of(firstField), escaped).toArray()) + "\r\n";
+    // A file with metadata is already escaped, in the way that each of its records states.
+    FormulaEscaping escaping = metadataIndex < 0 ? defaultEscaping : FormulaEscaping.NONE;
+    Object[] texts =
+        Stream.concat(
+                Stream.of(FormulaEscaping.ALL.escapeFirstField(firstField)),
+                fields.stream().map(escaping::unescape).map(escaping::escape))
+            .toArray();
+    return CSVFormat.RFC4180.builder().setDelimiter(header.getDelimiter()).get().format(texts)
+        + "\r\n";
   }
 
   private final class Line implements InputRecord {
@@ -180,7 +196,7 @@ final class CsvRecordReader implements RecordReader {
 
     Line(long lineNumber, List<String> fields) {
       this.lineNumber = lineNumber;
-      this.fields = fields.stream().map(CsvRecordReader.this::unescape).toList();
+      this.fields = fields;
     }
 
     @Override
@@ -189,28 +205,57 @@ final class CsvRecordReader implements RecordReader {
     }
 
     @Override
-    public Map<String, String> parseFields() {
+    public FileRecord parseFields() {
+      boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
+      RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
+      checkQuotes(metadata);
+      FormulaEscaping escaping = requireNonNullElse(metadata.escaping, defaultEscaping);
+      ColumnNames names = getColumnNames(escaping);
+      metadata.checkColumns(names.set());
       Map<String, String> values = new LinkedHashMap<>();
-      for (int i = errorColumnCount; i < fields.size(); i++) {
-        if (!fields.get(i).isEmpty()) {
+      for (int i = firstImportedIndex; i < fields.size(); i++) {
+        if (i != metadataIndex && !fields.get(i).isEmpty()) {
+          String name = i < names.list().size() ? names.list().get(i) : "";
           checkArgument(
-              i < header.size() && !header.get(i).isEmpty(),
+              !name.isEmpty() || i == header.keyIndex(),
               "field %s has a value but no name in the header; quote values that contain the delimiter",
               i + 1);
-          values.put(header.get(i), fields.get(i));
+          values.put(name, escaping.unescape(fields.get(i)));
         }
       }
+      metadata.emptyColumns.forEach(column -> values.putIfAbsent(column, ""));
       checkArgument(
-          values.size() < 2
-              || !values.entrySet().stream()
-                  .allMatch(entry -> entry.getKey().equalsIgnoreCase(entry.getValue())),
+          metadata.escaping != null || !CsvHeader.isRepeatedBy(values),
           "the line repeats the header");
-      return values;
+      return new FileRecord(values, metadata);
     }
 
     @Override
     public String formatRejection(String reason) {
       return formatLine(reason, fields);
+    }
+
+    private void checkQuotes(RecordMetadata metadata) {
+      char delimiter = header.getDelimiter();
+      if (quoting != Quoting.CHECKED || !StrayQuotes.arePossible(fields, delimiter)) {
+        return;
+      }
+      int lineCount = StrayQuotes.countLines(fields);
+      if (metadata.lineCount != null && metadata.lineCount == lineCount) {
+        return;
+      }
+      String ambiguity =
+          "quotes join lines %d to %d into one record, but each line may be a record; pass --quoting none if quotes are text, or --quoting standard if they enclose values"
+              .formatted(lineNumber, lineNumber + lineCount - 1);
+      if (!resemblesExport
+          && StrayQuotes.areLikely(
+              fields, delimiter, parser.getFirstEndOfLine(), header.fields().size())) {
+        throw new IllegalArgumentException(ambiguity);
+      }
+      if (!hasWarnedOfQuotes) {
+        hasWarnedOfQuotes = true;
+        warnings.println("warning: " + ambiguity + " (further cases are not listed)");
+      }
     }
   }
 }

@@ -2,6 +2,8 @@ package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
+import java.util.Set;
 import com.google.common.io.MoreFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +22,8 @@ final class FileOptions {
   /** Lets a spreadsheet recognize UTF-8. */
   static final char BYTE_ORDER_MARK = '\uFEFF';
 
+  private static final String DEFAULT_KEY_COLUMN = "key";
+
   Path file = Path.of("-");
 
   @Option(
@@ -32,7 +36,7 @@ final class FileOptions {
       names = "--key-column",
       paramLabel = "NAME",
       description = "The field that holds the row key. Default: key.")
-  String keyColumn = "key";
+  String keyColumn = DEFAULT_KEY_COLUMN;
 
   @Option(
       names = "--delimiter",
@@ -46,6 +50,25 @@ final class FileOptions {
       description =
           "Treats CSV fields literally: no trimming, formula protection or byte order mark.")
   boolean isRaw;
+
+  /** Returns whether a header's {@code name} is an acceptable spelling of {@code keyColumn}. */
+  static boolean matchesKeyColumn(String name, String keyColumn) {
+    return CharMatcher.whitespace().trimFrom(name).equalsIgnoreCase(keyColumn);
+  }
+
+  static boolean isDefaultKeyColumn(String name) {
+    return matchesKeyColumn(name, DEFAULT_KEY_COLUMN);
+  }
+
+  /** Returns whether an import without {@code --key-column} could take a cell for the key. */
+  static boolean isKeyAmbiguous(String keyColumn, Set<String> fieldNames) {
+    return !keyColumn.equals(DEFAULT_KEY_COLUMN)
+        && fieldNames.stream().anyMatch(name -> !name.equals(keyColumn) && isDefaultKeyColumn(name));
+  }
+
+  FormulaEscaping getDefaultEscaping() {
+    return isRaw ? FormulaEscaping.NONE : FormulaEscaping.START;
+  }
 
   boolean isStandardStream() {
     return file.toString().equals("-");
@@ -67,18 +90,18 @@ final class FileOptions {
   }
 
   /** Returns the possible delimiters, the preferred one first. */
-  List<String> getDelimiters() {
+  List<Character> getDelimiters() {
     if (delimiter == null) {
       return getExtension().equals("tsv")
-          ? List.of("\t", ",", ";", "|")
-          : List.of(",", ";", "\t", "|");
+          ? List.of('\t', ',', ';', '|')
+          : List.of(',', ';', '\t', '|');
     }
     if (delimiter.equals("tab") || delimiter.equals("\\t")) {
-      return List.of("\t");
+      return List.of('\t');
     }
     checkArgument(
         delimiter.length() == 1, "--delimiter='%s' must be one character or 'tab'", delimiter);
-    return List.of(delimiter);
+    return List.of(delimiter.charAt(0));
   }
 
   private String getExtension() {

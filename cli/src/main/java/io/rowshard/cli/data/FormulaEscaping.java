@@ -1,27 +1,84 @@
 package io.rowshard.cli.data;
 
+import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 
-/**
- * Keeps a spreadsheet from evaluating exported text, with a leading apostrophe that import removes.
- */
-final class FormulaEscaping {
-  /** Includes text that already starts with apostrophes, so that escaping is reversible. */
-  private static final Pattern FORMULA_START = Pattern.compile("'*+(?:[\\t\\r\\n]| *+[=+\\-@])");
+/** Reversible ways to keep a spreadsheet from evaluating text, by inserting apostrophes. */
+enum FormulaEscaping {
+  NONE,
 
+  /** Escapes the start of a field. Import assumes this unless a record's metadata differs. */
+  START,
+
+  /**
+   * Also escapes after each separator and line break inside a field, where a spreadsheet that
+   * expects another delimiter starts a cell. Import must not assume this, because ordinary text
+   * such as {@code f(x,'-')} would lose an apostrophe.
+   */
+  ALL;
+
+  private static final String SEPARATORS = ",;|\t\r\n";
+  private static final CharMatcher SEPARATOR = CharMatcher.anyOf(SEPARATORS).precomputed();
+
+  // The patterns also match text that already has apostrophes, so that escaping is reversible.
+  private static final String FORMULA = "['\" ]*+[=+\\-@]";
+  private static final Pattern FORMULA_START = Pattern.compile("'*+(?:[\\t\\r\\n]| *+[=+\\-@])");
+  private static final Pattern INNER_FORMULA = Pattern.compile("[" + SEPARATORS + "]" + FORMULA);
+  private static final Pattern ESCAPE_POSITION = compileAtFormulas("");
+  private static final Pattern ESCAPE = compileAtFormulas("'");
   private static final Pattern NEGATIVE_NUMBER = Pattern.compile("-\\d+(?:\\.\\d+)?");
 
-  private FormulaEscaping() {}
-
-  static String escape(String text) {
-    return needsEscape(text) ? "'" + text : text;
+  /** Escapes a field. A negative number stays a number. */
+  String escape(String text) {
+    return isNegativeNumber(text) ? text : escapeFirstField(text);
   }
 
-  static String unescape(String field) {
-    return field.startsWith("'") && needsEscape(field.substring(1)) ? field.substring(1) : field;
+  /** Escapes the field that starts a line, where even a negative number can start a formula. */
+  String escapeFirstField(String text) {
+    return switch (this) {
+      case NONE -> text;
+      case START -> startsWithFormula(text) ? "'" + text : text;
+      case ALL -> ESCAPE_POSITION.matcher(text).replaceAll("'");
+    };
   }
 
-  private static boolean needsEscape(String text) {
-    return FORMULA_START.matcher(text).lookingAt() && !NEGATIVE_NUMBER.matcher(text).matches();
+  String unescape(String field) {
+    return switch (this) {
+      case NONE -> field;
+      case START ->
+          field.startsWith("'") && startsWithFormula(field.substring(1))
+              ? field.substring(1)
+              : field;
+      case ALL -> ESCAPE.matcher(field).replaceAll("");
+    };
+  }
+
+  /**
+   * Returns whether a formula follows a separator in {@code text}. The file's own {@code delimiter}
+   * does not count, because a spreadsheet that splits at it also recognizes the field's quotes.
+   */
+  static boolean hasInnerFormula(String text, char delimiter) {
+    return SEPARATOR.matchesAnyOf(text)
+        && INNER_FORMULA
+            .matcher(text)
+            .results()
+            .anyMatch(match -> text.charAt(match.start()) != delimiter);
+  }
+
+  static boolean isNegativeNumber(String text) {
+    return text.startsWith("-") && NEGATIVE_NUMBER.matcher(text).matches();
+  }
+
+  private static boolean startsWithFormula(String text) {
+    return !text.isEmpty()
+        && !Character.isLetterOrDigit(text.charAt(0))
+        && FORMULA_START.matcher(text).lookingAt()
+        && !isNegativeNumber(text);
+  }
+
+  /** Returns a pattern for {@code prefix} wherever it starts a cell and a formula follows it. */
+  private static Pattern compileAtFormulas(String prefix) {
+    return Pattern.compile(
+        "(?<![^%s])%s(?=%s)|^%s(?='*+[\\t\\r\\n])".formatted(SEPARATORS, prefix, FORMULA, prefix));
   }
 }

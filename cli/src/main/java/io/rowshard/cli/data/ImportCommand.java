@@ -18,7 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Locale;
-import java.util.Map;
+import java.util.List;
+import io.rowshard.client.OverflowPolicy;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,14 @@ public final class ImportCommand extends FileCommand {
       description = "Receives rejected records with their causes. Default: FILE.rejected.FORMAT.")
   private @Nullable Path rejectsFile;
 
+  @Option(
+      names = "--quoting",
+      paramLabel = "MODE",
+      description =
+          "Of CSV: standard (quotes enclose values), none (quotes are text), or checked (default),"
+              + " which is standard but rejects quotes that seem to join records.")
+  private CsvRecordReader.Quoting quoting = CsvRecordReader.Quoting.CHECKED;
+
   private final Set<String> unseenCounters = new LinkedHashSet<>();
   private String lastKey = "";
 
@@ -55,14 +64,10 @@ public final class ImportCommand extends FileCommand {
     InputStream input = options.isStandardStream() ? System.in : Files.newInputStream(options.file);
     try (BufferedReader source =
         new BufferedReader(new InputStreamReader(input, charset.newDecoder()))) {
-      source.mark(1);
-      if (source.read() != FileOptions.BYTE_ORDER_MARK) {
-        source.reset();
-      }
       return importRecords(
           format == FileOptions.Format.CSV
-              ? new CsvRecordReader(source, options, output.getErrorWriter())
-              : new JsonRecordReader(source),
+              ? new CsvRecordReader(source, options, quoting, output.getErrorWriter())
+              : new JsonRecordReader(source, options.keyColumn),
           rejects);
     } catch (IOException e) {
       String cause =
@@ -83,32 +88,19 @@ public final class ImportCommand extends FileCommand {
           counter);
     }
     unseenCounters.addAll(cells.counters);
+    RowDecoder decoder = new RowDecoder(table, reader.getKeyField(), keys.getEncoding(), cells);
     RowshardClient client =
         RowshardClient.connect(
             clientOptions
                 .createConfigBuilder(DEFAULT_TIMEOUT)
-                .bufferBytes(Importer.BUFFER_BYTES)
+                .overflowPolicy(OverflowPolicy.BLOCK)
                 .build());
     try (Importer importer =
-        new Importer(client, reader, this::createPut, rejects, output.getErrorWriter())) {
+        new Importer(client, reader, record -> createPuts(decoder, record), rejects, output.getErrorWriter())) {
       importer.importRecords();
       printWarnings();
-      long rejectedCount = importer.getRejectedCount();
-      output.printResult(
-          "imported "
-              + importer.getImportedCount()
-              + " rows"
-              + (rejectedCount == 0
-                  ? ""
-                  : "; rejected " + rejectedCount + ", written to " + rejects),
-          Output.createObject(
-              "imported",
-              importer.getImportedCount(),
-              "rejected",
-              rejectedCount,
-              "rejects_file",
-              rejectedCount == 0 ? null : rejects.toString()));
-      return rejectedCount == 0 ? 0 : EXIT_ROWS_REJECTED;
+      printSummary(importer, rejects);
+      return importer.getRejectedCount() == 0 ? 0 : EXIT_ROWS_REJECTED;
     } finally {
       try {
         client.close(Duration.ZERO);
@@ -116,6 +108,24 @@ public final class ImportCommand extends FileCommand {
         // The importer has reported each failure, or the one that stopped it.
       }
     }
+  }
+
+  private void printSummary(Importer importer, Path rejects) {
+    long recordCount = importer.getImportedCount();
+    long rejectedCount = importer.getRejectedCount();
+    long rowCount = importer.getRows().getCount();
+    boolean isExact = importer.getRows().isExact();
+    String imported =
+        isExact && rowCount == recordCount
+            ? rowCount + " rows"
+            : recordCount + " records into " + (isExact ? "" : "about ") + rowCount + " rows";
+    output.printResult(
+        "imported "
+            + imported
+            + (rejectedCount == 0 ? "" : "; rejected " + rejectedCount + ", written to " + rejects),
+        Output.createObject(
+            "imported", recordCount, "rows", rowCount, "rows_exact", isExact,
+            "rejected", rejectedCount, "rejects_file", rejectedCount == 0 ? null : rejects.toString()));
   }
 
   private void printWarnings() {
@@ -145,22 +155,9 @@ public final class ImportCommand extends FileCommand {
     return rejectsFile;
   }
 
-  private Put createPut(Map<String, String> fields) {
-    String key = fields.get(options.keyColumn);
-    if (key == null) {
-      throw new IllegalArgumentException(
-          "the key field '" + options.keyColumn + "' is missing or empty");
-    }
-    lastKey = key;
-    unseenCounters.removeIf(fields::containsKey);
-    Put put = new Put(table, keys.getEncoding().parse("key", key));
-    fields.forEach(
-        (column, text) -> {
-          if (!column.equals(options.keyColumn)) {
-            put.add(cells.columnEncoding.parse("column", column), cells.parseValue(column, text));
-          }
-        });
-    checkArgument(put.getColumnCount() > 0, "the record has a key but no value");
-    return put;
+  private List<Put> createPuts(RowDecoder decoder, FileRecord record) {
+    lastKey = record.fields().getOrDefault(decoder.keyColumn(), lastKey);
+    unseenCounters.removeIf(record.fields()::containsKey);
+    return decoder.decodeRecord(record);
   }
 }

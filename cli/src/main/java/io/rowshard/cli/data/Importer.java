@@ -15,7 +15,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -23,30 +23,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes records through a bounded window, and accounts for each one in file order. */
 final class Importer implements Closeable {
-  /** So far above the window that a failover delays rows instead of exceeding a server's share. */
-  static final long BUFFER_BYTES = 1L << 30;
+  /** The hashes of this many keys fit a table of 32 MiB. */
+  private static final int MAX_EXACT_ROW_COUNT = 3_000_000;
 
+  /** Bounds the records that are kept until their outcome, in case they are rejected. */
   private static final long WINDOW_BYTES = 16 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 256;
   private static final int MAX_PRINTED_REJECTIONS = 10;
 
-  private record PendingRecord(InputRecord record, CompletableFuture<?> outcome, long sizeBytes) {}
+  private record PendingRecord(InputRecord record, byte[] key, CompletableFuture<?> outcome, long sizeBytes) {}
 
   private final RowshardClient client;
   private final RecordReader reader;
-  private final Function<Map<String, String>, Put> converter;
+  private final Function<FileRecord, List<Put>> converter;
   private final Path rejectsFile;
   private final PrintWriter errors;
   private final Progress progress;
   private final ArrayDeque<PendingRecord> window = new ArrayDeque<>();
+  private final DistinctKeyCounter rows = new DistinctKeyCounter(MAX_EXACT_ROW_COUNT);
   private long windowBytes;
   private long rejectedCount;
-  private @Nullable Writer rejects;
+  private @Nullable AtomicFile rejects;
 
   Importer(
       RowshardClient client,
       RecordReader reader,
-      Function<Map<String, String>, Put> converter,
+      Function<FileRecord, List<Put>> converter,
       Path rejectsFile,
       PrintWriter errors) {
     this.client = client;
@@ -54,7 +56,7 @@ final class Importer implements Closeable {
     this.converter = converter;
     this.rejectsFile = rejectsFile;
     this.errors = errors;
-    progress = new Progress(errors, "imported");
+    progress = new Progress(errors, "imported", "records");
   }
 
   void importRecords() throws IOException {
@@ -69,10 +71,18 @@ final class Importer implements Closeable {
     while (!window.isEmpty()) {
       finishOldest();
     }
+    if (rejects != null) {
+      rejects.commit(/* overwrite= */ true);
+    }
+  }
+
+  /** Returns the counter of the rows that the imported records were written to. */
+  DistinctKeyCounter getRows() {
+    return rows;
   }
 
   long getImportedCount() {
-    return progress.getRowCount();
+    return progress.getCount();
   }
 
   long getRejectedCount() {
@@ -87,20 +97,27 @@ final class Importer implements Closeable {
   }
 
   private PendingRecord startWrite(InputRecord record) {
-    Put put;
+    List<Put> puts;
     try {
-      put = converter.apply(record.parseFields());
+      puts = converter.apply(record.parseFields());
     } catch (IllegalArgumentException e) {
       return new PendingRecord(
           record,
+          new byte[0],
           CompletableFuture.failedFuture(e),
           record.formatRejection("").length() + RECORD_OVERHEAD_BYTES);
     }
-    long sizeBytes = (long) put.getRowKey().length + RECORD_OVERHEAD_BYTES;
-    for (int i = 0; i < put.getColumnCount(); i++) {
-      sizeBytes += put.getColumn(i).length + put.getValue(i).length;
+    byte[] key = puts.get(0).getRowKey();
+    long sizeBytes = (long) key.length + RECORD_OVERHEAD_BYTES;
+    CompletableFuture<?> outcome = null;
+    for (Put put : puts) {
+      for (int i = 0; i < put.getColumnCount(); i++) {
+        sizeBytes += put.getColumn(i).length + put.getValue(i).length;
+      }
+      CompletableFuture<?> write = client.write(put);
+      outcome = outcome == null ? write : CompletableFuture.allOf(outcome, write);
     }
-    return new PendingRecord(record, client.write(put), sizeBytes);
+    return new PendingRecord(record, key, requireNonNull(outcome), sizeBytes);
   }
 
   private void finishOldest() throws IOException {
@@ -108,7 +125,8 @@ final class Importer implements Closeable {
     windowBytes -= pending.sizeBytes();
     try {
       pending.outcome().join();
-      progress.countRow();
+      progress.incrementCount();
+      rows.addKey(pending.key());
     } catch (CompletionException e) {
       Throwable cause = requireNonNull(e.getCause());
       String reason = "line " + pending.record().getLineNumber() + ": " + cause.getMessage();
@@ -122,10 +140,10 @@ final class Importer implements Closeable {
 
   private void rejectRecord(InputRecord record, String reason) throws IOException {
     if (rejects == null) {
-      rejects = Files.newBufferedWriter(rejectsFile);
-      rejects.write(reader.formatRejectionHeader());
+      rejects = new AtomicFile(rejectsFile);
+      rejects.getWriter().write(reader.formatRejectionHeader());
     }
-    rejects.write(record.formatRejection(reason));
+    rejects.getWriter().write(record.formatRejection(reason));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
       errors.println("rejected " + ByteEncoding.TEXT.formatForDisplay(reason.getBytes(UTF_8)));
     }

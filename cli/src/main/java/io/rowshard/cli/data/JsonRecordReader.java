@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,15 +17,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines. A value other than a string is kept exactly as written; null means no cell. */
 final class JsonRecordReader implements RecordReader {
+  /** Jackson's default limit on strings is below the length of the largest cell in hex. */
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+      .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build();
 
   private final BufferedReader reader;
+  private final String keyField;
   private long lineNumber;
   private boolean isFirstRecord = true;
 
-  JsonRecordReader(BufferedReader reader) {
+  JsonRecordReader(BufferedReader reader, String keyField) throws IOException {
     this.reader = reader;
+    this.keyField = keyField;
+    RecordReader.skipByteOrderMark(reader);
+  }
+
+  @Override
+  public String getKeyField() {
+    return keyField;
   }
 
   @Override
@@ -63,18 +74,25 @@ final class JsonRecordReader implements RecordReader {
     }
 
     @Override
-    public Map<String, String> parseFields() {
+    public FileRecord parseFields() {
       try (JsonParser parser = FACTORY.createParser(text)) {
         checkArgument(
             parser.nextToken() == JsonToken.START_OBJECT, "the line is not a JSON object");
         Map<String, String> fields = new LinkedHashMap<>();
+        RecordMetadata metadata = new RecordMetadata();
         for (String name; (name = parser.nextFieldName()) != null; ) {
-          if (parser.nextToken() != JsonToken.VALUE_NULL) {
+          if (parser.nextToken() == JsonToken.VALUE_NULL) {
+            continue;
+          }
+          if (RecordMetadata.isField(name)) {
+            metadata = RecordMetadata.parse(readValue(parser));
+          } else {
             fields.put(name, readValue(parser));
           }
         }
         checkArgument(parser.nextToken() == null, "the line has more than one JSON value");
-        return fields;
+        metadata.checkColumns(fields.keySet());
+        return new FileRecord(fields, metadata);
       } catch (JsonProcessingException e) {
         throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
       } catch (IOException e) {

@@ -5,36 +5,39 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.PrintWriter;
 import java.util.Locale;
 
-/** Counts rows, and reports the count and the rate every few seconds. */
+/** Counts rows or records, and reports the count and the rate every few seconds. */
 final class Progress {
   private static final long INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private final PrintWriter writer;
   private final String verb;
+  private final String unit;
   private final long startNanos = System.nanoTime();
   private long lastReportNanos = startNanos;
-  private long rowCount;
+  private long count;
 
-  Progress(PrintWriter writer, String verb) {
+  Progress(PrintWriter writer, String verb, String unit) {
     this.writer = writer;
     this.verb = verb;
+    this.unit = unit;
   }
 
-  void countRow() {
-    rowCount++;
+  void incrementCount() {
+    count++;
     long nowNanos = System.nanoTime();
     if (nowNanos - lastReportNanos >= INTERVAL_NANOS) {
       lastReportNanos = nowNanos;
       writer.printf(
           Locale.ROOT,
-          "%s %,d rows so far (%,.0f rows/s)%n",
+          "%s %,d %s so far (%,.0f/s)%n",
           verb,
-          rowCount,
-          rowCount * 1e9 / (nowNanos - startNanos));
+          count,
+ unit,
+          count * 1e9 / (nowNanos - startNanos));
     }
   }
 
-  long getRowCount() {
-    return rowCount;
+  long getCount() {
+    return count;
   }
 }

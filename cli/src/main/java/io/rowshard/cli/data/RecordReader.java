@@ -1,7 +1,7 @@
 package io.rowshard.cli.data;
 
 import java.io.IOException;
-import java.util.Map;
+import java.io.BufferedReader;
 import org.jspecify.annotations.Nullable;
 
 /** The records of an import file. */
@@ -14,11 +14,11 @@ interface RecordReader {
     long getLineNumber();
 
     /**
-     * Returns the fields that have a value, by name.
+     * Returns the fields that have a value, and the metadata.
      *
      * @throws IllegalArgumentException if the record is malformed
      */
-    Map<String, String> parseFields();
+    FileRecord parseFields();
 
     /** Returns this record as a line of the file of rejected rows. */
     String formatRejection(String reason);
@@ -27,9 +27,22 @@ interface RecordReader {
   /** Returns the next record that is not blank, or null at the end. */
   @Nullable InputRecord readRecord() throws IOException;
 
+  /** Returns the name of the key column as the file spells it. */
+  String getKeyField();
+
   /** Returns whether a record can have a field with this name. */
   boolean allowsField(String name);
 
   /** Returns what a file of rejected rows starts with. */
   String formatRejectionHeader();
+
+  /** Skips a byte order mark, and returns whether there was one. */
+  static boolean skipByteOrderMark(BufferedReader source) throws IOException {
+    source.mark(1);
+    if (source.read() == FileOptions.BYTE_ORDER_MARK) {
+      return true;
+    }
+    source.reset();
+    return false;
+  }
 }

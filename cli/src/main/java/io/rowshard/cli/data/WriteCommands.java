@@ -98,6 +98,14 @@ public final class WriteCommands {
         description = "Makes the command safe to repeat: it takes effect once for this key.")
     private @Nullable String idempotencyKey;
 
+    /** Prints to standard error, so that a repeated command has the same standard output. */
+    final void reportDuplicate(WriteResult result) {
+      if (result.isDuplicate()) {
+        output.getErrorWriter().println(
+            "duplicate: an earlier write with --idempotency-key=" + idempotencyKey + " was saved, so this one had no effect");
+      }
+    }
+
     final Optional<byte[]> parseIdempotencyKey() {
       return Optional.ofNullable(idempotencyKey)
           .map(text -> ByteEncoding.TEXT.parseArgument("--idempotency-key", text));
@@ -143,7 +151,8 @@ public final class WriteCommands {
           assignments, (column, delta) -> values.put(column, result.getLong(parseColumn(column))));
       output.printResult(
           values.entrySet().stream().map(String::valueOf).collect(Collectors.joining("\n")),
-          Output.createObject("status", WriteStatus.SAVED, "counters", values));
+          Output.createObject("status", WriteStatus.SAVED, "counters", values, "duplicate", result.isDuplicate()));
+      reportDuplicate(result);
     }
   }
 
@@ -161,6 +170,13 @@ public final class WriteCommands {
           (column, suffix) -> append.add(parseColumn(column), parseValue(column, suffix)));
       parseIdempotencyKey().ifPresent(append::idempotencyKey);
       return append;
+    }
+
+    @Override
+    void printResult(WriteResult result) {
+      output.printResult(
+          "saved", Output.createObject("status", WriteStatus.SAVED, "duplicate", result.isDuplicate()));
+      reportDuplicate(result);
     }
   }
 

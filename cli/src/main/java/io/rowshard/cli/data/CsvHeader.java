@@ -1,0 +1,125 @@
+package io.rowshard.cli.data;
+
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * The first record of a CSV file that names the key column, which also reveals the delimiter.
+ *
+ * @param titles the records above the header
+ * @param fields the column names, still escaped
+ */
+record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> fields, int keyIndex) {
+  private static final int SEARCH_LINE_COUNT = 20;
+
+  /** Finds the header in {@code prefix}, the start of a file. */
+  static CsvHeader find(String prefix, CSVFormat baseFormat, FileOptions options)
+      throws IOException {
+    List<CsvHeader> candidates = new ArrayList<>();
+    for (char delimiter : options.getDelimiters()) {
+      findWithFormat(prefix, baseFormat.builder().setDelimiter(delimiter).get(), options)
+          .ifPresent(candidates::add);
+    }
+    if (candidates.isEmpty()) {
+      throw new IOException(
+          "found no header with the column '%s' and another one in the first %d lines; name the key's column with --key-column ('' for an unnamed first column), or an unusual delimiter with --delimiter. The file starts with '%s'"
+              .formatted(
+                  options.keyColumn,
+                  SEARCH_LINE_COUNT,
+                  ByteEncoding.abbreviate(prefix.lines().findFirst().orElse(""))));
+    }
+    candidates.sort(Comparator.comparingInt(CsvHeader::getLineNumber));
+    CsvHeader header = candidates.get(0);
+    if (candidates.size() > 1 && candidates.get(1).getLineNumber() == header.getLineNumber()) {
+      throw new IOException(
+          "the delimiter of the header on line %d is ambiguous: '%s' or '%s'; pass --delimiter"
+              .formatted(
+                  header.getLineNumber(), header.getDelimiter(), candidates.get(1).getDelimiter()));
+    }
+    header.checkTitles();
+    return header;
+  }
+
+  static boolean isBlank(Collection<String> fields) {
+    for (String field : fields) {
+      if (!CharMatcher.whitespace().matchesAllOf(field)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether each value is its column's name, as where two files were concatenated. */
+  static boolean isRepeatedBy(Map<String, String> values) {
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      String value = CharMatcher.is(FileOptions.BYTE_ORDER_MARK).trimLeadingFrom(entry.getValue());
+      if (!entry.getKey().equalsIgnoreCase(value)) {
+        return false;
+      }
+    }
+    return values.size() > 1;
+  }
+
+  int getLineNumber() {
+    return titles.size() + 1;
+  }
+
+  char getDelimiter() {
+    return format.getDelimiterString().charAt(0);
+  }
+
+  /** Refuses a header that may be a record below the real header, with the key's name as a value. */
+  private void checkTitles() throws IOException {
+    for (int i = 0; i < titles.size(); i++) {
+      if (titles.get(i).stream().filter(field -> !field.isEmpty()).count() >= fields.size()) {
+        throw new IOException(
+            "the header is ambiguous: line %d names the key column, but line %d has as many fields; delete line %d if it is a title, or else pass --key-column"
+                .formatted(getLineNumber(), i + 1, i + 1));
+      }
+    }
+  }
+
+  private static Optional<CsvHeader> findWithFormat(
+      String prefix, CSVFormat format, FileOptions options) throws IOException {
+    List<List<String>> titles = new ArrayList<>();
+    try (CSVParser parser =
+        CSVParser.parse(prefix, format.builder().setMaxRows(SEARCH_LINE_COUNT).get())) {
+      for (CSVRecord record : parser) {
+        List<String> fields = record.toList();
+        int keyIndex = findKeyIndex(fields, options);
+        if (keyIndex >= 0 && fields.size() > 1 && !isBlank(fields)) {
+          return Optional.of(new CsvHeader(format, titles, fields, keyIndex));
+        }
+        titles.add(fields);
+      }
+      return Optional.empty();
+    } catch (UncheckedIOException e) {
+      return Optional.empty(); // The quotes do not fit this delimiter.
+    }
+  }
+
+  /** Returns the index of the key column, preferring its exact spelling, or -1. */
+  private static int findKeyIndex(List<String> fields, FileOptions options) {
+    if (options.keyColumn.isEmpty()) {
+      return fields.get(0).isEmpty() ? 0 : -1;
+    }
+    List<String> names = fields.stream().map(options.getDefaultEscaping()::unescape).toList();
+    return names.contains(options.keyColumn)
+        ? names.indexOf(options.keyColumn)
+        : IntStream.range(0, names.size())
+            .filter(index -> FileOptions.matchesKeyColumn(names.get(index), options.keyColumn))
+            .findFirst()
+            .orElse(-1);
+  }
+}

@@ -1,0 +1,161 @@
+package io.rowshard.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+
+/**
+ * Writes CSV in two passes. The header depends on all records, so the caller passes them to {@link
+ * #inspectRecord} while {@link #needsInspection} holds, and then calls {@link #writeHeader}.
+ */
+final class CsvRecordWriter implements RecordWriter {
+  /** The most that a spreadsheet shows. */
+  private static final int MAX_COLUMN_COUNT = 16_384;
+
+  private final Writer writer;
+  private final FileOptions options;
+  private final char delimiter;
+  private final CSVFormat format;
+  private final CSVFormat quotedFormat;
+  private final boolean hasSelectedColumns;
+  private final Set<String> columns;
+
+  /** The key column and then the other columns, without the metadata column. */
+  private final Set<String> header = new LinkedHashSet<>();
+
+  private final FormulaEscaping defaultEscaping;
+
+  /** Applies, and is named in the metadata, where the default would be unsafe or misread. */
+  private final FormulaEscaping explicitEscaping;
+
+  private final StringBuilder line = new StringBuilder();
+  private boolean hasMetadataColumn;
+  private boolean isKeyAmbiguous;
+  private boolean headerNeedsExplicitEscaping;
+
+  CsvRecordWriter(Writer writer, FileOptions options, Set<String> selectedColumns) {
+    this.writer = writer;
+    this.options = options;
+    delimiter = options.getDelimiters().get(0);
+    format = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
+    quotedFormat = format.builder().setQuoteMode(QuoteMode.ALL).get();
+    hasSelectedColumns = !selectedColumns.isEmpty();
+    columns = hasSelectedColumns ? new LinkedHashSet<>(selectedColumns) : new TreeSet<>();
+    hasMetadataColumn = columns.removeIf(RecordMetadata::isField);
+    defaultEscaping = options.getDefaultEscaping();
+    explicitEscaping = options.isRaw ? FormulaEscaping.NONE : FormulaEscaping.ALL;
+  }
+
+  /** Returns whether another record could change the header. */
+  boolean needsInspection() {
+    return !hasSelectedColumns || !hasMetadataColumn;
+  }
+
+  void inspectRecord(FileRecord record) {
+    columns.addAll(record.fields().keySet());
+    checkArgument(
+        hasSelectedColumns || columns.size() <= MAX_COLUMN_COUNT,
+        "the rows have over %s columns; pass --columns, or use JSON Lines",
+        MAX_COLUMN_COUNT);
+    hasMetadataColumn = hasMetadataColumn || !completeMetadata(record).isEmpty();
+  }
+
+  void writeHeader() throws IOException {
+    header.add(options.keyColumn);
+    header.addAll(columns);
+    checkArgument(
+        !header.contains(""), "a CSV header cannot hold an empty column name; use JSON Lines");
+    isKeyAmbiguous = FileOptions.isKeyAmbiguous(options.keyColumn, header);
+    headerNeedsExplicitEscaping = header.stream().anyMatch(this::dependsOnEscaping);
+    hasMetadataColumn = hasMetadataColumn || isKeyAmbiguous || headerNeedsExplicitEscaping;
+    writeLine(
+        header,
+        RecordMetadata.FIELD,
+        headerNeedsExplicitEscaping ? explicitEscaping : defaultEscaping);
+  }
+
+  @Override
+  public void writeRecord(FileRecord record) throws IOException {
+    String metadataText = completeMetadata(record);
+    if (!header.containsAll(record.fields().keySet())
+        || (!hasMetadataColumn && !metadataText.isEmpty())) {
+      throw new IOException(
+          "row %s changed during the export and needs a column that the header lacks; list the columns and %s in --columns, or use JSON Lines"
+              .formatted(ByteEncoding.abbreviate(getKey(record)), RecordMetadata.FIELD));
+    }
+    List<String> texts = new ArrayList<>(header.size());
+    header.forEach(name -> texts.add(record.fields().getOrDefault(name, "")));
+    writeLine(
+        texts,
+        metadataText,
+        record.metadata().escaping == null ? defaultEscaping : explicitEscaping);
+  }
+
+  /** Adds what only CSV needs to the metadata of {@code record}, and returns its text. */
+  private String completeMetadata(FileRecord record) {
+    RecordMetadata metadata = record.metadata();
+    Map<String, String> fields = record.fields();
+    // Naming the escaping also distinguishes a record from a blank line and from a repeated header.
+    boolean isExplicit =
+        headerNeedsExplicitEscaping
+            || CsvHeader.isBlank(fields.values())
+            || CsvHeader.isRepeatedBy(fields)
+            || (!options.isRaw && FormulaEscaping.isNegativeNumber(getKey(record)));
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      String text = field.getValue();
+      if (text.isEmpty()) {
+        metadata.emptyColumns.add(field.getKey());
+      }
+      isExplicit |=
+          options.isRaw ? dependsOnEscaping(text) : FormulaEscaping.hasInnerFormula(text, delimiter);
+    }
+    if (isExplicit) {
+      metadata.escaping = explicitEscaping;
+    }
+    if (isKeyAmbiguous) {
+      metadata.keyColumn = options.keyColumn;
+    }
+    if (StrayQuotes.arePossible(fields.values(), delimiter)) {
+      metadata.lineCount = StrayQuotes.countLines(fields.values());
+    }
+    return metadata.format();
+  }
+
+  /** Returns whether import must know the escaping in use to restore {@code text}. */
+  private boolean dependsOnEscaping(String text) {
+    return options.isRaw
+        ? !FormulaEscaping.START.unescape(text).equals(text)
+        : !FormulaEscaping.START.escape(text).equals(FormulaEscaping.ALL.escape(text));
+  }
+
+  private String getKey(FileRecord record) {
+    return record.fields().getOrDefault(options.keyColumn, "");
+  }
+
+  private void writeLine(Collection<String> texts, String metadataText, FormulaEscaping escaping)
+      throws IOException {
+    line.setLength(0);
+    boolean isFirst = true;
+    for (String text : texts) {
+      String field = isFirst ? escaping.escapeFirstField(text) : escaping.escape(text);
+      // Import trims any whitespace from unquoted fields, and the library quotes only for ASCII.
+      (field.strip().equals(field) ? format : quotedFormat).print(field, line, isFirst);
+      isFirst = false;
+    }
+    if (hasMetadataColumn) {
+      format.print(metadataText, line, /* newRecord= */ false);
+    }
+    format.println(line);
+    writer.append(line);
+  }
+}

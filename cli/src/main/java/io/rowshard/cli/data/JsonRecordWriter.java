@@ -1,0 +1,25 @@
+package io.rowshard.cli.data;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Writes JSON Lines, with counters as numbers and all other values as strings. */
+record JsonRecordWriter(Writer writer) implements RecordWriter {
+  @Override
+  public void writeRecord(FileRecord record) throws IOException {
+    RecordMetadata metadata = record.metadata();
+    Map<String, Object> object = new LinkedHashMap<>();
+    record
+        .fields()
+        .forEach(
+            (name, text) ->
+                object.put(name, metadata.counters.contains(name) ? Long.valueOf(text) : text));
+    String metadataText = metadata.format();
+    if (!metadataText.isEmpty()) {
+      object.put(RecordMetadata.FIELD, metadataText);
+    }
+    writer.append(Output.formatJson(object)).append('\n');
+  }
+}

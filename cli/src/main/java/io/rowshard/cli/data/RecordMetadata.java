@@ -1,0 +1,111 @@
+package io.rowshard.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What import must know to restore a row and cannot infer from the record's other fields. It is
+ * written as a URL query, such as {@code counter=trips&empty=note}. Each record has its own, so it
+ * survives sorting, filtering and concatenation. A null property leaves the choice to the flags.
+ */
+final class RecordMetadata {
+  static final String FIELD = "_rowshard";
+
+  @Nullable String keyColumn;
+  @Nullable ByteEncoding keyEncoding;
+  @Nullable ByteEncoding columnEncoding;
+  @Nullable ByteEncoding valueEncoding;
+  final Set<String> counters = new LinkedHashSet<>();
+
+  /** The columns whose empty CSV field is a cell of length zero, not an absent cell. */
+  final Set<String> emptyColumns = new LinkedHashSet<>();
+
+  @Nullable FormulaEscaping escaping;
+
+  /** The number of lines of a CSV record, which proves that its quotes are not stray. */
+  @Nullable Integer lineCount;
+
+  static boolean isField(String name) {
+    return name.equalsIgnoreCase(FIELD);
+  }
+
+  static RecordMetadata parse(String text) {
+    RecordMetadata metadata = new RecordMetadata();
+    if (text.isEmpty()) {
+      return metadata;
+    }
+    for (String property : Splitter.on('&').split(text)) {
+      List<String> parts = Splitter.on('=').splitToList(property);
+      try {
+        checkArgument(parts.size() == 2);
+        metadata.setProperty(parts.get(0), URLDecoder.decode(parts.get(1), UTF_8));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "the field %s is reserved for export's metadata, and '%s' is not a valid property"
+                .formatted(FIELD, ByteEncoding.abbreviate(property)),
+            e);
+      }
+    }
+    return metadata;
+  }
+
+  /** Returns the text of the metadata field, which is empty if no property is set. */
+  String format() {
+    StringJoiner query = new StringJoiner("&");
+    addProperty(query, "key-column", keyColumn);
+    addProperty(query, "key-encoding", keyEncoding);
+    addProperty(query, "column-encoding", columnEncoding);
+    addProperty(query, "value-encoding", valueEncoding);
+    counters.forEach(column -> addProperty(query, "counter", column));
+    emptyColumns.forEach(column -> addProperty(query, "empty", column));
+    addProperty(query, "escaping", escaping);
+    addProperty(query, "lines", lineCount);
+    return query.toString();
+  }
+
+  /** Detects a column that was renamed after the export, and so would lose its type. */
+  void checkColumns(Set<String> fieldNames) {
+    for (String column : Iterables.concat(counters, emptyColumns)) {
+      checkArgument(
+          fieldNames.contains(column),
+          "the field %s names the column '%s', which is missing; rename or remove it in both"
+              + " (names are case-sensitive)",
+          FIELD,
+          column);
+    }
+  }
+
+  private void setProperty(String name, String value) {
+    String constant = value.toUpperCase(Locale.ROOT);
+    switch (name) {
+      case "key-column" -> keyColumn = value;
+      case "key-encoding" -> keyEncoding = ByteEncoding.valueOf(constant);
+      case "column-encoding" -> columnEncoding = ByteEncoding.valueOf(constant);
+      case "value-encoding" -> valueEncoding = ByteEncoding.valueOf(constant);
+      case "counter" -> counters.add(value);
+      case "empty" -> emptyColumns.add(value);
+      case "escaping" -> escaping = FormulaEscaping.valueOf(constant);
+      case "lines" -> lineCount = Integer.valueOf(value);
+      default -> throw new IllegalArgumentException("unknown property " + name);
+    }
+  }
+
+  private static void addProperty(StringJoiner query, String name, @Nullable Object value) {
+    if (value instanceof Enum<?> constant) {
+      query.add(name + "=" + constant.name().toLowerCase(Locale.ROOT));
+    } else if (value != null) {
+      query.add(name + "=" + URLEncoder.encode(value.toString(), UTF_8));
+    }
+  }
+}

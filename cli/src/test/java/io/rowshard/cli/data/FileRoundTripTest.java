@@ -1,0 +1,187 @@
+package io.rowshard.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import io.rowshard.cli.data.RecordReader.InputRecord;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import picocli.CommandLine;
+
+/** Exports random rows under random flags, and imports them without those flags. */
+final class FileRoundTripTest {
+  private static final List<String> TOKENS =
+      List.of(
+          "a", "b", "Key", "_error", "7", "-5", "=", "+", "-", "@", "'", "'", "\"", ",", ";", "|",
+          "\t", "\r", "\n", "\r\n", " ", "\\", "#", "&", "%", "ü", "😀", "\u2003", "\u00a0",
+          "\u2028", "\u0085", "\ufeff", "\ufffe");
+  private static final List<ByteEncoding> ENCODINGS =
+      List.of(ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.HEX, ByteEncoding.BASE64);
+
+  @Property(tries = 10_000, seed = "1")
+  void importRestoresExportedRows(@ForAll long seed) throws IOException {
+    RandomExport export = new RandomExport(seed);
+    FileOptions importOptions = new FileOptions();
+    // Without the flag, import stops unless another column can be taken for the key.
+    if (!export.hasAmbiguousKey()) {
+      importOptions.keyColumn = export.options.keyColumn;
+    }
+    String csv = export.formatCsv();
+    String json = export.formatJson();
+    StringWriter warnings = new StringWriter();
+
+    RecordReader csvReader =
+        new CsvRecordReader(
+            openText(csv), importOptions, CsvRecordReader.Quoting.CHECKED, new PrintWriter(warnings));
+    assertThat(readRows(csvReader)).as("%s", csv).isEqualTo(export.rows);
+    assertThat(warnings.toString()).as("%s", csv).isEmpty();
+    assertThat(readRows(new JsonRecordReader(openText(json), importOptions.keyColumn)))
+        .as("%s", json)
+        .isEqualTo(export.rows);
+  }
+
+  @Property(tries = 5_000, seed = "1")
+  void noSeparatorExposesAFormula(@ForAll long seed) throws IOException {
+    RandomExport export = new RandomExport(seed);
+    export.options.isRaw = false;
+    char delimiter = export.options.getDelimiters().get(0);
+    String otherSeparators = ",;|\t".replace(String.valueOf(delimiter), "");
+    String csv = export.formatCsv();
+
+    assertThat(csv).doesNotContainPattern("(^|[\r\n" + otherSeparators + "])[\" ]*[=+@-]");
+    for (CSVRecord record :
+        CSVParser.parse(csv, CSVFormat.RFC4180.builder().setDelimiter(delimiter).get())) {
+      assertThat(record.toList())
+          .noneMatch(field -> field.matches("(?s) *[=+@-].*") && !field.matches("-\\d+"));
+    }
+  }
+
+  private static BufferedReader openText(String text) {
+    return new BufferedReader(new StringReader(text));
+  }
+
+  private static List<Row> readRows(RecordReader reader) throws IOException {
+    RowDecoder decoder =
+        new RowDecoder("table", reader.getKeyField(), ByteEncoding.TEXT, new CellFormat());
+    List<Row> rows = new ArrayList<>();
+    for (InputRecord record; (record = reader.readRecord()) != null; ) {
+      Put put = Iterables.getOnlyElement(decoder.decodeRecord(record.parseFields()));
+      Map<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
+      for (int i = 0; i < put.getColumnCount(); i++) {
+        cells.put(put.getColumn(i), put.getValue(i));
+      }
+      rows.add(createRow(put.getRowKey(), cells));
+    }
+    return rows;
+  }
+
+  private static Row createRow(byte[] key, Map<byte[], byte[]> cells) {
+    return new Row(key, cells.keySet().toArray(byte[][]::new), cells.values().toArray(byte[][]::new));
+  }
+
+  private static final class RandomExport {
+    final FileOptions options = new FileOptions();
+    final List<Row> rows = new ArrayList<>();
+    private final SplittableRandom random;
+    private final RowEncoder encoder;
+
+    RandomExport(long seed) {
+      random = new SplittableRandom(seed);
+      CommandLine.populateCommand(
+          options,
+          "--delimiter=" + chooseElement(List.of(",", ";", "tab", "|")),
+          "--key-column=" + chooseElement(List.of("key", "key", "id")),
+          "--raw=" + random.nextBoolean());
+      CellFormat format = new CellFormat();
+      format.columnEncoding = chooseElement(ENCODINGS);
+      format.valueEncoding = chooseElement(ENCODINGS);
+      encoder = new RowEncoder(options.keyColumn, chooseElement(ENCODINGS), format, Set.of());
+      List<byte[]> columns = new ArrayList<>();
+      for (int i = random.nextInt(1, 4); i > 0; i--) {
+        byte[] column = generateBytes(format.columnEncoding, 1);
+        columns.add(column);
+        if (random.nextInt(6) == 0) {
+          format.counters.add(format.columnEncoding.format(column));
+        }
+      }
+      for (int i = random.nextInt(1, 5); i > 0; i--) {
+        rows.add(generateRow(columns, format));
+      }
+    }
+
+    boolean hasAmbiguousKey() {
+      return rows.stream().allMatch(row -> encoder.encodeRow(row).fields().containsKey("Key"));
+    }
+
+    String formatCsv() throws IOException {
+      StringWriter text = new StringWriter();
+      CsvRecordWriter writer = new CsvRecordWriter(text, options, Set.of());
+      rows.forEach(row -> writer.inspectRecord(encoder.encodeRow(row)));
+      writer.writeHeader();
+      writeRows(writer);
+      return text.toString();
+    }
+
+    String formatJson() throws IOException {
+      StringWriter text = new StringWriter();
+      writeRows(new JsonRecordWriter(text));
+      return text.toString();
+    }
+
+    private void writeRows(RecordWriter writer) throws IOException {
+      for (Row row : rows) {
+        writer.writeRecord(encoder.encodeRow(row));
+      }
+    }
+
+    private Row generateRow(List<byte[]> columns, CellFormat format) {
+      Map<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
+      for (int i = random.nextInt(1, 5); i > 0; i--) {
+        byte[] column = chooseElement(columns);
+        cells.put(
+            column,
+            format.counters.contains(format.columnEncoding.format(column))
+                ? Longs.toByteArray(random.nextLong())
+                : generateBytes(format.valueEncoding, 0));
+      }
+      return createRow(generateBytes(encoder.keyEncoding(), 1), cells);
+    }
+
+    private byte[] generateBytes(ByteEncoding encoding, int minLength) {
+      int length = random.nextInt(minLength, random.nextBoolean() ? 2 : 7);
+      if (encoding != ByteEncoding.TEXT) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+      }
+      StringBuilder text = new StringBuilder();
+      for (int i = 0; i < length; i++) {
+        text.append(chooseElement(TOKENS));
+      }
+      return text.toString().getBytes(UTF_8);
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+      return elements.get(random.nextInt(elements.size()));
+    }
+  }
+}
