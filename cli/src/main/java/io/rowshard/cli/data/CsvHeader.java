@@ -27,7 +27,12 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   static CsvHeader find(String prefix, CSVFormat baseFormat, FileOptions options)
       throws IOException {
     List<CsvHeader> candidates = new ArrayList<>();
-    for (char delimiter : options.getDelimiters()) {
+    // Export starts a file with the key column, so the next character settles the delimiter.
+    List<Character> adjacent =
+        options.getDelimiters().stream()
+            .filter(delimiter -> prefix.startsWith(options.keyColumn + delimiter))
+            .toList();
+    for (char delimiter : adjacent.isEmpty() ? options.getDelimiters() : adjacent) {
       findWithFormat(prefix, baseFormat.builder().setDelimiter(delimiter).get(), options)
           .ifPresent(candidates::add);
     }

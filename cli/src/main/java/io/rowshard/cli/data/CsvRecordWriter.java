@@ -110,7 +110,7 @@ final class CsvRecordWriter implements RecordWriter {
         headerNeedsExplicitEscaping
             || CsvHeader.isBlank(fields.values())
             || CsvHeader.isRepeatedBy(fields)
-            || (!options.isRaw && FormulaEscaping.isNegativeNumber(getKey(record)));
+            || (!options.isRaw && FormulaEscaping.isUnsafeAsFirstField(getKey(record)));
     for (Map.Entry<String, String> field : fields.entrySet()) {
       String text = field.getValue();
       if (text.isEmpty()) {

@@ -65,13 +65,22 @@ enum FormulaEscaping {
             .anyMatch(match -> text.charAt(match.start()) != delimiter);
   }
 
-  static boolean isNegativeNumber(String text) {
+  /** Returns whether {@link #START} may not protect a line that starts with {@code text}. */
+  static boolean isUnsafeAsFirstField(String text) {
+    return !startsWithLetterOrDigit(text) && !START.escapeFirstField(text).equals(ALL.escapeFirstField(text));
+  }
+
+  /** Spares most fields the cost of a regular expression. */
+  private static boolean startsWithLetterOrDigit(String text) {
+    return !text.isEmpty() && Character.isLetterOrDigit(text.charAt(0));
+  }
+
+  private static boolean isNegativeNumber(String text) {
     return text.startsWith("-") && NEGATIVE_NUMBER.matcher(text).matches();
   }
 
   private static boolean startsWithFormula(String text) {
-    return !text.isEmpty()
-        && !Character.isLetterOrDigit(text.charAt(0))
+    return !startsWithLetterOrDigit(text)
         && FORMULA_START.matcher(text).lookingAt()
         && !isNegativeNumber(text);
   }
