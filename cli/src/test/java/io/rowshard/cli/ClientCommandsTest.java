@@ -9,13 +9,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import io.rowshard.protocol.Limits;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -286,26 +286,37 @@ final class ClientCommandsTest {
         .isEqualTo("imported 4 rows\n");
     assertThat(runSuccessfully("get", table, "k1")).isEqualTo("k1\ttitle\t\"Heroes\n");
     assertFailure(
-        run("import", table, writeFile("short.csv", "key,a,b\nk1,\"x\nk2,y\"\n")), 4, "lines 2 to 3");
+        run("import", table, writeFile("short.csv", "key,a,b\nk1,\"x\nk2,y\"\n")),
+        4,
+        "lines 2 to 3");
     assertFailure(
-        run("import", table, writeFile("open.csv", "key,a\nk1,\"x\nk2,y\n")), 1, "line 2: a field starts with a quote");
+        run("import", table, writeFile("open.csv", "key,a\nk1,\"x\nk2,y\n")),
+        1,
+        "line 2: a field starts with a quote");
     assertFailure(
-        run("import", table, writeFile("address.csv", "key,a,b\nk,x,\"1 Main St\nOslo, NO\"\n")), 0, "warning: quotes join lines 2 to 3");
+        run("import", table, writeFile("address.csv", "key,a,b\nk,x,\"1 Main St\nOslo, NO\"\n")),
+        0,
+        "warning: quotes join lines 2 to 3");
   }
 
   @Test
   void summaryDistinguishesRecordsFromRows() throws IOException {
     Path file = writeFile("repeated.csv", "key,c\n" + "a,1\nb,1\nc,1\nd,1\ne,1\n".repeat(112));
 
-    assertThat(runSuccessfully("import", table, file)).isEqualTo("imported 560 records into 5 rows\n");
+    assertThat(runSuccessfully("import", table, file))
+        .isEqualTo("imported 560 records into 5 rows\n");
   }
 
   @Test
   void ambiguousFilesAreRefused() throws IOException {
     assertFailure(
-        run("import", table, writeFile("header.csv", "id,part\n1,key\n2,lock\n")), 1, "the header is ambiguous");
+        run("import", table, writeFile("header.csv", "id,part\n1,key\n2,lock\n")),
+        1,
+        "the header is ambiguous");
     assertFailure(
-        run("import", table, writeFile("renamed.csv", "key,N,_rowshard\nr,7,counter=n\n")), 4, "names the column 'n'");
+        run("import", table, writeFile("renamed.csv", "key,N,_rowshard\nr,7,counter=n\n")),
+        4,
+        "names the column 'n'");
     assertThat(runSuccessfully("scan", table)).isEmpty();
   }
 
@@ -336,7 +347,8 @@ final class ClientCommandsTest {
     runSuccessfully("export", table, link, "--overwrite");
 
     assertThat(file).isEmptyFile();
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 
   @ParameterizedTest

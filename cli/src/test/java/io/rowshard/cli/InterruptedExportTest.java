@@ -25,7 +25,10 @@ final class InterruptedExportTest {
                   "-cp",
                   System.getProperty("java.class.path"),
                   RowshardCommand.class.getName(),
-                  "export", "table", file.toString(), "--overwrite",
+                  "export",
+                  "table",
+                  file.toString(),
+                  "--overwrite",
                   "--bootstrap-servers=127.0.0.1:" + silentServer.getLocalPort())
               .start();
       try {

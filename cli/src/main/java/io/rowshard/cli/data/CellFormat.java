@@ -36,7 +36,9 @@ final class CellFormat {
     format.valueEncoding = requireNonNullElse(metadata.valueEncoding, valueEncoding);
     // An encoded value is already binary, and its hex digits must not be read as a decimal number.
     format.counters =
-        metadata.valueEncoding == null ? Sets.union(counters, metadata.counters) : metadata.counters;
+        metadata.valueEncoding == null
+            ? Sets.union(counters, metadata.counters)
+            : metadata.counters;
     return format;
   }
 

@@ -84,7 +84,9 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     return format.getDelimiterString().charAt(0);
   }
 
-  /** Refuses a header that may be a record below the real header, with the key's name as a value. */
+  /**
+   * Refuses a header that may be a record below the real header, with the key's name as a value.
+   */
   private void checkTitles() throws IOException {
     for (int i = 0; i < titles.size(); i++) {
       if (titles.get(i).stream().filter(field -> !field.isEmpty()).count() >= fields.size()) {

@@ -117,7 +117,9 @@ final class CsvRecordWriter implements RecordWriter {
         metadata.emptyColumns.add(field.getKey());
       }
       isExplicit |=
-          options.isRaw ? dependsOnEscaping(text) : FormulaEscaping.hasInnerFormula(text, delimiter);
+          options.isRaw
+              ? dependsOnEscaping(text)
+              : FormulaEscaping.hasInnerFormula(text, delimiter);
     }
     if (isExplicit) {
       metadata.escaping = explicitEscaping;

@@ -1,29 +1,17 @@
 package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.Row;
-import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Iterator;
-import java.util.Map;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.QuoteMode;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,7 +35,9 @@ public final class ExportCommand extends FileCommand {
   public Integer call() throws IOException {
     FileOptions.Format format = options.getFormat();
     checkArgument(
-        !RecordMetadata.isField(options.keyColumn), "--key-column=%s is reserved", options.keyColumn);
+        !RecordMetadata.isField(options.keyColumn),
+        "--key-column=%s is reserved",
+        options.keyColumn);
     if (options.isStandardStream()) {
       try (Writer writer = CheckedWriter.wrap(output.getWriter())) {
         exportRows(format, writer);

@@ -3,11 +3,11 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
-import java.util.Set;
 import com.google.common.io.MoreFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -63,7 +63,8 @@ final class FileOptions {
   /** Returns whether an import without {@code --key-column} could take a cell for the key. */
   static boolean isKeyAmbiguous(String keyColumn, Set<String> fieldNames) {
     return !keyColumn.equals(DEFAULT_KEY_COLUMN)
-        && fieldNames.stream().anyMatch(name -> !name.equals(keyColumn) && isDefaultKeyColumn(name));
+        && fieldNames.stream()
+            .anyMatch(name -> !name.equals(keyColumn) && isDefaultKeyColumn(name));
   }
 
   FormulaEscaping getDefaultEscaping() {

@@ -67,7 +67,8 @@ enum FormulaEscaping {
 
   /** Returns whether {@link #START} may not protect a line that starts with {@code text}. */
   static boolean isUnsafeAsFirstField(String text) {
-    return !startsWithLetterOrDigit(text) && !START.escapeFirstField(text).equals(ALL.escapeFirstField(text));
+    return !startsWithLetterOrDigit(text)
+        && !START.escapeFirstField(text).equals(ALL.escapeFirstField(text));
   }
 
   /** Spares most fields the cost of a regular expression. */

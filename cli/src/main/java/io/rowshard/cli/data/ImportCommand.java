@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rowshard.client.FlushException;
+import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
 import java.io.BufferedReader;
@@ -17,9 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.Locale;
 import java.util.List;
-import io.rowshard.client.OverflowPolicy;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,12 @@ public final class ImportCommand extends FileCommand {
                 .overflowPolicy(OverflowPolicy.BLOCK)
                 .build());
     try (Importer importer =
-        new Importer(client, reader, record -> createPuts(decoder, record), rejects, output.getErrorWriter())) {
+        new Importer(
+            client,
+            reader,
+            record -> createPuts(decoder, record),
+            rejects,
+            output.getErrorWriter())) {
       importer.importRecords();
       printWarnings();
       printSummary(importer, rejects);
@@ -124,8 +129,16 @@ public final class ImportCommand extends FileCommand {
             + imported
             + (rejectedCount == 0 ? "" : "; rejected " + rejectedCount + ", written to " + rejects),
         Output.createObject(
-            "imported", recordCount, "rows", rowCount, "rows_exact", isExact,
-            "rejected", rejectedCount, "rejects_file", rejectedCount == 0 ? null : rejects.toString()));
+            "imported",
+            recordCount,
+            "rows",
+            rowCount,
+            "rows_exact",
+            isExact,
+            "rejected",
+            rejectedCount,
+            "rejects_file",
+            rejectedCount == 0 ? null : rejects.toString()));
   }
 
   private void printWarnings() {

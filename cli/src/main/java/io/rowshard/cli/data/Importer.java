@@ -11,8 +11,6 @@ import io.rowshard.client.WriteException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,10 +26,12 @@ final class Importer implements Closeable {
 
   /** Bounds the records that are kept until their outcome, in case they are rejected. */
   private static final long WINDOW_BYTES = 16 << 20;
+
   private static final int RECORD_OVERHEAD_BYTES = 256;
   private static final int MAX_PRINTED_REJECTIONS = 10;
 
-  private record PendingRecord(InputRecord record, byte[] key, CompletableFuture<?> outcome, long sizeBytes) {}
+  private record PendingRecord(
+      InputRecord record, byte[] key, CompletableFuture<?> outcome, long sizeBytes) {}
 
   private final RowshardClient client;
   private final RecordReader reader;

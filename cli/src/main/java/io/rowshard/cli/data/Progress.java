@@ -32,7 +32,7 @@ final class Progress {
           "%s %,d %s so far (%,.0f/s)%n",
           verb,
           count,
- unit,
+          unit,
           count * 1e9 / (nowNanos - startNanos));
     }
   }

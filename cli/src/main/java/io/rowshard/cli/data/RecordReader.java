@@ -1,7 +1,7 @@
 package io.rowshard.cli.data;
 
-import java.io.IOException;
 import java.io.BufferedReader;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The records of an import file. */

@@ -101,8 +101,12 @@ public final class WriteCommands {
     /** Prints to standard error, so that a repeated command has the same standard output. */
     final void reportDuplicate(WriteResult result) {
       if (result.isDuplicate()) {
-        output.getErrorWriter().println(
-            "duplicate: an earlier write with --idempotency-key=" + idempotencyKey + " was saved, so this one had no effect");
+        output
+            .getErrorWriter()
+            .println(
+                "duplicate: an earlier write with --idempotency-key="
+                    + idempotencyKey
+                    + " was saved, so this one had no effect");
       }
     }
 
@@ -151,7 +155,8 @@ public final class WriteCommands {
           assignments, (column, delta) -> values.put(column, result.getLong(parseColumn(column))));
       output.printResult(
           values.entrySet().stream().map(String::valueOf).collect(Collectors.joining("\n")),
-          Output.createObject("status", WriteStatus.SAVED, "counters", values, "duplicate", result.isDuplicate()));
+          Output.createObject(
+              "status", WriteStatus.SAVED, "counters", values, "duplicate", result.isDuplicate()));
       reportDuplicate(result);
     }
   }
@@ -175,7 +180,8 @@ public final class WriteCommands {
     @Override
     void printResult(WriteResult result) {
       output.printResult(
-          "saved", Output.createObject("status", WriteStatus.SAVED, "duplicate", result.isDuplicate()));
+          "saved",
+          Output.createObject("status", WriteStatus.SAVED, "duplicate", result.isDuplicate()));
       reportDuplicate(result);
     }
   }

@@ -35,7 +35,13 @@ final class FileRoundTripTest {
           "\t", "\r", "\n", "\r\n", " ", "\\", "#", "&", "%", "ü", "😀", "\u2003", "\u00a0",
           "\u2028", "\u0085", "\ufeff", "\ufffe");
   private static final List<ByteEncoding> ENCODINGS =
-      List.of(ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.TEXT, ByteEncoding.HEX, ByteEncoding.BASE64);
+      List.of(
+          ByteEncoding.TEXT,
+          ByteEncoding.TEXT,
+          ByteEncoding.TEXT,
+          ByteEncoding.TEXT,
+          ByteEncoding.HEX,
+          ByteEncoding.BASE64);
 
   @Property(tries = 10_000, seed = "1")
   void importRestoresExportedRows(@ForAll long seed) throws IOException {
@@ -51,7 +57,10 @@ final class FileRoundTripTest {
 
     RecordReader csvReader =
         new CsvRecordReader(
-            openText(csv), importOptions, CsvRecordReader.Quoting.CHECKED, new PrintWriter(warnings));
+            openText(csv),
+            importOptions,
+            CsvRecordReader.Quoting.CHECKED,
+            new PrintWriter(warnings));
     assertThat(readRows(csvReader)).as("%s", csv).isEqualTo(export.rows);
     assertThat(warnings.toString()).as("%s", csv).isEmpty();
     assertThat(readRows(new JsonRecordReader(openText(json), importOptions.keyColumn)))
@@ -95,7 +104,8 @@ final class FileRoundTripTest {
   }
 
   private static Row createRow(byte[] key, Map<byte[], byte[]> cells) {
-    return new Row(key, cells.keySet().toArray(byte[][]::new), cells.values().toArray(byte[][]::new));
+    return new Row(
+        key, cells.keySet().toArray(byte[][]::new), cells.values().toArray(byte[][]::new));
   }
 
   private static final class RandomExport {
