@@ -32,7 +32,7 @@ final class AtomicFile implements Closeable {
       writer = Files.newBufferedWriter(path);
       return;
     }
-    if (!Files.isDirectory(file.toAbsolutePath().getParent())) {
+    if (!Files.isDirectory(file.resolveSibling("."))) {
       throw new NoSuchFileException(path.toString());
     }
     partialFile = file.resolveSibling("rowshard-" + UUID.randomUUID() + ".partial");

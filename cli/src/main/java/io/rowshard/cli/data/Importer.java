@@ -30,6 +30,7 @@ final class Importer implements Closeable {
   private static final int RECORD_OVERHEAD_BYTES = 256;
   private static final int MAX_PRINTED_REJECTIONS = 10;
 
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
   private record PendingRecord(
       InputRecord record, byte[] key, CompletableFuture<?> outcome, long sizeBytes) {}
 
