@@ -154,7 +154,7 @@ class BatchingTest {
   @Test
   void flushReportsTheTotalCountAndABoundedList() {
     ClientCore client = test.connect();
-    test.getServer(0).refusal = WriteOutcome.REFUSED;
+    test.getServer(0).refusal = WriteOutcome.DENIED;
     var writes =
         IntStream.range(0, 3_000).mapToObj(i -> client.write(createIncrement("a"))).toList();
 

@@ -163,7 +163,7 @@ final class FakeServer {
         batch.advance()) {
       long leadMillis = batch.peek(mutation).getDeadlineMillis() - loop.getWallClockMillis();
       if (batchRefusal == null && Math.abs(leadMillis) > Limits.MAX_DELIVERY_TIMEOUT_MILLIS) {
-        batchRefusal = WriteOutcome.REFUSED;
+        batchRefusal = WriteOutcome.DENIED;
       }
       answers.add(
           batchRefusal == null

@@ -134,7 +134,7 @@ class RetryTest {
   void refusalAfterAnUnansweredAttemptIsUnknown() {
     server.filterNextReply(
         answers -> {
-          server.refusal = WriteOutcome.REFUSED;
+          server.refusal = WriteOutcome.DENIED;
           return null;
         });
 

@@ -336,7 +336,7 @@ class RowshardClientTest {
   }
 
   private void refuseWrites() throws IOException {
-    runtime.call(() -> cluster.servers.get(0).refusal = WriteOutcome.REFUSED);
+    runtime.call(() -> cluster.servers.get(0).refusal = WriteOutcome.DENIED);
   }
 
   private static List<Mutation> listFailedMutations(Runnable flush) {

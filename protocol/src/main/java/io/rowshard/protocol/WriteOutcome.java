@@ -43,7 +43,7 @@ public enum WriteOutcome {
    * too old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
    * applied only if it has no unanswered attempt.
    */
-  REFUSED(6),
+  DENIED(6),
   /**
    * A refusal that concerns every range of the server, whose log or flushes are behind. Send the
    * server no write until the response's hint has elapsed. A payload is a UTF-8 reason.

@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
@@ -32,7 +33,7 @@ final class Flush implements RunWriteJob.Plan {
   private @Nullable RunWriteJob job;
 
   private int failureCount;
-  private long retryNanos;
+
   private boolean isCancelled;
 
   Flush(RangeState state, Memtable memtable, byte[] checkpoint, Consumer<Run> onSuccess) {
@@ -40,7 +41,6 @@ final class Flush implements RunWriteJob.Plan {
     this.memtable = memtable;
     this.checkpoint = checkpoint;
     this.onSuccess = onSuccess;
-    retryNanos = state.engine.config().flushRetryNanos();
   }
 
   void startAttempt() {
@@ -72,8 +72,12 @@ final class Flush implements RunWriteJob.Plan {
       LOG.info("Flush {} of range {} failed: {}", failureCount, state.rangeId, failure.toString());
     }
     EventLoop loop = state.engine.loop();
+    long retryNanos =
+        new ExponentialBackoff(
+                state.engine.config().flushRetryNanos(),
+                state.engine.config().maintenanceIntervalNanos())
+            .getDelayNanos(failureCount - 1);
     loop.schedule(retryNanos / 2 + loop.getRandom().nextLong(retryNanos), this::startAttempt);
-    retryNanos = Math.min(2 * retryNanos, state.engine.config().maintenanceIntervalNanos());
   }
 
   void cancel() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Doubles;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
@@ -34,7 +35,7 @@ final class RangeCompactor {
   private record Failures(int count, long retryAtNanos) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
-  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   private final RangeState state;
   private final CompactionScheduler scheduler;
@@ -267,7 +268,8 @@ final class RangeCompactor {
   private void recordFailure(Run run) {
     int count = failures.getOrDefault(run, new Failures(0, 0)).count;
     long baseNanos = state.engine.config().maintenanceIntervalNanos() / 2;
-    long delayNanos = baseNanos << Math.min(count, MAX_BACKOFF_SHIFT);
+    long delayNanos =
+        ExponentialBackoff.withMaxDoublings(baseNanos, MAX_BACKOFF_DOUBLINGS).getDelayNanos(count);
     failures.put(
         run, new Failures(count + 1, state.engine.loop().getMonotonicNanos() + delayNanos));
   }

@@ -31,7 +31,7 @@ public final class RetrySchedule {
   /** A retry prolongs a longer outage by at most one part in this many. */
   private static final int WAIT_DIVISOR = 8;
 
-  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** A former owner that cannot confirm its ownership refuses requests as if it were overloaded. */
   private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(2);

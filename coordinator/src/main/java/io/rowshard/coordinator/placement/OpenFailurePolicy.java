@@ -7,6 +7,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.ExponentialBackoff;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,7 +82,8 @@ public final class OpenFailurePolicy {
       failures.firstFailureNanos = nowNanos;
     }
     long timeoutNanos =
-        config.openTimeoutNanos() << Math.min(failures.moveCount, MAX_TIMEOUT_DOUBLINGS);
+        ExponentialBackoff.withMaxDoublings(config.openTimeoutNanos(), MAX_TIMEOUT_DOUBLINGS)
+            .getDelayNanos(failures.moveCount);
     if (config.evictionEnabled()
         && !(range.request instanceof Range.Move)
         && nowNanos - failures.firstFailureNanos >= timeoutNanos

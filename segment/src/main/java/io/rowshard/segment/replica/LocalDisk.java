@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.SegmentService.DiskStatus;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class LocalDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
   private static final long POLL_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_DELETE_RETRY_NANOS = SECONDS.toNanos(60);
+  private static final ExponentialBackoff DELETE_BACKOFF =
+      new ExponentialBackoff(POLL_NANOS, SECONDS.toNanos(60));
 
   /** A blocking operation without a result. */
   interface Task {
@@ -78,10 +80,10 @@ public final class LocalDisk {
 
   /** Deletes a file in the background. Nothing else remembers the file, so a failure is retried. */
   void deleteFile(ReplicaName name) {
-    deleteFile(name, POLL_NANOS);
+    deleteFile(name, 0);
   }
 
-  private void deleteFile(ReplicaName name, long retryNanos) {
+  private void deleteFile(ReplicaName name, int retryCount) {
     context
         .loop()
         .observe(
@@ -92,8 +94,8 @@ public final class LocalDisk {
               context
                   .loop()
                   .schedule(
-                      retryNanos,
-                      () -> deleteFile(name, Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS)));
+                      DELETE_BACKOFF.getDelayNanos(retryCount),
+                      () -> deleteFile(name, retryCount + 1));
             });
   }
 

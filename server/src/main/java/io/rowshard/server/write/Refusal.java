@@ -21,10 +21,10 @@ record Refusal(WriteOutcome outcome, String reason, int retryAfterMillis, boolea
   }
 
   static Refusal failBatch(String reason) {
-    return new Refusal(WriteOutcome.REFUSED, reason, 0, true);
+    return new Refusal(WriteOutcome.DENIED, reason, 0, true);
   }
 
   static Refusal failMutation(String reason) {
-    return new Refusal(WriteOutcome.REFUSED, reason, 0, false);
+    return new Refusal(WriteOutcome.DENIED, reason, 0, false);
   }
 }

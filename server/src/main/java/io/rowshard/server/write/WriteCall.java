@@ -101,7 +101,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
       outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
       factory.metrics.refusedRows.increment();
-      if (outcome != WriteOutcome.REFUSED) {
+      if (outcome != WriteOutcome.DENIED) {
         payload = NO_PAYLOAD;
       } else if (!refusal.appliesToBatch()) {
         outcome = WriteOutcome.RETRY;

@@ -1,6 +1,6 @@
 package io.rowshard.testing.simulation;
 
-import static io.rowshard.protocol.WriteOutcome.REFUSED;
+import static io.rowshard.protocol.WriteOutcome.DENIED;
 import static io.rowshard.protocol.WriteOutcome.RETRY;
 import static io.rowshard.protocol.WriteOutcome.SAVED;
 import static io.rowshard.testing.simulation.Scenario.KEY;
@@ -133,7 +133,7 @@ class RetryScenarioTest {
 
     runTransition(transition);
 
-    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(REFUSED);
+    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);
     assertThat(scenario.readRow().getLong("count")).isZero();
   }
 
@@ -158,7 +158,7 @@ class RetryScenarioTest {
         .forEach(server -> server.getMachine().jumpWallClock(Duration.ofMinutes(-2)));
     runTransition(transition);
 
-    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(REFUSED);
+    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);
     assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
   }
 

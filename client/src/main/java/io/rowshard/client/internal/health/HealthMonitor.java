@@ -47,12 +47,16 @@ public final class HealthMonitor {
                 context, this, address == null ? null : channels.getChannel(address)));
   }
 
-  /** Schedules the check for the requests sent, and the rows buffered, until {@code nowNanos}. */
-  public void scheduleCheck(long nowNanos) {
-    checkBy(
-        isCheckingSilence()
-            ? Math.max(nowNanos, nextSilenceCheckNanos)
-            : context.alignTimeout(nowNanos + context.tuning().lateNanos()));
+  /** Schedules the check whether a request that was sent at {@code sendNanos} is late. */
+  public void recordRequest(long sendNanos) {
+    checkBy(context.alignTimeout(sendNanos + context.tuning().lateNanos()));
+  }
+
+  /** Starts the silence checks if the buffer has filled enough. */
+  public void recordBufferChange(long nowNanos) {
+    if (isCheckingSilence()) {
+      checkBy(Math.max(nowNanos, nextSilenceCheckNanos));
+    }
   }
 
   /** Returns when this process last resumed from a pause, for which no server is to blame. */
@@ -95,7 +99,7 @@ public final class HealthMonitor {
       nextSilenceCheckNanos = nowNanos + context.getHealthCheckIntervalNanos();
       watchedServers.forEach(MonitoredServer::checkSilence);
     }
-    long nextCheckNanos = nowNanos + context.tuning().lateNanos();
+    long nextCheckNanos = Long.MAX_VALUE;
     List<String> unhealthyServers = new ArrayList<>(0);
     List<MonitoredServer> checkedServers = List.copyOf(watchedServers);
     watchedServers.clear();
@@ -103,14 +107,13 @@ public final class HealthMonitor {
       long dueNanos = server.checkState(locator, nowNanos);
       if (dueNanos != Long.MAX_VALUE) {
         watchedServers.add(server);
-        nextCheckNanos = Math.min(nextCheckNanos, dueNanos);
+        nextCheckNanos = Math.min(nextCheckNanos, context.alignTimeout(dueNanos));
         if (server.isReportedUnhealthy(nowNanos)) {
           unhealthyServers.add(server.toString());
         }
       }
     }
     context.counters().unhealthyServers = List.copyOf(unhealthyServers);
-    checkBy(context.alignTimeout(nextCheckNanos));
-    scheduleCheck(nowNanos);
+    checkBy(isCheckingSilence() ? nextSilenceCheckNanos : nextCheckNanos);
   }
 }

@@ -180,13 +180,19 @@ public final class MonitoredServer {
       locator.avoidServer(channel.getAddress());
     }
     locator.watchMap(unhealthySinceNanos);
-    if (state.needsProbe() && !isProbeInFlight) {
-      if (nowNanos < nextProbeNanos) {
-        return Math.min(nextProbeNanos, nowNanos + lateNanos);
-      }
-      sendProbe(nowNanos);
+    if (!state.needsProbe()) {
+      return nowNanos + lateNanos;
     }
-    return nowNanos + lateNanos;
+    // The end of a probe or of a map request also causes a check.
+    long nextCheckNanos = nowNanos + context.tuning().unhealthyNanos();
+    if (isProbeInFlight || (state == ServerState.DOWN && locator.isClusterDown())) {
+      return nextCheckNanos;
+    }
+    if (nowNanos < nextProbeNanos) {
+      return Math.min(nextProbeNanos, nextCheckNanos);
+    }
+    sendProbe(nowNanos);
+    return nextCheckNanos;
   }
 
   private void sendProbe(long sendNanos) {

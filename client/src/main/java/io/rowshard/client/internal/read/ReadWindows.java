@@ -119,7 +119,7 @@ final class ReadWindows {
           && inFlightNanos.size() < MAX_IN_FLIGHT_COUNT) {
         var send = requireNonNull(queue.remove(queue.keySet().iterator().next()));
         inFlightNanos.add(nowNanos);
-        monitor.scheduleCheck(nowNanos);
+        monitor.recordRequest(nowNanos);
         context
             .loop()
             .observe(

@@ -51,6 +51,7 @@ public final class Locator {
   private String lastFailure = "no server has answered";
   private long nextFetchNanos;
   private long minVersion;
+  private boolean isClusterDown;
 
   /** The latest time since which a caller of {@link #watchMap} has waited. */
   private long watchStartNanos = NOT_WATCHING;
@@ -157,6 +158,11 @@ public final class Locator {
     }
   }
 
+  /** Returns whether no server seems to run. The map request then serves as the probe of all. */
+  public boolean isClusterDown() {
+    return isClusterDown;
+  }
+
   public String getLastFailure() {
     return lastFailure;
   }
@@ -258,6 +264,7 @@ public final class Locator {
     endFetch(finished);
     long nowNanos = context.getNowNanos();
     failureRetries.recordProgress();
+    isClusterDown = false;
     silentPollCount = 0;
     MapUpdate update = response.getMap();
     List<String> deniedTables = response.getDeniedTableNamesList();
@@ -297,6 +304,8 @@ public final class Locator {
     long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
     channels.avoidServer(failed.channel.getAddress());
+    isClusterDown =
+        RpcException.getCode(failure) == Code.REFUSED && !channels.hasResponsiveServer();
     nextFetchNanos = failureRetries.recordFailure(failure, nowNanos);
     // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
     if (RpcException.getCode(failure) == Code.PERMISSION_DENIED

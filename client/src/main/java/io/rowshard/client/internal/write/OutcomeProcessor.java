@@ -114,7 +114,7 @@ final class OutcomeProcessor {
         case SAVED, DUPLICATE -> ledger.completeAsSaved(write, reply.getResult(index));
         case REJECTED -> ledger.completeAsRejected(write, reply.getMessage(index));
         case UNKNOWN -> ledger.fail(write, ErrorCode.REFUSED, "the outcome has expired");
-        case REFUSED -> ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
+        case DENIED -> ledger.fail(write, ErrorCode.REFUSED, reply.getMessage(index));
         case WRONG_OWNER, RETRY, OVERLOADED -> retryIndex = retryIndex < 0 ? index : retryIndex;
       }
       if (write.isFinished()) {

@@ -140,6 +140,7 @@ public final class WritePipeline {
       requestStep();
     }
     buffer.release(ledger.takeReleasedBytes());
+    monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);
     ledger.finishFlushes();
     PendingWrite oldest = ledger.getOldest();

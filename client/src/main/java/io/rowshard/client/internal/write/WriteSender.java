@@ -123,7 +123,6 @@ final class WriteSender {
         lingeringServers.remove(server);
       }
     }
-    monitor.scheduleCheck(nowNanos);
   }
 
   void close() {
@@ -163,6 +162,7 @@ final class WriteSender {
     WriteCall call = new WriteCall(session, server, nowNanos);
     call.maxDelayMicros = server.isUrgent(urgentSequence) ? 0 : context.getServerDelayMicros();
     long timeoutNanos = server.startCall(call, cluster.clock());
+    monitor.recordRequest(nowNanos);
     context.counters().writeRequestCount.incrementAndGet();
     context.counters().sentRowCount.addAndGet(call.writes.size());
     loop.observe(
