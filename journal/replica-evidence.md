@@ -40,6 +40,10 @@ incarnations that received it, and a mismatch causes a new check.
 A log replica of an earlier process is always unverified. Reading it would prove nothing for an unsealed segment, and its owner
 flushes past it within seconds anyway.
 
+With 1,000 simulated servers and 20,000 ranges, `wait-replicated` checks every server again in 0.08 s of virtual time, with 0.7 MiB at
+the active coordinator (`rowshard-simulate fleet --servers 1000 --ranges 20000 --tables 2 --clients 500`). That cluster has few runs.
+By calculation, the traffic is about 7 bytes for each replica.
+
 ## An evicted server with a failed disk
 
 A server stores a response's metadata version before it acts on it, so with a failed disk its watch and its commits stop for good. It kept

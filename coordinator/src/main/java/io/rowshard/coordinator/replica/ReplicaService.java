@@ -126,6 +126,9 @@ public final class ReplicaService {
   }
 
   private @Nullable String findReplicationProblem(long checkSequence) {
+    if (!blockedRecoveries.listRecoveries().isEmpty()) {
+      return "the recovery of a log is blocked; 'rowshard status' says what to do";
+    }
     for (Server server : metadata.getServers()) {
       ReplicaCounts counts = auditor.countReplicas(server);
       if (counts.getTotalCount() > 0 && !auditor.isCheckedSince(server, checkSequence)) {

@@ -117,6 +117,8 @@ class ReplicaEvidenceScenarioTest {
     owner.retire();
     scenario.cluster.addServer("");
     assertRecoveryWaitsFor(List.of(owner));
+    assertThatThrownBy(() -> simulation.await(callWaitThrough(followers.get(0))))
+        .hasMessageContaining("blocked");
 
     declareLost(owner);
     scenario.cluster.findActiveCoordinator().kill();
