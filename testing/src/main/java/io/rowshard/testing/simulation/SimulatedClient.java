@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import org.jspecify.annotations.Nullable;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Row;
@@ -27,7 +28,8 @@ final class SimulatedClient {
   private static final Duration OUTCOME_SLACK = Duration.ofMillis(100);
 
   private static final double RESOLVE_PROBABILITY = 0.05;
-  private static final double TABLE_WRITE_PROBABILITY = 0.65;
+  private static final double TABLE_WRITE_PROBABILITY = 0.5;
+private static final double TABLE_READ_PROBABILITY = 0.4;
 
   /** What a client issues. */
   enum Role {
@@ -48,6 +50,7 @@ final class SimulatedClient {
   private final Choices choices;
   private Session session;
   private long meanIntervalNanos;
+private @Nullable Throwable lastFailure;
 
   SimulatedClient(
       SimulatedCluster cluster,
@@ -82,7 +85,10 @@ final class SimulatedClient {
     return session.core;
   }
 
-  void startLoad(double requestsPerSecond) {
+  /** Returns the latest failure of a write, get or scan of the history's workload. */
+@Nullable Throwable findLastFailure() { return lastFailure; }
+
+void startLoad(double requestsPerSecond) {
     meanIntervalNanos = (long) (1e9 / requestsPerSecond);
     scheduleBurst(session);
   }
@@ -146,7 +152,7 @@ final class SimulatedClient {
         () -> {
           if (meanIntervalNanos != 0) {
             issueRequests(burstSize);
-            tableWorkloads.forEach(this::issueTableRequests);
+            tableWorkloads.forEach(this::issueTableRequest);
             if (choices.isChosen(RESOLVE_PROBABILITY)) {
               current.client.resolveUnknownWrites();
             }
@@ -155,31 +161,32 @@ final class SimulatedClient {
         });
   }
 
-  private void issueTableRequests(TableWorkload tableWorkload) {
-    for (int remaining = choices.chooseCount(0, 2); remaining > 0; remaining--) {
-      if (role == Role.WRITER && choices.isChosen(TABLE_WRITE_PROBABILITY)) {
-        tableWorkload.issueWrite(session.core);
-      } else {
-        tableWorkload.issueRead(session.core);
-      }
-    }
-  }
+  private void issueTableRequest(TableWorkload tableWorkload) {
+    if (role == Role.WRITER && choices.isChosen(TABLE_WRITE_PROBABILITY)) { tableWorkload.issueWrite(session.core); } else if (choices.isChosen(TABLE_READ_PROBABILITY)) { tableWorkload.issueRead(session.core); } }
 
-  private record CoreStore(ClientCore core) implements AsyncStore {
+  private <T> CompletableFuture<T> recordFailure(CompletableFuture<T> call) {
+return call.whenComplete((result, failure) -> lastFailure = failure == null ? lastFailure : failure);
+}
+
+private final class CoreStore implements AsyncStore {
+private final ClientCore core;
+
+CoreStore(ClientCore core) { this.core = core; }
+
     @Override
     public CompletableFuture<WriteResult> write(Mutation mutation) {
-      return core.tryWrite(mutation);
+      return recordFailure(core.tryWrite(mutation));
     }
 
     @Override
     public CompletableFuture<Optional<Row>> get(String table, byte[] rowKey) {
-      return core.get(table, rowKey);
+      return recordFailure(core.get(table, rowKey));
     }
 
     @Override
     public CompletableFuture<RowPage> scanPage(
         String table, byte[] startKey, byte[] endKey, int rowLimit) {
-      return core.scanPage(table, startKey, endKey, rowLimit);
+      return recordFailure(core.scanPage(table, startKey, endKey, rowLimit));
     }
 
     @Override

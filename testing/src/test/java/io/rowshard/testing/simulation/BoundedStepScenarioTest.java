@@ -1,9 +1,12 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
+import io.rowshard.client.Row;
 import io.rowshard.client.WriteResult;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -11,14 +14,55 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads whose cost once grew quadratically. Steps take virtual time, and none may be long. */
 @ExtendWith(MeteredSteps.class)
 final class BoundedStepScenarioTest {
   private static final String OTHER_TABLE = "other";
+
+  @ParameterizedTest(name = "seed={0} columnCount={1} incrementsPerColumn={2}")
+  @CsvSource({"1, 1440, 20", "2, 10000, 1"})
+  void incrementsOfOneWideRowDoNotStallItsServer(
+      long seed, int columnCount, int incrementsPerColumn) {
+    Scenario scenario = createScenario(seed);
+    Simulation simulation = scenario.simulation;
+    simulation.await(scenario.getAdmin().createTable(OTHER_TABLE, List.of()));
+    Node owner = scenario.getOwner();
+    for (String table : List.of(TABLE, OTHER_TABLE)) {
+      simulation.await(
+          scenario.getAdmin().moveRange(table, KEY, SimulatedCluster.getClientAddress(owner)));
+    }
+
+    CompletableFuture<Void> increments =
+        CompletableFuture.allOf(
+            IntStream.range(0, columnCount * incrementsPerColumn)
+                .mapToObj(
+                    index -> new Increment(TABLE, KEY).add("counter" + index % columnCount, 1))
+                .map(scenario.client::write)
+                .toArray(CompletableFuture<?>[]::new));
+    long maxLatencyNanos = 0;
+    while (!increments.isDone()) {
+      long startNanos = simulation.getNowNanos();
+      CompletableFuture<?> put =
+          scenario.observer.write(new Put(OTHER_TABLE, KEY).add("value", KEY));
+      simulation.runUntil(put::isDone);
+      scenario.cluster.verifyStepsAreBounded();
+      assertThat(put).isCompleted();
+      maxLatencyNanos = Math.max(maxLatencyNanos, simulation.getNowNanos() - startNanos);
+    }
+
+    assertThat(increments).isCompleted();
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
+    assertThat(scenario.getCount("coordinator.evictions")).isZero();
+    Row row = scenario.readRow();
+    assertThat(IntStream.range(0, columnCount).mapToLong(index -> row.getLong("counter" + index)))
+        .containsOnly((long) incrementsPerColumn);
+  }
 
   /** The former owners refuse each of thousands of waiting ranges with a redirect. */
   @ParameterizedTest(name = "seed={0}")
