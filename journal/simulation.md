@@ -90,3 +90,75 @@ Seed 255551 was the one failure among seeds 200,001 to 300,000. A paused coordin
 a server's commits. It applied a later one in memory, took a live file for garbage, and reported the server as defective. Its
 transaction could not commit, so no data was at risk, but the error and its metric were false. `Commit` was the one call that
 changes metadata without the server's highest metadata version. It now carries it, and such a coordinator steps down first.
+
+## Why 200,000 seeds missed the loss of saved writes
+
+Targeted tests on real processes then lost writes or got wrong answers in many ways. None was a rare interleaving, and more seeds would
+have found none: each lay outside what the generator could produce or the checker could see.
+
+| Fault of the product | Why no seed could find it | Now |
+|---|---|---|
+| No check of the cluster ID | A seed had one cluster, so no foreign directory or client existed. | A former cluster runs first on the same addresses. |
+| Old and missing replicas decided a log's length | The budget of lost disks was derived from the product's own rule, and refused exactly the combinations that the rule got wrong. No directory came back. | The only limit is one intact replica of each file. |
+| Table changes returned before owners enforced them | Dropped tables had unique names and one writer, the administrator. No table was altered. | Clients use tables that are dropped, created again and altered. |
+| One machine's clock deleted or kept cells | No table had a time to live, and keys lasted 24 hours against jumps of one minute. Coordinators had their own machines. Clocks were corrected before the liveness check. | Lifetimes from 3 s, errors of years, shared machines, and a wrong clock as a lasting fault. |
+| A healthy status with missing replicas | Nothing read the status. | An operator compares it with the disks. |
+| `flush` lost another thread's failure | Simulated clients have one thread, and never call `flush`. | Still outside; the client's own tests use threads. |
+| A different mutation with a used key was reported as saved | A replay always repeated its mutation, and a row had one kind of write. | Rows mix all kinds, and keys are also reused with other mutations. |
+| File formats, the HBase adapter, command defaults, a leak through a cursor | The simulation ends at the client's core, and its clients are honest. | Still outside. |
+| Wide rows and redirects stalled event loops | Steps took no time. | See below. |
+
+The common cause is that the generator was written from the design, so it shared the design's assumptions. The deliberate bugs did not
+expose that, because each removed a mechanism that existed.
+
+The widened generator was first run on the unfixed product. 126 of 400 seeds failed, with all fault types; a seed can count twice:
+
+| Violation | Seeds | Violation | Seeds |
+|---|---|---|---|
+| Table change not enforced | 82 | Late expiry | 8 |
+| Foreign client or directory took part | 32 | Expired cell returned | 6 |
+| Row that was never written | 24 | Early expiry | 2 |
+| Lost write | 18 | No recovery | 2 |
+
+Most of the 82 were increments that ended as `UNKNOWN` after a re-creation. With the faults put back into the fixed product:
+
+| Bug | Only fault | Seeds with the expected violation |
+|---|---|---|
+| `NO_CLUSTER_CHECK` | `FOREIGN_DISK` | 35 of 40 |
+| `MISSING_REPLICA_IS_EVIDENCE` | `MIXED_DISK_FAULTS` | 20 of 60 |
+| `TABLE_CHANGE_NOT_AWAITED` | `COORDINATORS_UNREACHABLE` | 12 of 40 |
+| `CLOCK_VOTE_AMONG_RESPONDERS` | `WRONG_CLOCK` | 4 of 60, and 16 applied a key twice |
+| `LOCAL_CLOCK_TIMESTAMPS` | `WRONG_CLOCK` | 4 of 40 |
+| `MISSING_REPLICAS_NOT_REPORTED` | `EMPTY_DISK` | 14 of 20 |
+
+What went wrong on the way:
+
+- The clock vote first gave 0 of 40. One wrong machine was cut off, but two correct coordinators still outvoted it, and expiry follows a jump slowly
+  within a term. The fault now moves several clocks, cuts all of them off, and may end the term.
+- The first check of re-creation forbade every `TABLE_NOT_FOUND` after the creation had returned. That was wrong for a write whose attempt at a cut-off
+  former owner is unanswered: its client cannot know that the drop came first. Such a write may now be `UNKNOWN` during faults, and a
+  re-creation in the healed cluster must still save it.
+- Any `AssertionError` used to count as the detection of a bug. Requiring a kind showed that no run checksum and replaying flushed records cause
+  unreadable ranges, not wrong answers, and that a missing file ID floor trips the coordinator's own check first.
+
+## Steps that take time
+
+| Option | Outcome |
+|---|---|
+| Measure each step's CPU time | Rejected: no seed would replay. |
+| Calls in the product that declare their cost | Rejected: an author declares only the costs that they know of, and production pays for the calls. |
+| Count calls, backward jumps and array copies in rewritten bytecode | Chosen. Libraries are not counted, but their callbacks are. 5 ns for each unit is an estimate, not a calibration. |
+
+Code whose results are deterministic can still do different work. Recording every call of two executions found three causes: `EnumMap`
+calls `values()` once per JVM, hash collisions depended on identity hash codes, and a weak reference was sometimes cleared. A fourth
+made `--trace` change a seed, because only an enabled logger calls `toString`. Those methods are now excluded, and weak references are kept.
+
+| Scenario, in virtual time | Unfixed product |
+|---|---|
+| 28,800 increments of a row with 1,440 counters | One step of 6.1 s; 219 ms once an increment no longer copied the row |
+| 10,000 increments of new columns | One step of 6.7 s; then 87 ms |
+| A burst to 4,000 ranges, after two of five servers lost theirs | 541 and 899 ms in two seeds, against 7 and 8 ms with the new client |
+
+The first version of the last scenario restarted the whole cluster under load, and passed on the old client.
+A limit on single steps would not have caught the later version either: the quadratic work was spread over steps of at most 1.3 ms. So these
+scenarios also bound latency.

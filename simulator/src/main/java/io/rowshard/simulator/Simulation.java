@@ -37,7 +37,7 @@ public final class Simulation {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_EVENTS_PER_MILLISECOND = 5_000_000;
   private static final int MIN_PURGE_SIZE = 256;
-private static final boolean IS_TRACING = Boolean.getBoolean("rowshard.simulator.trace");
+  private static final boolean IS_TRACING = Boolean.getBoolean("rowshard.simulator.trace");
 
   private final long seed;
   private final SplittableRandom random;
@@ -47,7 +47,7 @@ private static final boolean IS_TRACING = Boolean.getBoolean("rowshard.simulator
   private final LongSupplier workCounter;
   private long nowNanos;
   private int purgeSize = MIN_PURGE_SIZE;
-private long nextEventSequence;
+  private long nextEventSequence;
   private long eventCount;
   private long eventCountAtLastMillisecond;
   private long traceHash;
@@ -178,11 +178,11 @@ private long nextEventSequence;
   Event scheduleAt(long timeNanos, @Nullable SimulatedProcess process, Runnable task) {
     Event event = new Event(Math.max(timeNanos, nowNanos), nextEventSequence++, process, task);
     events.add(event);
-if (events.size() > purgeSize) {
-// Most timeouts are cancelled long before they are due, and would slow down the queue.
-events.removeIf(Event::isCancelled);
-purgeSize = Math.max(MIN_PURGE_SIZE, 2 * events.size());
-}
+    if (events.size() > purgeSize) {
+      // Most timeouts are cancelled long before they are due, and would slow down the queue.
+      events.removeIf(Event::isCancelled);
+      purgeSize = Math.max(MIN_PURGE_SIZE, 2 * events.size());
+    }
     return event;
   }
 

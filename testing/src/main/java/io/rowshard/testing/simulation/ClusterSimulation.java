@@ -192,7 +192,8 @@ public final class ClusterSimulation {
                 new OverflowWorkload(context),
                 new MixedRowWorkload(context),
                 new RecreationWorkload(context),
-                new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)), 0.5));
+                new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
+            0.5));
     tableWorkloads.forEach(each -> simulation.await(each.createTable()));
     for (int index = choices.chooseCount(3, 5); index > 0; index--) {
       clients.add(
@@ -379,7 +380,11 @@ public final class ClusterSimulation {
           }
           return remaining.isEmpty()
               ? null
-              : "%s keeps failing on %s: %s".formatted(description, remaining.get(0).getMachine(), remaining.get(0).findLastFailure());
+              : "%s keeps failing on %s: %s"
+                  .formatted(
+                      description,
+                      remaining.get(0).getMachine(),
+                      remaining.get(0).findLastFailure());
         },
         CLIENT_TIMEOUT);
   }

@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import org.jspecify.annotations.Nullable;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Row;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one client session at a time and issues requests in an open loop. */
 final class SimulatedClient {
@@ -29,7 +29,7 @@ final class SimulatedClient {
 
   private static final double RESOLVE_PROBABILITY = 0.05;
   private static final double TABLE_WRITE_PROBABILITY = 0.5;
-private static final double TABLE_READ_PROBABILITY = 0.4;
+  private static final double TABLE_READ_PROBABILITY = 0.4;
 
   /** What a client issues. */
   enum Role {
@@ -50,7 +50,7 @@ private static final double TABLE_READ_PROBABILITY = 0.4;
   private final Choices choices;
   private Session session;
   private long meanIntervalNanos;
-private @Nullable Throwable lastFailure;
+  private @Nullable Throwable lastFailure;
 
   SimulatedClient(
       SimulatedCluster cluster,
@@ -86,9 +86,11 @@ private @Nullable Throwable lastFailure;
   }
 
   /** Returns the latest failure of a write, get or scan of the history's workload. */
-@Nullable Throwable findLastFailure() { return lastFailure; }
+  @Nullable Throwable findLastFailure() {
+    return lastFailure;
+  }
 
-void startLoad(double requestsPerSecond) {
+  void startLoad(double requestsPerSecond) {
     meanIntervalNanos = (long) (1e9 / requestsPerSecond);
     scheduleBurst(session);
   }
@@ -162,16 +164,24 @@ void startLoad(double requestsPerSecond) {
   }
 
   private void issueTableRequest(TableWorkload tableWorkload) {
-    if (role == Role.WRITER && choices.isChosen(TABLE_WRITE_PROBABILITY)) { tableWorkload.issueWrite(session.core); } else if (choices.isChosen(TABLE_READ_PROBABILITY)) { tableWorkload.issueRead(session.core); } }
+    if (role == Role.WRITER && choices.isChosen(TABLE_WRITE_PROBABILITY)) {
+      tableWorkload.issueWrite(session.core);
+    } else if (choices.isChosen(TABLE_READ_PROBABILITY)) {
+      tableWorkload.issueRead(session.core);
+    }
+  }
 
   private <T> CompletableFuture<T> recordFailure(CompletableFuture<T> call) {
-return call.whenComplete((result, failure) -> lastFailure = failure == null ? lastFailure : failure);
-}
+    return call.whenComplete(
+        (result, failure) -> lastFailure = failure == null ? lastFailure : failure);
+  }
 
-private final class CoreStore implements AsyncStore {
-private final ClientCore core;
+  private final class CoreStore implements AsyncStore {
+    private final ClientCore core;
 
-CoreStore(ClientCore core) { this.core = core; }
+    CoreStore(ClientCore core) {
+      this.core = core;
+    }
 
     @Override
     public CompletableFuture<WriteResult> write(Mutation mutation) {

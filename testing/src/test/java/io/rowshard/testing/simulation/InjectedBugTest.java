@@ -2,17 +2,22 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
 import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
+import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
+import static io.rowshard.testing.simulation.FaultType.EMPTY_DISK;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
+import static io.rowshard.testing.simulation.FaultType.FOREIGN_CLIENT;
+import static io.rowshard.testing.simulation.FaultType.FOREIGN_DISK;
 import static io.rowshard.testing.simulation.FaultType.FRAME_LOSS;
 import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES;
-import static io.rowshard.testing.simulation.FaultType.OLD_DISK;
+import static io.rowshard.testing.simulation.FaultType.MIXED_DISK_FAULTS;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
+import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rowshard.testing.history.Violation.Kind;
@@ -95,13 +100,13 @@ final class InjectedBugTest {
       case NO_LOG_SYNC, NO_RUN_SYNC, NO_DIRECTORY_SYNC, REPLY_BEFORE_COMMIT ->
           List.of(CLUSTER_POWER_LOSS);
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
-      case NO_CLUSTER_CHECK -> List.of(FaultType.FOREIGN_CLIENT, FaultType.FOREIGN_DISK);
-      case TABLE_CHANGE_NOT_AWAITED -> List.of(FaultType.COORDINATORS_UNREACHABLE);
-      case CLOCK_VOTE_AMONG_RESPONDERS, LOCAL_CLOCK_TIMESTAMPS -> List.of(FaultType.WRONG_CLOCK);
-      case MISSING_REPLICA_IS_EVIDENCE -> List.of(FaultType.MIXED_DISK_FAULTS);
-      case MISSING_REPLICAS_NOT_REPORTED -> List.of(FaultType.EMPTY_DISK);
+      case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
+      case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
+      case CLOCK_VOTE_AMONG_RESPONDERS, LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
+      case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
+      case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
-      case RESTARTED_REPLICA_TRUSTED -> List.of(OLD_DISK);
+      case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
       case FLUSH_REPORTED_EARLY -> List.of(SERVER_POWER_LOSS);
       case READ_OF_OPEN_GROUP -> List.of(CRASH_AFTER_READ);

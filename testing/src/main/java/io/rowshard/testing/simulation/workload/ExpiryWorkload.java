@@ -1,9 +1,11 @@
 package io.rowshard.testing.simulation.workload;
 
 import static io.rowshard.testing.simulation.workload.WorkloadContext.NEVER;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.client.Append;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
@@ -90,6 +92,10 @@ public final class ExpiryWorkload implements TableWorkload {
 
   @Override
   public void issueWrite(ClientCore client) {
+    if (!keyedCells.isEmpty() && choices.isChosen(0.1)) {
+      reuseKey(client, chooseRecentKeyedCell());
+      return;
+    }
     boolean isReplay = !keyedCells.isEmpty() && choices.isChosen(0.4);
     writeCell(
         client, isReplay ? chooseRecentKeyedCell() : createCell(choices.chooseElement(rowKeys)));
@@ -205,6 +211,25 @@ public final class ExpiryWorkload implements TableWorkload {
                     ? result.getLong(String.valueOf(cell.index))
                     : 1),
         failure -> cell.maxApplicationCount -= WorkloadContext.isNotApplied(failure) ? 1 : 0);
+  }
+
+  /** A different mutation with a key that is still retained must fail. */
+  private void reuseKey(ClientCore client, Cell cell) {
+    if (cell.appliedByNanos == NEVER) {
+      return;
+    }
+    byte[] key = requireNonNull(cell.mutation.getIdempotencyKey());
+    Append append =
+        new Append(TABLE, cell.mutation.getRowKey()).add("reused_keys", key).idempotencyKey(key);
+    context.observeCall(
+        client.tryWrite(append),
+        result ->
+            context.checkPromise(
+                mayHaveExpired(TableOptions::idempotencyKeyRetention, cell),
+                Kind.INVALID_OUTCOME,
+                "an append with the key of %s was saved",
+                cell),
+        failure -> context.counts().increment("workload.expiry.refused_keys"));
   }
 
   private void recordApplication(Cell cell, long count) {

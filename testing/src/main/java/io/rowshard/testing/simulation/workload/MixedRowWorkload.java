@@ -52,16 +52,16 @@ public final class MixedRowWorkload implements TableWorkload {
 
   private final WorkloadContext context;
   private final Choices choices;
-private final int maxColumnCount;
-private final int maxValueBytes;
+  private final int maxColumnCount;
+  private final int maxValueBytes;
   private final List<RowHistory> activeRows = new ArrayList<>();
   private final List<RowHistory> unverifiedRows = new ArrayList<>();
 
   public MixedRowWorkload(WorkloadContext context) {
     this.context = context;
     this.choices = context.choices();
-this.maxColumnCount = choices.chooseInt(20, MAX_COLUMN_COUNT);
-this.maxValueBytes = choices.chooseInt(MAX_COLUMN_COUNT, MAX_VALUE_BYTES);
+    this.maxColumnCount = choices.chooseInt(20, MAX_COLUMN_COUNT);
+    this.maxValueBytes = choices.chooseInt(MAX_COLUMN_COUNT, MAX_VALUE_BYTES);
   }
 
   @Override
@@ -179,9 +179,7 @@ this.maxValueBytes = choices.chooseInt(MAX_COLUMN_COUNT, MAX_VALUE_BYTES);
   private Mutation createMutation(byte[] key) {
     int firstColumn = choices.chooseCount(0, 2);
     int columnCount =
-        choices.isChosen(0.03)
-            ? choices.chooseCount(3, maxColumnCount)
-            : choices.chooseCount(1, 2);
+        choices.isChosen(0.03) ? choices.chooseCount(3, maxColumnCount) : choices.chooseCount(1, 2);
     List<String> columns =
         IntStream.range(firstColumn, firstColumn + columnCount).mapToObj(String::valueOf).toList();
     int maxBytes = choices.isChosen(0.05) ? maxValueBytes / columnCount : 16;
