@@ -28,20 +28,29 @@ record FleetPhase(
       | Coordinator frames | Coordinator KiB |
       |---|---|---|---|---|---|---|---|---|---|---|---|""";
 
-  /** What the machines of one role sent and received. */
-  record Load(double meanFrameCount, long maxFrameCount, double meanBytes, long maxBytes) {
+  /** What the machines of one role sent and received. Only the last count includes handshakes. */
+  record Load(
+      double meanFrameCount,
+      long maxFrameCount,
+      double meanBytes,
+      long maxBytes,
+      double meanHandshakeCount) {
     String formatCells() {
       return String.format(
           Locale.ROOT,
-          "%,.0f / %,d | %,.1f / %,.1f",
+          "%,.0f / %,d (%,.0f) | %,.1f / %,.1f",
           meanFrameCount,
           maxFrameCount,
+          meanHandshakeCount,
           meanBytes / 1024,
           maxBytes / 1024.0);
     }
   }
 
-  /** Returns a Markdown row. A load is the mean and the maximum over a role's machines. */
+  /**
+   * Returns a Markdown row. A load is the mean and the maximum over a role's machines, with the
+   * mean of further handshake frames in parentheses.
+   */
   String formatRow() {
     return String.format(
         Locale.ROOT,

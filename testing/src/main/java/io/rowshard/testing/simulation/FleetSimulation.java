@@ -10,7 +10,6 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
-import io.rowshard.simulator.Traffic;
 import io.rowshard.storage.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +58,7 @@ final class FleetSimulation {
   private final Choices choices;
   private final SimulatedCluster cluster;
   private final List<String> tables;
+  private final HandshakeTraffic handshakes = new HandshakeTraffic();
   private final List<FleetClient> clients = new ArrayList<>();
   private final List<CompletableFuture<Duration>> affectedWrites = new ArrayList<>();
   private final List<CompletableFuture<Duration>> otherWrites = new ArrayList<>();
@@ -67,6 +67,7 @@ final class FleetSimulation {
     this.shape = shape;
     this.listener = listener;
     simulation = new Simulation(seed);
+    simulation.getNetwork().setFrameFilter(handshakes);
     choices = new Choices(simulation.getRandom());
     tables = IntStream.range(0, shape.tableCount).mapToObj(index -> "table" + index).toList();
     // Only sizes of buffers and files differ from production, so that all nodes fit in one heap.
@@ -302,20 +303,40 @@ final class FleetSimulation {
     }
   }
 
-  private static final class LoadMeter {
-    private final Growth<Traffic> frames;
-    private final Growth<Traffic> bytes;
+  /**
+   * Counts handshakes apart. A client connects to each server once, on first use, and at this write
+   * rate it is still doing so in the last phase.
+   */
+  private final class LoadMeter {
+    private final Growth<SimulatedMachine> frames;
+    private final Growth<SimulatedMachine> bytes;
+    private final Growth<SimulatedMachine> handshakeFrames;
 
     LoadMeter(List<SimulatedMachine> machines) {
-      List<Traffic> traffic = machines.stream().map(SimulatedMachine::getTraffic).toList();
       frames =
-          new Growth<>(traffic, each -> each.getSentFrameCount() + each.getReceivedFrameCount());
-      bytes = new Growth<>(traffic, each -> each.getSentBytes() + each.getReceivedBytes());
+          new Growth<>(
+              machines,
+              each ->
+                  each.getTraffic().getSentFrameCount()
+                      + each.getTraffic().getReceivedFrameCount()
+                      - handshakes.getFrameCount(each));
+      bytes =
+          new Growth<>(
+              machines,
+              each ->
+                  each.getTraffic().getSentBytes()
+                      + each.getTraffic().getReceivedBytes()
+                      - handshakes.getBytes(each));
+      handshakeFrames = new Growth<>(machines, handshakes::getFrameCount);
     }
 
     FleetPhase.Load getLoad() {
       return new FleetPhase.Load(
-          frames.getMean(), frames.getMax(), bytes.getMean(), bytes.getMax());
+          frames.getMean(),
+          frames.getMax(),
+          bytes.getMean(),
+          bytes.getMax(),
+          handshakeFrames.getMean());
     }
   }
 }
