@@ -155,9 +155,9 @@ public final class FairScheduler {
     Status status = task.runStep(startNanos + quantumNanos);
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
     usedSliceNanos += elapsedNanos;
-    boolean isCheap = elapsedNanos < quantumNanos;
-    task.clientFlow.isCheap = isCheap;
-    task.rangeFlow.isCheap = isCheap;
+    if (status != Status.THROTTLED) {
+      task.setCheap(elapsedNanos < quantumNanos);
+    }
     return status;
   }
 

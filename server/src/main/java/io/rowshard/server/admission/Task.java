@@ -47,8 +47,12 @@ public abstract class Task {
 
   /** Reports expensive work that a step has left to background threads. */
   protected final void markExpensive() {
-    clientFlow.isCheap = false;
-    rangeFlow.isCheap = false;
+    setCheap(false);
+  }
+
+  final void setCheap(boolean isCheap) {
+    clientFlow.isCheap = isCheap;
+    rangeFlow.isCheap = isCheap;
   }
 
   /** Returns whether the task has outlived its submission and has not ended. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.primitives.Ints;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
@@ -28,6 +29,7 @@ public final class Heartbeater {
   private long lastSendNanos;
   private double lastRowCount;
   private long roundTripNanos;
+  private MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
 
   public Heartbeater(
       ServerContext context,
@@ -96,10 +98,16 @@ public final class Heartbeater {
               }
               roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
               context.clock().applyHeartbeat(response, roundTripNanos);
+              metadataPressure = response.getMetadataPressure();
               garbageCollector.deleteFiles(
                   response.getGarbageFileIdsList(), response.getMetadataVersion());
             },
             failure -> outstanding = false);
+  }
+
+  /** Returns the value of the last response. */
+  public MetadataPressure getMetadataPressure() {
+    return metadataPressure;
   }
 
   /** Makes an idle log that cannot reach its followers report a stall, so that it gets no range. */

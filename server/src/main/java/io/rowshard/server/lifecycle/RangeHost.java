@@ -6,6 +6,7 @@ import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
@@ -235,7 +236,11 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
       committer.commitFileIdFloor();
       heartbeater.probeLog();
     }
-    admission.updateSamples(files.getRunFiles().isClusterFull(), sessionBytes, openRanges.size());
+    admission.updateSamples(
+        files.getRunFiles().isClusterFull(),
+        heartbeater.getMetadataPressure(),
+        sessionBytes,
+        openRanges.size());
     followDirectives();
     replays.startReads(); // The recoveries of an earlier log may have released memory.
     flusher.poll();
@@ -263,6 +268,9 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     for (Range range : openRanges) {
       byte[] loadSplitKey =
           range.getLoad().endWindow(windowSeconds, context.config().splitRowsPerSecond());
+      if (heartbeater.getMetadataPressure() != MetadataPressure.NO_PRESSURE) {
+        continue;
+      }
       if (loadSplitKey != null) {
         releaser.splitRange(range, loadSplitKey);
       } else if (range.getStore().getStoredBytes() >= context.config().splitBytes()) {

@@ -171,7 +171,7 @@ public final class ReadProcessor {
       } else if (!range.isReadable()) {
         responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (!admission.admitsResponse(client, estimatedBytes)) {
-        refuse();
+        return Status.THROTTLED;
       } else {
         startEvaluation();
         holdResponse(target.rowMask);

@@ -2,6 +2,7 @@ package io.rowshard.server.write;
 
 import com.google.common.primitives.Ints;
 import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
@@ -33,6 +34,10 @@ public final class WriteAdmission {
       createRangeOverload("the range's flushes are behind");
   private static final Refusal COMPACTION_BEHIND = createRangeOverload("compaction is behind");
   private static final Refusal SESSIONS_FULL = createRangeOverload("session memory is full");
+  private static final Refusal METADATA_FULL =
+      Refusal.pauseServer(
+          1_000,
+          "the metadata is too large for the coordinators: raise coordinator.memory or drop a table");
   private static final Refusal CLUSTER_FULL =
       Refusal.failBatch(
           "the cluster is full: fewer than three machines have disk space; drop a table, shorten a time to live or add servers");
@@ -44,7 +49,7 @@ public final class WriteAdmission {
   private final IntSupplier recoveringRangeCount;
 
   // Sampled at each tick.
-  private boolean clusterFull;
+  private @Nullable Refusal clusterRefusal;
   private long meanSessionBytes;
 
   public WriteAdmission(
@@ -64,10 +69,13 @@ public final class WriteAdmission {
   }
 
   /**
-   * Takes the state of the cluster's disks, and the session memory of {@code rangeCount} ranges.
+   * Takes the state of the cluster's disks and metadata, and the session memory of {@code
+   * rangeCount} ranges.
    */
-  public void updateSamples(boolean clusterFull, long sessionBytes, int rangeCount) {
-    this.clusterFull = clusterFull;
+  public void updateSamples(
+      boolean clusterFull, MetadataPressure pressure, long sessionBytes, int rangeCount) {
+    clusterRefusal =
+        clusterFull ? CLUSTER_FULL : pressure == MetadataPressure.NO_WRITES ? METADATA_FULL : null;
     budget.sessions().resize(budget.sessions().getUsedBytes(), sessionBytes);
     meanSessionBytes = sessionBytes / Math.max(1, rangeCount);
   }
@@ -94,8 +102,8 @@ public final class WriteAdmission {
           range.isRecovering() ? computeRecoveryRetryMillis() : MOVE_RETRY_MILLIS,
           range.describeUnavailability());
     }
-    if (clusterFull) {
-      return CLUSTER_FULL;
+    if (clusterRefusal != null) {
+      return clusterRefusal;
     }
     return flusher.isRangeBehind(range) ? RANGE_FLUSH_BEHIND : null;
   }

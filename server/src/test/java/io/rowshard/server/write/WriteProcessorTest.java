@@ -23,6 +23,7 @@ import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.WriteOutcome;
 import io.rowshard.protocol.WriteRequest;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -232,15 +233,24 @@ final class WriteProcessorTest {
   }
 
   @Test
+  void writesPauseOnlyAtTheHighestMetadataPressure() {
+    writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES, 0, 2);
+    assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(OVERLOADED);
+    writeAdmission.updateSamples(false, MetadataPressure.NO_SPLITS, 0, 2);
+    assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
+  }
+
+  @Test
   void scarceSessionMemoryRefusesNewSessionsOfTheLargerRanges() {
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
     long sessionBytes = budget.sessions().getLimitBytes() * 3 / 4;
-    writeAdmission.updateSamples(false, sessionBytes, Integer.MAX_VALUE);
+    writeAdmission.updateSamples(
+        false, MetadataPressure.NO_PRESSURE, sessionBytes, Integer.MAX_VALUE);
     assertThat(commitAndAwait(sendBatch(1, PUT, 2))).as("a known session").containsOnly(SAVED);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
         .as("a range above the mean")
         .containsExactly(RETRY);
-    writeAdmission.updateSamples(false, sessionBytes, 2);
+    writeAdmission.updateSamples(false, MetadataPressure.NO_PRESSURE, sessionBytes, 2);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
         .as("a range below the mean")
         .containsExactly(SAVED);

@@ -2,8 +2,10 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.internal.ClientCore;
 import java.time.Duration;
@@ -42,10 +44,20 @@ final class ReadOverloadScenarioTest {
     assertThat(scenario.getCount("server.read.requests")).isEqualTo(5_000);
   }
 
-  /** This server's memory holds about 16 reads in progress. */
+  /** One response that a client does not read takes all of this server's memory for reads. */
   @Test
   void clientSendsNoReadUntilTheTimeThatARefusalNames() {
     Scenario scenario = new Scenario(seed);
+    byte[] largeKey = Scenario.toBytes("large");
+    scenario.save(new Put(TABLE, largeKey).add("value", new byte[1 << 20]));
+    scenario.readRow();
+    scenario.network.block(
+        scenario.getOwner().getMachine(),
+        requireNonNull(scenario.simulation.findMachine("observer")));
+    CompletableFuture<Optional<Row>> largeGet = scenario.observer.get(TABLE, largeKey);
+    scenario.simulation.runFor(Duration.ofMillis(200));
+    assertThat(largeGet).isNotDone();
+
     startGets(scenario.client, 500);
     scenario.simulation.runUntil(() -> scenario.getCount("server.read.refusals") > 0);
     scenario.simulation.runFor(Duration.ofMillis(20));
