@@ -25,6 +25,9 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.server.cluster.CoordinatorClient;
+import io.rowshard.server.cluster.IdentityFile;
+import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.range.Range;
 import java.util.ArrayList;
@@ -38,33 +41,47 @@ final class AdminService {
   private static final long ADMIN_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long METRICS_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private final ServerContext context;
+  private final ServerConfig config;
+  private final EventLoop loop;
+  private final ServerClock clock;
+  private final CoordinatorClient coordinator;
+  private final IdentityFile identity;
   private final Network network;
   private final MeterRegistry registry;
   private final long incarnation;
 
-  AdminService(ServerContext context, Network network, MeterRegistry registry, long incarnation) {
-    this.context = context;
+  AdminService(
+      ServerConfig config,
+      EventLoop loop,
+      ServerClock clock,
+      CoordinatorClient coordinator,
+      IdentityFile identity,
+      Network network,
+      MeterRegistry registry,
+      long incarnation) {
+    this.config = config;
+    this.loop = loop;
+    this.clock = clock;
+    this.coordinator = coordinator;
+    this.identity = identity;
     this.network = network;
     this.registry = registry;
     this.incarnation = incarnation;
   }
 
   void forwardCommand(AdminRequest request, Responder<AdminResponse> responder) {
-    context
-        .coordinator()
-        .call(
-            Methods.ADMIN,
-            request,
-            ADMIN_TIMEOUT_NANOS,
-            responder::respond,
-            failure -> {
-              if (RpcException.getCode(failure) == Code.NOT_ACTIVE) {
-                responder.fail(Code.UNAVAILABLE, "no coordinator is active");
-              } else {
-                responder.fail(failure);
-              }
-            });
+    coordinator.call(
+        Methods.ADMIN,
+        request,
+        ADMIN_TIMEOUT_NANOS,
+        responder::respond,
+        failure -> {
+          if (RpcException.getCode(failure) == Code.NOT_ACTIVE) {
+            responder.fail(Code.UNAVAILABLE, "no coordinator is active");
+          } else {
+            responder.fail(failure);
+          }
+        });
   }
 
   /** Flushes the requested ranges of {@code host}, and answers when they are done or time is up. */
@@ -88,29 +105,24 @@ final class AdminService {
     CompletableFuture<Void> finished =
         CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new));
     EventLoop.Timer timeout =
-        context
-            .loop()
-            .schedule(
-                MILLISECONDS.toNanos(Math.max(0, request.getWaitMillis())),
-                () -> finished.complete(null));
-    context
-        .loop()
-        .observe(
-            finished,
-            unused -> {
-              timeout.cancel();
-              responder.respond(response.build());
-            });
+        loop.schedule(
+            MILLISECONDS.toNanos(Math.max(0, request.getWaitMillis())),
+            () -> finished.complete(null));
+    loop.observe(
+        finished,
+        unused -> {
+          timeout.cancel();
+          responder.respond(response.build());
+        });
   }
 
   void getMetrics(GetMetricsRequest request, Responder<GetMetricsResponse> responder) {
     GetMetricsResponse.Builder response =
         GetMetricsResponse.newBuilder()
             .addNodes(
-                MetricsSnapshot.capture(
-                    "server", context.config().clientAddress(), incarnation, registry));
+                MetricsSnapshot.capture("server", config.clientAddress(), incarnation, registry));
     List<RpcChannel> coordinators =
-        request.getIncludeCoordinators() ? context.coordinator().getChannels() : List.of();
+        request.getIncludeCoordinators() ? coordinator.getChannels() : List.of();
     CompletableFuture<?>[] calls =
         coordinators.stream()
             .map(
@@ -123,26 +135,24 @@ final class AdminService {
                         .thenAccept(response::mergeFrom))
             .toArray(CompletableFuture[]::new);
     Runnable respond = () -> responder.respond(response.build());
-    context
-        .loop()
-        .observe(
-            CompletableFuture.allOf(calls), unused -> respond.run(), unreachable -> respond.run());
+    loop.observe(
+        CompletableFuture.allOf(calls), unused -> respond.run(), unreachable -> respond.run());
   }
 
   void handlePing(Empty unused, Responder<PingResponse> responder) {
     responder.respond(
         PingResponse.newBuilder()
             .setIncarnation(incarnation)
-            .setHighestMetadataVersion(context.identity().getMetadataVersion())
+            .setHighestMetadataVersion(identity.getMetadataVersion())
             .build());
   }
 
   void handleReadClock(Empty unused, Responder<ReadClockResponse> responder) {
     responder.respond(
         ReadClockResponse.newBuilder()
-            .setMachine(context.config().machine())
-            .setWallClockMillis(context.loop().getWallClockMillis())
-            .setClusterTimeMillis(context.clock().getTimeMillis())
+            .setMachine(config.machine())
+            .setWallClockMillis(loop.getWallClockMillis())
+            .setClusterTimeMillis(clock.getTimeMillis())
             .build());
   }
 
@@ -150,7 +160,7 @@ final class AdminService {
   void handleProbe(ProbeRequest request, Responder<ProbeResponse> responder) {
     RpcChannel channel;
     try {
-      channel = new RpcChannel(context.loop(), network, Address.parse(request.getPeerAddress()));
+      channel = new RpcChannel(loop, network, Address.parse(request.getPeerAddress()));
     } catch (IllegalArgumentException e) {
       responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
       return;
@@ -160,14 +170,12 @@ final class AdminService {
           channel.disconnect();
           responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
         };
-    context
-        .loop()
-        .observe(
-            channel.call(
-                Methods.PING,
-                Empty.getDefaultInstance(),
-                MILLISECONDS.toNanos(request.getTimeoutMillis())),
-            response -> respond.accept(true),
-            failure -> respond.accept(false));
+    loop.observe(
+        channel.call(
+            Methods.PING,
+            Empty.getDefaultInstance(),
+            MILLISECONDS.toNanos(request.getTimeoutMillis())),
+        response -> respond.accept(true),
+        failure -> respond.accept(false));
   }
 }

@@ -11,7 +11,10 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.write.WriteCall;
 import io.rowshard.storage.StorageEngine;
 
-/** The parts of a server that live as long as its process. */
+/**
+ * The parts of a server that live as long as its process. Only the classes that construct others
+ * take this record.
+ */
 public record ServerContext(
     ServerConfig config,
     EventLoop loop,

@@ -72,8 +72,24 @@ public final class StorageServer {
             identity,
             new Admission(loop, budget, config.timeSliceNanos()),
             new ServerMetrics(registry));
-    MapService mapService = new MapService(context);
-    AdminService admin = new AdminService(context, network, registry, incarnation);
+    MapService mapService =
+        new MapService(
+            context.loop(),
+            context.clock(),
+            context.map(),
+            context.identity(),
+            context.admission(),
+            context.metrics());
+    AdminService admin =
+        new AdminService(
+            context.config(),
+            context.loop(),
+            context.clock(),
+            context.coordinator(),
+            context.identity(),
+            network,
+            registry,
+            incarnation);
     Membership membership = new Membership(context, network, incarnation, mapService::onMapChanged);
     StorageServer server = new StorageServer(context, membership);
 

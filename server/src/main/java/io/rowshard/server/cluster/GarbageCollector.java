@@ -6,7 +6,10 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.FileIdList;
-import io.rowshard.server.ServerContext;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.server.ServerMetrics;
 import java.util.Iterator;
 import java.util.List;
 
@@ -18,24 +21,37 @@ public final class GarbageCollector {
   private static final int PAGE_FILE_COUNT = 4096;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  private final ServerContext context;
+  private final ServerConfig config;
+  private final EventLoop loop;
+  private final SegmentService segments;
+  private final CoordinatorClient coordinator;
+  private final IdentityFile identity;
+  private final ServerMetrics metrics;
   private long nextScanNanos;
   private boolean scanning;
 
-  public GarbageCollector(ServerContext context) {
-    this.context = context;
+  public GarbageCollector(
+      ServerConfig config,
+      EventLoop loop,
+      SegmentService segments,
+      CoordinatorClient coordinator,
+      IdentityFile identity,
+      ServerMetrics metrics) {
+    this.config = config;
+    this.loop = loop;
+    this.segments = segments;
+    this.coordinator = coordinator;
+    this.identity = identity;
+    this.metrics = metrics;
     nextScanNanos =
-        context.loop().getMonotonicNanos()
-            + context.loop().getRandom().nextLong(context.config().garbageScanIntervalNanos());
+        loop.getMonotonicNanos() + loop.getRandom().nextLong(config.garbageScanIntervalNanos());
   }
 
   public void poll() {
-    long nowNanos = context.loop().getMonotonicNanos();
+    long nowNanos = loop.getMonotonicNanos();
     if (!scanning && nowNanos >= nextScanNanos) {
-      nextScanNanos = nowNanos + context.config().garbageScanIntervalNanos();
-      scanPages(
-          Lists.partition(Longs.asList(context.segments().listFiles()), PAGE_FILE_COUNT)
-              .iterator());
+      nextScanNanos = nowNanos + config.garbageScanIntervalNanos();
+      scanPages(Lists.partition(Longs.asList(segments.listFiles()), PAGE_FILE_COUNT).iterator());
     }
   }
 
@@ -47,28 +63,24 @@ public final class GarbageCollector {
     FileIdList request =
         FileIdList.newBuilder()
             .addAllFileIds(pages.next())
-            .setHighestMetadataVersion(context.identity().getMetadataVersion())
+            .setHighestMetadataVersion(identity.getMetadataVersion())
             .build();
-    context
-        .coordinator()
-        .call(
-            Methods.FIND_GARBAGE,
-            request,
-            TIMEOUT_NANOS,
-            garbage -> {
-              deleteFiles(garbage.getFileIdsList(), garbage.getMetadataVersion());
-              scanPages(pages);
-            },
-            failure -> scanning = false);
+    coordinator.call(
+        Methods.FIND_GARBAGE,
+        request,
+        TIMEOUT_NANOS,
+        garbage -> {
+          deleteFiles(garbage.getFileIdsList(), garbage.getMetadataVersion());
+          scanPages(pages);
+        },
+        failure -> scanning = false);
   }
 
   /** Deletes files that are garbage as of {@code metadataVersion}, once that version is stored. */
   void deleteFiles(List<Long> fileIds, long metadataVersion) {
     if (!fileIds.isEmpty()) {
-      context
-          .identity()
-          .storeVersion(metadataVersion, () -> fileIds.forEach(context.segments()::deleteFile));
-      context.metrics().deletedFiles.increment(fileIds.size());
+      identity.storeVersion(metadataVersion, () -> fileIds.forEach(segments::deleteFile));
+      metrics.deletedFiles.increment(fileIds.size());
     }
   }
 }

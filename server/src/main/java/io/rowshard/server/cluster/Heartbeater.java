@@ -8,17 +8,25 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
-import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
+import io.rowshard.storage.StorageEngine;
 import java.util.List;
 
 /** Reports one log's health and load to the active coordinator, with one request outstanding. */
 public final class Heartbeater {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
-  private final ServerContext context;
+  private final EventLoop loop;
+  private final ServerClock clock;
+  private final SegmentService segments;
+  private final StorageEngine engine;
+  private final CoordinatorClient coordinator;
+  private final IdentityFile identity;
+  private final ServerMetrics metrics;
   private final int logId;
   private final ReplicatedLog log;
   private final GarbageCollector garbageCollector;
@@ -32,18 +40,30 @@ public final class Heartbeater {
   private MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
 
   public Heartbeater(
-      ServerContext context,
+      EventLoop loop,
+      ServerClock clock,
+      SegmentService segments,
+      StorageEngine engine,
+      CoordinatorClient coordinator,
+      IdentityFile identity,
+      ServerMetrics metrics,
       int logId,
       ReplicatedLog log,
       GarbageCollector garbageCollector,
       Runnable onLogClosed) {
-    this.context = context;
+    this.loop = loop;
+    this.clock = clock;
+    this.segments = segments;
+    this.engine = engine;
+    this.coordinator = coordinator;
+    this.identity = identity;
+    this.metrics = metrics;
     this.logId = logId;
     this.log = log;
     this.garbageCollector = garbageCollector;
     this.onLogClosed = onLogClosed;
 
-    lastRowCount = context.metrics().writeRows.count();
+    lastRowCount = metrics.writeRows.count();
   }
 
   /**
@@ -57,26 +77,25 @@ public final class Heartbeater {
     if (outstanding) {
       return;
     }
-    long nowNanos = context.loop().getMonotonicNanos();
-    double rowCount = context.metrics().writeRows.count();
-    SegmentService.DiskStatus disk = context.segments().getDiskStatus();
+    long nowNanos = loop.getMonotonicNanos();
+    double rowCount = metrics.writeRows.count();
+    SegmentService.DiskStatus disk = segments.getDiskStatus();
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
-            .setLogStallMillis(
-                toMillis(Math.max(log.getStallNanos(), context.identity().getStallNanos())))
-            .setMaxWriteLatencyMillis(toMillis(context.metrics().takeMaxWriteLatencyNanos()))
-            .addAllLateServerIds(context.segments().getLateServerIds())
+            .setLogStallMillis(toMillis(Math.max(log.getStallNanos(), identity.getStallNanos())))
+            .setMaxWriteLatencyMillis(toMillis(metrics.takeMaxWriteLatencyNanos()))
+            .addAllLateServerIds(segments.getLateServerIds())
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
             .setDiskFull(disk.full())
-            .setReplicas(context.segments().getReplicaReport())
+            .setReplicas(segments.getReplicaReport())
             .setRoundTripMillis(toMillis(roundTripNanos))
             .addAllRangeLoads(unsentLoads)
             .addAllFailedRangeIds(
                 ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
-            .setRepairBacklogRunCount(context.engine().getRepairBacklogRunCount())
-            .setCompactionBacklogBytes(context.engine().getCompactionBacklogBytes())
+            .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
+            .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
             .setRowsPerSecond(
                 (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)))
             .build();
@@ -84,25 +103,23 @@ public final class Heartbeater {
     lastSendNanos = nowNanos;
     lastRowCount = rowCount;
     outstanding = true;
-    context
-        .coordinator()
-        .call(
-            Methods.HEARTBEAT,
-            request,
-            TIMEOUT_NANOS,
-            response -> {
-              outstanding = false;
-              if (response.getLogClosed()) {
-                onLogClosed.run();
-                return;
-              }
-              roundTripNanos = context.loop().getMonotonicNanos() - nowNanos;
-              context.clock().applyHeartbeat(response, roundTripNanos);
-              metadataPressure = response.getMetadataPressure();
-              garbageCollector.deleteFiles(
-                  response.getGarbageFileIdsList(), response.getMetadataVersion());
-            },
-            failure -> outstanding = false);
+    coordinator.call(
+        Methods.HEARTBEAT,
+        request,
+        TIMEOUT_NANOS,
+        response -> {
+          outstanding = false;
+          if (response.getLogClosed()) {
+            onLogClosed.run();
+            return;
+          }
+          roundTripNanos = loop.getMonotonicNanos() - nowNanos;
+          clock.applyHeartbeat(response, roundTripNanos);
+          metadataPressure = response.getMetadataPressure();
+          garbageCollector.deleteFiles(
+              response.getGarbageFileIdsList(), response.getMetadataVersion());
+        },
+        failure -> outstanding = false);
   }
 
   /** Returns the value of the last response. */

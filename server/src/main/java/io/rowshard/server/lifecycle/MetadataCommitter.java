@@ -11,7 +11,9 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerConfig;
+import io.rowshard.server.cluster.CoordinatorClient;
+import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.range.Range;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -44,7 +46,10 @@ final class MetadataCommitter {
     void onLogClosed();
   }
 
-  private final ServerContext context;
+  private final ServerConfig config;
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final IdentityFile identity;
   private final int logId;
   private final Listener listener;
   private final LongSupplier committedLsn;
@@ -60,12 +65,18 @@ final class MetadataCommitter {
   private boolean closed;
 
   MetadataCommitter(
-      ServerContext context,
+      ServerConfig config,
+      EventLoop loop,
+      CoordinatorClient coordinator,
+      IdentityFile identity,
       int logId,
       Listener listener,
       LongSupplier committedLsn,
       LongSupplier fileIdFloor) {
-    this.context = context;
+    this.config = config;
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.identity = identity;
     this.logId = logId;
     this.listener = listener;
     this.committedLsn = committedLsn;
@@ -93,8 +104,7 @@ final class MetadataCommitter {
   }
 
   private void scheduleRequest(boolean urgent) {
-    scheduleRequestAt(
-        context.loop().getMonotonicNanos() + (urgent ? 0 : context.config().commitIntervalNanos()));
+    scheduleRequestAt(loop.getMonotonicNanos() + (urgent ? 0 : config.commitIntervalNanos()));
   }
 
   private void scheduleRequestAt(long requestedNanos) {
@@ -109,11 +119,7 @@ final class MetadataCommitter {
       timer.cancel();
     }
     if (!outstanding && !closed && dueNanos != NOT_DUE) {
-      timer =
-          context
-              .loop()
-              .schedule(
-                  Math.max(0, dueNanos - context.loop().getMonotonicNanos()), this::sendRequest);
+      timer = loop.schedule(Math.max(0, dueNanos - loop.getMonotonicNanos()), this::sendRequest);
     }
   }
 
@@ -124,7 +130,7 @@ final class MetadataCommitter {
         CommitRequest.newBuilder()
             .setLogId(logId)
             .setSequence(++sequence)
-            .setHighestMetadataVersion(context.identity().getMetadataVersion());
+            .setHighestMetadataVersion(identity.getMetadataVersion());
     if (changedLog != null) {
       request.setLog(changedLog);
       changedLog = null;
@@ -137,19 +143,15 @@ final class MetadataCommitter {
       sentFileIdFloor = fileIdFloor.getAsLong();
     }
     CommitRequest sent = request.setFileIdFloor(sentFileIdFloor).build();
-    context
-        .coordinator()
-        .callUntilAnswered(
-            Methods.COMMIT,
-            sent,
-            TIMEOUT_NANOS,
-            () -> !closed,
-            response ->
-                context
-                    .identity()
-                    .storeVersion(
-                        response.getMetadataVersion(),
-                        () -> handleResponse(sent, sentRanges, registration, response)));
+    coordinator.callUntilAnswered(
+        Methods.COMMIT,
+        sent,
+        TIMEOUT_NANOS,
+        () -> !closed,
+        response ->
+            identity.storeVersion(
+                response.getMetadataVersion(),
+                () -> handleResponse(sent, sentRanges, registration, response)));
   }
 
   private List<Range> addRangeUpdates(CommitRequest.Builder request) {
@@ -164,7 +166,7 @@ final class MetadataCommitter {
       if (range.getState() == Range.State.DROPPED) {
         iterator.remove();
       } else if (range.getLogPosition().getFlushedLsn() > committedLsn.getAsLong()) {
-        scheduleRequestAt(context.loop().getMonotonicNanos() + MILLISECONDS.toNanos(20));
+        scheduleRequestAt(loop.getMonotonicNanos() + MILLISECONDS.toNanos(20));
 
       } else if (range.getState() != Range.State.RECOVERING) {
         RangeUpdate update = createUpdate(range);

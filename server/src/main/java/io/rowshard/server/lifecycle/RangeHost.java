@@ -74,7 +74,15 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     this.serverId = serverId;
     this.onLogClosed = onLogClosed;
     committer =
-        new MetadataCommitter(context, logId, this, this::getCommittedLsn, this::getFileIdFloor);
+        new MetadataCommitter(
+            context.config(),
+            context.loop(),
+            context.coordinator(),
+            context.identity(),
+            logId,
+            this,
+            this::getCommittedLsn,
+            this::getFileIdFloor);
     files = context.segments().openWriter(serverId, logId, this);
     EventLoop loop = context.loop();
     ServerMetrics metrics = context.metrics();
@@ -116,8 +124,27 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
         new ReadProcessor(
             loop, context.admission(), ranges, groups, context.engine()::getReadBytes, metrics);
     releaser = new RangeReleaser(loop, flusher, committer);
-    garbageCollector = new GarbageCollector(context);
-    heartbeater = new Heartbeater(context, logId, files.getLog(), garbageCollector, onLogClosed);
+    garbageCollector =
+        new GarbageCollector(
+            context.config(),
+            context.loop(),
+            context.segments(),
+            context.coordinator(),
+            context.identity(),
+            context.metrics());
+    heartbeater =
+        new Heartbeater(
+            context.loop(),
+            context.clock(),
+            context.segments(),
+            context.engine(),
+            context.coordinator(),
+            context.identity(),
+            context.metrics(),
+            logId,
+            files.getLog(),
+            garbageCollector,
+            onLogClosed);
     windowStartNanos = context.loop().getMonotonicNanos();
     context.loop().execute(this::runTick);
   }

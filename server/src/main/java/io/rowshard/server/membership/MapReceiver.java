@@ -4,14 +4,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
-import io.rowshard.server.ServerContext;
+import io.rowshard.segment.SegmentService;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.cluster.IdentityFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +32,11 @@ final class MapReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(MapReceiver.class);
   private static final long PAGE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private final ServerContext context;
+  private final EventLoop loop;
+  private final ClusterMap map;
+  private final SegmentService segments;
+  private final IdentityFile identity;
+  private final ServerMetrics metrics;
   private final Network network;
   private final Runnable onMapChanged;
 
@@ -38,15 +46,26 @@ final class MapReceiver {
   private long pendingVersion;
   private boolean hasFetchFailed;
 
-  MapReceiver(ServerContext context, Network network, Runnable onMapChanged) {
-    this.context = context;
+  MapReceiver(
+      EventLoop loop,
+      ClusterMap map,
+      SegmentService segments,
+      IdentityFile identity,
+      ServerMetrics metrics,
+      Network network,
+      Runnable onMapChanged) {
+    this.loop = loop;
+    this.map = map;
+    this.segments = segments;
+    this.identity = identity;
+    this.metrics = metrics;
     this.network = network;
     this.onMapChanged = onMapChanged;
   }
 
   /** Returns the version above which entries are missing. */
   long getReceivedVersion() {
-    return Math.max(context.map().getVersion(), pendingVersion);
+    return Math.max(map.getVersion(), pendingVersion);
   }
 
   boolean hasPendingPages() {
@@ -66,10 +85,10 @@ final class MapReceiver {
     MapUpdate update = hasPendingPages() ? mergePages(page) : page;
     pendingPages = ByteString.EMPTY;
     hasFetchFailed = false;
-    if (update.getVersion() > context.map().getVersion()) {
-      context.map().apply(update);
+    if (update.getVersion() > map.getVersion()) {
+      map.apply(update);
       if (update.getServersCount() > 0) {
-        context.segments().onServersChanged();
+        segments.onServersChanged();
       }
       onMapChanged.run();
     }
@@ -79,7 +98,7 @@ final class MapReceiver {
    * Fetches what a server has, on a connection that no log append shares, then runs {@code next}.
    */
   void fetchFromPeer(Address peer, Runnable next) {
-    RpcChannel channel = new RpcChannel(context.loop(), network, peer);
+    RpcChannel channel = new RpcChannel(loop, network, peer);
     fetchPage(
         channel,
         () -> {
@@ -91,27 +110,22 @@ final class MapReceiver {
   private void fetchPage(RpcChannel channel, Runnable next) {
     FetchMapRequest request = FetchMapRequest.newBuilder().setVersion(getReceivedVersion()).build();
 
-    context
-        .loop()
-        .observe(
-            channel.call(Methods.FETCH_MAP, request, PAGE_TIMEOUT_NANOS),
-            response -> handlePeerPage(channel, response, next),
-            failure -> {
-              LOG.info(
-                  "Cannot fetch the map from {}: {}", channel.getAddress(), failure.getMessage());
-              hasFetchFailed = true;
-              next.run();
-            });
+    loop.observe(
+        channel.call(Methods.FETCH_MAP, request, PAGE_TIMEOUT_NANOS),
+        response -> handlePeerPage(channel, response, next),
+        failure -> {
+          LOG.info("Cannot fetch the map from {}: {}", channel.getAddress(), failure.getMessage());
+          hasFetchFailed = true;
+          next.run();
+        });
   }
 
   private void handlePeerPage(RpcChannel channel, FetchMapResponse response, Runnable next) {
-    context.metrics().peerMapPages.increment();
+    metrics.peerMapPages.increment();
     addPendingPage(response.getMap());
-    context
-        .identity()
-        .storeVersion(
-            response.getMetadataVersion(),
-            response.getMap().getComplete() ? next : () -> fetchPage(channel, next));
+    identity.storeVersion(
+        response.getMetadataVersion(),
+        response.getMap().getComplete() ? next : () -> fetchPage(channel, next));
   }
 
   private void addPendingPage(MapUpdate page) {

@@ -10,6 +10,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.UnknownFieldSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
@@ -23,11 +24,13 @@ import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
-import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.Flow;
 import io.rowshard.server.admission.Task;
+import io.rowshard.server.cluster.IdentityFile;
+import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.range.Grants;
 import java.util.Collection;
 import java.util.HashSet;
@@ -54,9 +57,13 @@ public final class MapService {
   private static final int REQUEST_OVERHEAD_BYTES = 512;
   private static final int TABLE_NAME_OVERHEAD_BYTES = 56;
 
-  private final ServerContext context;
-  private final Set<Poll> polls = new LinkedHashSet<>();
+  private final EventLoop loop;
+  private final ServerClock clock;
+  private final ClusterMap map;
+  private final IdentityFile identity;
   private final Admission admission;
+  private final ServerMetrics metrics;
+  private final Set<Poll> polls = new LinkedHashSet<>();
 
   /**
    * All responses together take turns as one range does. Reads that wait for disks do not delay
@@ -89,7 +96,7 @@ public final class MapService {
       this.request = request;
       this.responder = responder;
       int waitMillis = Math.min(request.getWaitMillis(), MAX_WAIT_MILLIS);
-      timeout = context.loop().schedule(MILLISECONDS.toNanos(waitMillis), this::finish);
+      timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), this::finish);
     }
 
     void finish() {
@@ -134,14 +141,24 @@ public final class MapService {
     }
   }
 
-  public MapService(ServerContext context) {
-    this.context = context;
-    admission = context.admission();
+  public MapService(
+      EventLoop loop,
+      ServerClock clock,
+      ClusterMap map,
+      IdentityFile identity,
+      Admission admission,
+      ServerMetrics metrics) {
+    this.loop = loop;
+    this.clock = clock;
+    this.map = map;
+    this.identity = identity;
+    this.admission = admission;
+    this.metrics = metrics;
   }
 
   public void handleRequest(GetMapRequest request, Responder<ByteBuf> responder) {
-    context.metrics().mapRequests.increment();
-    long version = context.map().getVersion();
+    metrics.mapRequests.increment();
+    long version = map.getVersion();
     ClientAccount client = admission.getAccount(responder.getPeer());
     if (version == 0) {
       responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
@@ -161,7 +178,7 @@ public final class MapService {
   /** Serves a server that the coordinator has referred here. */
   public void handleFetch(FetchMapRequest request, Responder<FetchMapResponse> responder) {
 
-    long version = context.map().getVersion();
+    long version = map.getVersion();
     if (request.getVersion() >= version) {
       responder.fail(
           Code.UNAVAILABLE,
@@ -171,15 +188,15 @@ public final class MapService {
     }
     responder.respond(
         FetchMapResponse.newBuilder()
-            .setMap(context.map().getUpdate(request.getVersion(), table -> true))
-            .setMetadataVersion(context.identity().getMetadataVersion())
+            .setMap(map.getUpdate(request.getVersion(), table -> true))
+            .setMetadataVersion(identity.getMetadataVersion())
             .build());
   }
 
   public void onMapChanged() {
     encodedUpdates.invalidateAll();
     for (Poll poll : List.copyOf(polls)) {
-      if (context.map().getVersion() > poll.request.getVersion()) {
+      if (map.getVersion() > poll.request.getVersion()) {
         poll.finish();
       }
     }
@@ -191,23 +208,23 @@ public final class MapService {
   }
 
   private ByteBuf encodeResponse(GetMapRequest request, PeerIdentity caller) {
-    long version = context.map().getVersion();
+    long version = map.getVersion();
     Query query =
         new Query(
             caller,
             Set.copyOf(request.getTableNamesList()),
             Longs.constrainToRange(request.getVersion(), 0, version),
             version);
-    GetMapResponse clock =
-        GetMapResponse.newBuilder().setClusterTimeMillis(context.clock().getTimeMillis()).build();
+    GetMapResponse time =
+        GetMapResponse.newBuilder().setClusterTimeMillis(clock.getTimeMillis()).build();
     // Concatenated encodings merge.
-    return Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), clock.toByteArray());
+    return Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), time.toByteArray());
   }
 
   private byte[] encodeUpdate(Query query) {
     GetMapResponse.Builder response = GetMapResponse.newBuilder();
     Set<String> tableNames = new HashSet<>(query.tableNames());
-    for (TableInfo table : context.map().getTables()) {
+    for (TableInfo table : map.getTables()) {
       if (!table.getDropped()
           && tableNames.contains(table.getName())
           && !Grants.canLocate(query.caller(), table)) {
@@ -216,9 +233,7 @@ public final class MapService {
       }
     }
     MapUpdate update =
-        context
-            .map()
-            .getUpdate(query.sinceVersion(), table -> tableNames.contains(table.getName()));
+        map.getUpdate(query.sinceVersion(), table -> tableNames.contains(table.getName()));
     response.setMap(
         update.toBuilder()
             .clearTables()

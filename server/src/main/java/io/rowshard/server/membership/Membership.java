@@ -115,7 +115,15 @@ public final class Membership {
   private final class Registration {
     private final int serverId;
     private final int logId;
-    private final MapReceiver mapReceiver = new MapReceiver(context, network, onMapChanged);
+    private final MapReceiver mapReceiver =
+        new MapReceiver(
+            context.loop(),
+            context.map(),
+            context.segments(),
+            context.identity(),
+            context.metrics(),
+            network,
+            onMapChanged);
     private long assignmentTag;
 
     Registration(int serverId, int logId) {

@@ -1,5 +1,7 @@
 package io.rowshard.server.read;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.GetRequest;
@@ -17,6 +19,7 @@ import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,6 +52,13 @@ public final class ReadProcessor {
   private final PagePrefetcher prefetcher;
 
   /**
+   * The last size of recent responses that exceeded {@link #GET_COST_BYTES}. Another get of the
+   * same row waits for that much memory, instead of being evaluated and then dropped.
+   */
+  private final Cache<Integer, Integer> largeResponseBytes =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(256).build();
+
+  /**
    * {@code snapshotBytes} returns the memory that the stores' reads hold while they wait for runs.
    */
   public ReadProcessor(
@@ -71,12 +81,24 @@ public final class ReadProcessor {
     byte[] key = request.getRowKey().toByteArray();
     long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
     Target target = new Target(request.getRangeId(), request.getEpoch(), key, rowMask);
+    int pageHash = Objects.hash(request.getRangeId(), request.getRowKey(), request.getPageIndex());
+    int estimatedBytes =
+        Objects.requireNonNullElse(largeResponseBytes.getIfPresent(pageHash), GET_COST_BYTES);
     submitRead(
         target,
         responder,
         request.getSerializedSize(),
-        GET_COST_BYTES,
-        (store, client) -> store.get(request, responder.getCaller()));
+        estimatedBytes,
+        (store, client) ->
+            store
+                .get(request, responder.getCaller())
+                .thenApply(
+                    body -> {
+                      if (Math.max(estimatedBytes, body.capacity()) > GET_COST_BYTES) {
+                        largeResponseBytes.put(pageHash, Math.max(GET_COST_BYTES, body.capacity()));
+                      }
+                      return body;
+                    }));
   }
 
   public void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
