@@ -1,5 +1,7 @@
 package io.rowshard.storage;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationType;
@@ -42,7 +44,7 @@ final class LoadRound {
   private final CellResolver resolver;
   private final List<Run> runs;
   private final long limitBytes;
-  private final Map<CellId, CellRequest> requests = new TreeMap<>();
+  private final Map<CellId, CellRequest> requests = new HashMap<>();
   private long requestBytes;
   private long recordBytes;
   private long appendedBytes;
@@ -151,13 +153,11 @@ final class LoadRound {
   private CompletableFuture<Void> readCells(
       BatchLookup.Context context, Namespace namespace, ValueBudget budget) {
     Cutoffs cutoffs = state.clock.readCutoffs();
-    List<CellRequest> selected = new ArrayList<>();
-    requests.forEach(
-        (id, request) -> {
-          if (id.key().getNamespace() == namespace) {
-            selected.add(request);
-          }
-        });
+    List<CellRequest> selected =
+        requests.values().stream()
+            .filter(request -> request.getId().key().getNamespace() == namespace)
+            .sorted(Comparator.comparing(CellRequest::getId))
+            .toList();
     List<Run> liveRuns =
         selected.isEmpty() ? List.of() : RangeState.selectLiveRuns(runs, namespace, cutoffs);
     return BatchLookup.findCells(context, liveRuns, selected, budget);

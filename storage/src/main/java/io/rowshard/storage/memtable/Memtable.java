@@ -76,6 +76,10 @@ public final class Memtable {
 
   private int referenceCount = 1;
   private long memoryBytes;
+
+  /** Copied from {@link #visitedVersion}, so that a put touches no further cache line. */
+  private long cellIndexBytes;
+
   private int maxChainBytes;
   private long newestTimestampMillis;
 
@@ -142,7 +146,7 @@ public final class Memtable {
     setMemoryBytes(
         arena.getCapacity()
             + keys.getHeapBytes()
-            + visitedVersion.getHeapBytes()
+            + cellIndexBytes
             + (long) (Long.BYTES + 2 * Integer.BYTES) * headAddresses.elements().length);
   }
 
@@ -201,6 +205,7 @@ public final class Memtable {
       copyVersion(address, workspace);
       visitedVersion.dropCellIndex(address + RECORD_HEADER_BYTES);
     }
+    cellIndexBytes = visitedVersion.getHeapBytes();
     if (workspace.versions.size() > 1) {
       Slice merged = workspace.mergeVersions();
       chainBytes.set(id, chainBytes.getInt(id) - workspace.copies.getLength() + merged.getLength());
@@ -227,14 +232,14 @@ public final class Memtable {
       EntryKey key, Workspace workspace, Predicate<SeekableVersion> visitor) {
     int id = keys.find(key.getBytes(), key.getHash());
     long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
-    long oldIndexBytes = visitedVersion.getHeapBytes();
     boolean isDone = false;
     for (; address != NO_ADDRESS && !isDone; address = workspace.previousAddress) {
       readHeader(address, workspace);
       isDone =
           visitor.test(visitedVersion.wrap(address + RECORD_HEADER_BYTES, workspace.versionLength));
     }
-    setMemoryBytes(memoryBytes + visitedVersion.getHeapBytes() - oldIndexBytes);
+    setMemoryBytes(memoryBytes + visitedVersion.getHeapBytes() - cellIndexBytes);
+    cellIndexBytes = visitedVersion.getHeapBytes();
     return isDone;
   }
 

@@ -16,6 +16,8 @@ import java.io.IOException;
  * It does no I/O, and is used by one thread at a time.
  */
 final class CellExtractor {
+  private static final int MAX_NARROW_VERSION_BYTES = 128;
+
   private final Run run;
   private final ValueBudget budget;
   private final CellSeeker cell = new CellSeeker();
@@ -64,10 +66,21 @@ final class CellExtractor {
         }
         boolean isFound = target.isFragment() || entry.getKey().compare(key.getBytes()) == 0;
         Slice bytes = isFound ? entry.getValue() : HeapVersion.NONE.getBytes();
-        version = run.cacheVersion(key, target.getCacheOffset(), bytes);
+        version =
+            isWorthCaching(request, bytes)
+                ? run.cacheVersion(key, target.getCacheOffset(), bytes)
+                : new HeapVersion(bytes);
       }
       answerRequest(request, version);
     }
+  }
+
+  /**
+   * A narrow row that was read ahead is about to be rewritten in the memtable. Caching millions of
+   * those would only evict other rows and lengthen garbage collections.
+   */
+  private static boolean isWorthCaching(CellRequest request, Slice version) {
+    return request.isRequired || version.isEmpty() || version.getLength() > MAX_NARROW_VERSION_BYTES;
   }
 
   /** Completes {@code request}, unless {@code version} leaves the answer to older runs. */

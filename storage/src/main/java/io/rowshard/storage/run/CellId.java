@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import org.jspecify.annotations.Nullable;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
@@ -10,6 +11,16 @@ public record CellId(EntryKey key, Slice column) implements Comparable<CellId> {
 
   public static CellId forWholeVersion(EntryKey idempotencyKey) {
     return new CellId(idempotencyKey, NO_COLUMN);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof CellId id && compareTo(id) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * key.hashCode() + Long.hashCode(column.computeHash());
   }
 
   @Override

@@ -11,7 +11,7 @@ public final class CellRequest {
   final CellId id;
 
   /** Whether a batch waits for this cell. Other requests are read-ahead, and may be skipped. */
-  boolean isRequired;
+  volatile boolean isRequired;
 
   /** Whether a value that is longer than a counter is needed, and not only its length. */
   boolean needsLongValue;
@@ -22,6 +22,10 @@ public final class CellRequest {
 
   public CellRequest(CellId id) {
     this.id = id;
+  }
+
+  public CellId getId() {
+    return id;
   }
 
   public void markRequired() {
