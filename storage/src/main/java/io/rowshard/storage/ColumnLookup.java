@@ -41,6 +41,8 @@ final class ColumnLookup {
     private boolean isResolved;
 
     private void reset() {
+      name.wrap(Bytes.EMPTY, 0, 0);
+      operand.wrap(name);
       value = Bytes.EMPTY;
       exists = false;
       isInActiveMemtable = false;
@@ -63,17 +65,11 @@ final class ColumnLookup {
 
   /** Starts a lookup, in which cells older than {@code cutoffMillis} are absent. */
   void start(MutationView mutation, long cutoffMillis) {
+    clear();
     this.cutoffMillis = cutoffMillis;
     isAppend = mutation.getType() == MutationType.APPEND;
-    Version.appendHeader(mutationCopy.clear(), 0, 0);
+    Version.appendHeader(mutationCopy, 0, 0);
     mutationCopy.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
-    for (int index = 0; index < columnCount; index++) {
-      columns.get(index).reset();
-    }
-    if (columns.size() > MAX_RETAINED_COLUMNS) {
-      columns.clear();
-    }
-    columnCount = 0;
     for (operands.wrap(mutationCopy.slice(0, view)); operands.next(); columnCount++) {
       if (columnCount == columns.size()) {
         columns.add(new Column());
@@ -83,6 +79,18 @@ final class ColumnLookup {
       column.operand.wrap(operands.getValue());
     }
     unresolvedCount = columnCount;
+  }
+
+  /** Drops the references to the last mutation and its cells, which may be large. */
+  void clear() {
+    mutationCopy.clear().slice(0, view);
+    operands.clear();
+    for (; columnCount > 0; columnCount--) {
+      columns.get(columnCount - 1).reset();
+    }
+    if (columns.size() > MAX_RETAINED_COLUMNS) {
+      columns.clear();
+    }
   }
 
   int getColumnCount() {

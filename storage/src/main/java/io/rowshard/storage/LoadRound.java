@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * may take. Mutations are added, the cells are read, and then they are looked up.
  */
 final class LoadRound {
+  /** Holds the cells and idempotency record of any mutation that is not rejected for its size. */
+  static final long MAX_VALUE_BYTES = 2L * Limits.MAX_MUTATION_BYTES;
+
   /** The heap of a request with its key, map entry and result, apart from the bytes of names. */
   private static final int REQUEST_BYTES = 320;
 
@@ -45,6 +48,7 @@ final class LoadRound {
   private final List<Run> runs;
   private final long limitBytes;
   private final Map<CellId, CellRequest> requests = new HashMap<>();
+  private final ColumnLookup lookup = new ColumnLookup();
   private long requestBytes;
   private long recordBytes;
   private long appendedBytes;
@@ -57,12 +61,10 @@ final class LoadRound {
     runs = state.getRuns();
   }
 
-  /** Creates a round with enough memory for any one mutation that is not rejected for its size. */
-  static LoadRound createExclusive(RangeState state, CellResolver resolver) {
-    LoadRound round = new LoadRound(state, resolver, Long.MAX_VALUE);
-    round.recordBytes = Limits.MAX_MUTATION_BYTES;
-    round.appendedBytes = Limits.MAX_MUTATION_BYTES;
-    return round;
+  /** Sets aside {@link #MAX_VALUE_BYTES}, whatever the mutations that are added. */
+  void allowLargestValues() {
+    recordBytes = Limits.MAX_MUTATION_BYTES;
+    appendedBytes = Limits.MAX_MUTATION_BYTES;
   }
 
   /** Returns the memory that adding a valid increment or append takes, without appended cells. */
@@ -90,11 +92,11 @@ final class LoadRound {
   }
 
   /** Requests the cells of {@code mutation} that the memtables lack, and returns the requests. */
-  List<CellRequest> addMutation(MutationView mutation, long costBytes, ColumnLookup lookup) {
+  List<CellRequest> addMutation(MutationView mutation, long costBytes) {
     recordBytes += computeRecordBytes(mutation);
     requestBytes += costBytes - computeRecordBytes(mutation);
     List<CellRequest> added = new ArrayList<>(2);
-    for (CellId id : listMissingCells(mutation, lookup)) {
+    for (CellId id : listMissingCells(mutation)) {
       CellRequest request = requests.computeIfAbsent(id, CellRequest::new);
       if (id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
         request.requestLongValue();
@@ -110,7 +112,7 @@ final class LoadRound {
   /** As {@link #addMutation}, but returns null instead of adding a request. */
   @Nullable List<CellRequest> findRequests(MutationView mutation) {
     List<CellRequest> found = new ArrayList<>(2);
-    for (CellId id : listMissingCells(mutation, new ColumnLookup())) {
+    for (CellId id : listMissingCells(mutation)) {
       CellRequest request = requests.get(id);
       if (request == null) {
         return null;
@@ -120,7 +122,7 @@ final class LoadRound {
     return found;
   }
 
-  private List<CellId> listMissingCells(MutationView mutation, ColumnLookup lookup) {
+  private List<CellId> listMissingCells(MutationView mutation) {
     List<CellId> ids = new ArrayList<>(2);
     EntryKey rowKey = EntryKey.forMutation(Namespace.ROW, mutation);
     lookup.start(mutation, Long.MAX_VALUE); // Every cell counts as expired, so none is copied.
@@ -130,6 +132,7 @@ final class LoadRound {
         index = lookup.findUnresolved(index + 1)) {
       ids.add(new CellId(rowKey, Slice.of(lookup.getColumn(index).name.toByteArray())));
     }
+    lookup.clear();
     if (mutation.getIdempotencyKeyLength() > 0) {
       ids.add(CellId.forWholeVersion(EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation)));
     }
@@ -156,7 +159,6 @@ final class LoadRound {
     List<CellRequest> selected =
         requests.values().stream()
             .filter(request -> request.getId().key().getNamespace() == namespace)
-            .sorted(Comparator.comparing(CellRequest::getId))
             .toList();
     List<Run> liveRuns =
         selected.isEmpty() ? List.of() : RangeState.selectLiveRuns(runs, namespace, cutoffs);

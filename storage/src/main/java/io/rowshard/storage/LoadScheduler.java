@@ -38,6 +38,10 @@ final class LoadScheduler {
         .register(registry);
   }
 
+  BatchLookup.Context getLookupContext() {
+    return lookupContext;
+  }
+
   /** Queues a range that has waiting loads and no running round. */
   void enqueue(RangeLoader range) {
     if (!exclusiveQueue.contains(range)) {
@@ -73,9 +77,7 @@ final class LoadScheduler {
     }
     RangeLoader range = exclusiveQueue.iterator().next();
     exclusiveQueue.remove(range);
-    LoadRound round = range.planExclusiveRound();
-    exclusiveBytes = round.getMemoryBytes();
-    startRound(range, round, () -> exclusiveBytes = 0);
+    range.startRound(new Reservation(range.getExclusiveBytes(), true));
     return true;
   }
 
@@ -94,21 +96,46 @@ final class LoadScheduler {
     if (isExclusive) {
       exclusiveQueue.add(range);
     } else {
-      LoadRound round = range.planSharedRound(shareBytes);
-      long byteCount = round.getMemoryBytes();
-      sharedBytes += byteCount;
-      startRound(range, round, () -> sharedBytes -= byteCount);
+      range.startRound(new Reservation(shareBytes, false));
     }
     return true;
   }
 
-  private void startRound(RangeLoader range, LoadRound round, Runnable releaseMemory) {
-    range.startRound(
-        round,
-        lookupContext,
-        () -> {
-          releaseMemory.run();
-          schedulePoll();
-        });
+  /** The memory of one round. */
+  final class Reservation {
+    private final boolean isExclusive;
+    private long byteCount;
+
+    private Reservation(long byteCount, boolean isExclusive) {
+      this.isExclusive = isExclusive;
+      setBytes(byteCount);
+    }
+
+    boolean isExclusive() {
+      return isExclusive;
+    }
+
+    long getBytes() {
+      return byteCount;
+    }
+
+    /** Returns the memory above {@code neededBytes} to the scheduler. */
+    void shrinkTo(long neededBytes) {
+      setBytes(Math.min(byteCount, neededBytes));
+      schedulePoll();
+    }
+
+    void release() {
+      shrinkTo(0);
+    }
+
+    private void setBytes(long newByteCount) {
+      if (isExclusive) {
+        exclusiveBytes = newByteCount;
+      } else {
+        sharedBytes += newByteCount - byteCount;
+      }
+      byteCount = newByteCount;
+    }
   }
 }

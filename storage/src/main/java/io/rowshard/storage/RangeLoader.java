@@ -20,13 +20,10 @@ import org.jspecify.annotations.Nullable;
  * waits holds nothing but a cursor. Confined to the event loop.
  */
 final class RangeLoader {
-  /** About 8,000 cells, which take a few milliseconds of the event loop to collect and sort. */
+  /** About 8,000 cells. More would share more blocks, but delay the first mutation further. */
   private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
   private static final long MIN_READ_AHEAD_BYTES = 256;
-
-  /** The cost of passing over a mutation that needs no cell, so that this work is bounded too. */
-  private static final long SKIPPED_MUTATION_BYTES = 32;
 
   private final RangeState state;
   private final CellResolver resolver;
@@ -73,74 +70,54 @@ final class RangeLoader {
     return first.needsExclusiveRound ? Long.MAX_VALUE : first.costBytes;
   }
 
-  /** Returns a round for the current mutation of the first waiting load. */
-  LoadRound planExclusiveRound() {
-    running = new Subscription(LoadRound.createExclusive(state, resolver), true);
-    moveFirstLoad(running, new ColumnLookup());
-    return running.round;
+  /** Returns the memory for an exclusive round. A load must be waiting. */
+  long getExclusiveBytes() {
+    return waitingLoads.iterator().next().costBytes + LoadRound.MAX_VALUE_BYTES;
   }
 
-  /** Returns a round of at most {@code limitBytes}, which is at least {@link #getRequiredBytes}. */
-  LoadRound planSharedRound(long limitBytes) {
-    Subscription next = new Subscription(new LoadRound(state, resolver, limitBytes), false);
-    running = next;
-    ColumnLookup lookup = new ColumnLookup();
-    // The last quarter is left for the cells that appends extend.
-    long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, limitBytes - limitBytes / 4);
-    do {
-      remainingBytes -= getRequiredBytes();
-      moveFirstLoad(next, lookup);
-    } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
-    long bytesPerLoad = Math.min(remainingBytes, readAheadBytes) / next.loads.size();
-    for (BatchLoad load : next.loads) {
-      addLaterMutations(next.round, new WriteBatch(load.batch), bytesPerLoad, lookup);
-    }
-    return next.round;
-  }
-
-  private void moveFirstLoad(Subscription target, ColumnLookup lookup) {
-    BatchLoad load = waitingLoads.iterator().next();
-    waitingLoads.remove(load);
-    target.addLoad(load, target.round.addMutation(load.peekMutation(), load.costBytes, lookup));
-  }
-
-  private void addLaterMutations(
-      LoadRound round, WriteBatch batch, long limitBytes, ColumnLookup lookup) {
-    MutationView mutation = new MutationView();
-    long remainingBytes = limitBytes;
-    for (batch.advance(); batch.getRemainingBytes() > 0 && remainingBytes > 0; batch.advance()) {
-      if (!batch.peek(mutation).getType().isReadModifyWrite() || mutation.findViolation() != null) {
-        remainingBytes -= SKIPPED_MUTATION_BYTES;
-        continue;
-      }
-      long costBytes = LoadRound.computeCostBytes(state, mutation);
-      remainingBytes -= costBytes;
-      if (remainingBytes >= 0) {
-        round.addMutation(mutation, costBytes, lookup);
-      }
-    }
-  }
-
-  /** Starts the round that was just planned. {@code onRelease} runs when its memory is free. */
-  void startRound(LoadRound round, BatchLookup.Context context, Runnable onRelease) {
-    Subscription started = requireNonNull(running);
+  /**
+   * Starts a round for the first waiting load. Unless it is exclusive, it also serves later loads
+   * and reads ahead, as far as {@code memory} allows.
+   */
+  void startRound(LoadScheduler.Reservation memory) {
     state.engine.metrics().loads.increment();
-    state
-        .engine
-        .loop()
-        .observe(
-            round.readCells(context),
-            unused -> {
-              running = null;
-              if (!started.isExclusive) {
-                readAheadBytes =
-                    round.isTruncated()
-                        ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
-                        : Math.min(MAX_READ_AHEAD_BYTES, readAheadBytes * 3 / 2);
-              }
-              started.finishLoads(onRelease);
-              updateQueue();
-            });
+    LoadRound round = new LoadRound(state, resolver, memory.getBytes());
+    Subscription started = new Subscription(round, memory);
+    running = started;
+    // The last quarter is left for the cells that appends extend.
+    long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, memory.getBytes() / 4 * 3);
+    if (memory.isExclusive()) {
+      round.allowLargestValues();
+      remainingBytes = 0;
+    }
+    do {
+      BatchLoad load = waitingLoads.iterator().next();
+      waitingLoads.remove(load);
+      remainingBytes -= load.costBytes;
+      started.addLoad(load, round.addMutation(load.peekMutation(), load.costBytes));
+    } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
+
+    List<WriteBatch> batches = started.loads.stream().map(load -> load.batch).toList();
+    CompletableFuture<Void> reads =
+        ReadAhead.addLaterMutations(state, round, batches, Math.min(remainingBytes, readAheadBytes))
+            .thenCompose(
+                unused -> {
+                  memory.shrinkTo(round.getMemoryBytes());
+                  return round.readCells(scheduler.getLookupContext());
+                });
+    state.engine.loop().observe(reads, unused -> finishRound(started));
+  }
+
+  private void finishRound(Subscription finished) {
+    running = null;
+    if (!finished.memory.isExclusive()) {
+      readAheadBytes =
+          finished.round.isTruncated()
+              ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
+              : Math.min(MAX_READ_AHEAD_BYTES, readAheadBytes * 3 / 2);
+    }
+    finished.finishLoads();
+    updateQueue();
   }
 
   /** Fails the waiting loads. Those of a running round fail when its reads have ended. */
@@ -161,15 +138,15 @@ final class RangeLoader {
   /** A round and the open loads that use it. */
   private final class Subscription {
     final LoadRound round;
-    final boolean isExclusive;
+    final LoadScheduler.Reservation memory;
     final Set<BatchLoad> loads = new LinkedHashSet<>();
 
-    /** Set from the end of the round's reads until its release. */
-    private @Nullable Runnable onRelease;
+    /** True from the end of the round's reads until its release. */
+    private boolean isPinned;
 
-    Subscription(LoadRound round, boolean isExclusive) {
+    Subscription(LoadRound round, LoadScheduler.Reservation memory) {
       this.round = round;
-      this.isExclusive = isExclusive;
+      this.memory = memory;
     }
 
     void addLoad(BatchLoad load, List<CellRequest> requests) {
@@ -186,8 +163,8 @@ final class RangeLoader {
       releaseIfUnused();
     }
 
-    void finishLoads(Runnable onRelease) {
-      this.onRelease = onRelease;
+    void finishLoads() {
+      isPinned = true;
       resolver.pinRound(round);
       for (BatchLoad load : new ArrayList<>(loads)) {
         if (loads.contains(load)) { // The completion of one load may close another.
@@ -201,7 +178,7 @@ final class RangeLoader {
       IOException failure = isClosed ? describeClosure() : load.findFailure();
       if (failure != null) {
         load.fail(failure);
-      } else if (!isExclusive && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
+      } else if (!memory.isExclusive() && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
         removeLoad(load);
         load.needsExclusiveRound = true;
         waitingLoads.add(load);
@@ -211,11 +188,10 @@ final class RangeLoader {
     }
 
     private void releaseIfUnused() {
-      if (loads.isEmpty() && onRelease != null) {
-        Runnable release = onRelease;
-        onRelease = null;
+      if (loads.isEmpty() && isPinned) {
+        isPinned = false;
         resolver.unpinRound(round);
-        release.run();
+        memory.release();
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.rowshard.storage.run;
 
+import java.util.concurrent.Executor;
+import com.google.common.collect.ImmutableList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Finds the newest cell for each of many sorted requests in a range's runs. It first consults the
+ * Finds the newest cell for each of many requests in a range's runs. It first consults the
  * indexes of all runs at once. It then reads from the newest run to the oldest, each block at most
  * once, adjacent ones together, and only for the requests that no newer run has answered. Blocks
  * are decoded on background threads; all else is confined to the event loop.
@@ -56,17 +58,31 @@ public final class BatchLookup {
    * failed read concerns only the requests that needed it.
    *
    * @param runs newest first
-   * @param requests in ascending order
    */
   public static CompletableFuture<Void> findCells(
       Context context, List<Run> runs, List<CellRequest> requests, ValueBudget budget) {
     BatchLookup lookup = new BatchLookup(context, budget, requests.size());
-    List<RunSearch> searches = runs.stream().map(run -> lookup.new RunSearch(run)).toList();
+    return lookup
+        .compute(() -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests))
+        .thenCompose(sorted -> lookup.searchRuns(runs, sorted));
+  }
+
+  /** Runs {@code task} on a background thread, unless the handover would cost more than it. */
+  private <T> CompletableFuture<T> compute(Callable<T> task) {
+    return requestCount <= 1 ? Futures.callNow(task) : context.loop.submit(EventLoop.Pool.READ, task);
+  }
+
+  private CompletableFuture<Void> searchRuns(List<Run> runs, List<CellRequest> requests) {
+    CompletableFuture<Void> indexSteps = completedFuture(null);
+    List<CompletableFuture<Void>> indexReads = new ArrayList<>();
+    List<RunSearch> searches = runs.stream().map(RunSearch::new).toList();
+    // The search of each run's cached index is a task of its own, so that no step is long.
+    Executor executor = requestCount <= 1 ? Runnable::run : context.loop;
+    for (RunSearch search : searches) {
+      indexSteps = indexSteps.thenRunAsync(() -> indexReads.add(search.findBlocks(requests)), executor);
+    }
     CompletableFuture<Void> chain =
-        CompletableFuture.allOf(
-            searches.stream()
-                .map(search -> search.findBlocks(requests))
-                .toArray(CompletableFuture<?>[]::new));
+        indexSteps.thenCompose(unused -> CompletableFuture.allOf(indexReads.toArray(CompletableFuture<?>[]::new)));
     for (RunSearch search : searches) {
       chain = chain.thenCompose(unused -> search.readCells());
     }
@@ -297,15 +313,9 @@ public final class BatchLookup {
       workBytes += Math.max(length, expectedRawBytes);
       ByteBuilder bytes = new ByteBuilder();
       Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray());
-      // Decoding the block of a lone request costs less than handing it to another thread.
-      boolean isInline = requestCount == 1 && !span.get(0).isLarge();
       return reader
           .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
-          .thenCompose(
-              unused ->
-                  isInline
-                      ? Futures.callNow(decode)
-                      : context.loop.submit(EventLoop.Pool.READ, decode))
+          .thenCompose(unused -> span.get(0).isLarge() ? context.loop.submit(EventLoop.Pool.READ, decode) : compute(decode))
           .thenAccept(sectionCount -> {});
     }
 
