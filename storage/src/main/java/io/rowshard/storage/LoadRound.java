@@ -1,7 +1,5 @@
 package io.rowshard.storage;
 
-import java.util.Comparator;
-import java.util.HashMap;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationType;
@@ -17,9 +15,9 @@ import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
 import io.rowshard.storage.run.ValueBudget;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,7 @@
 package io.rowshard.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.WriteBatch;
-import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -178,7 +175,8 @@ final class RangeLoader {
       IOException failure = isClosed ? describeClosure() : load.findFailure();
       if (failure != null) {
         load.fail(failure);
-      } else if (!memory.isExclusive() && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
+      } else if (!memory.isExclusive()
+          && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
         removeLoad(load);
         load.needsExclusiveRound = true;
         waitingLoads.add(load);

@@ -1,9 +1,8 @@
 package io.rowshard.storage.run;
 
-import java.util.concurrent.Executor;
-import com.google.common.collect.ImmutableList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
@@ -19,13 +18,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Finds the newest cell for each of many requests in a range's runs. It first consults the
- * indexes of all runs at once. It then reads from the newest run to the oldest, each block at most
- * once, adjacent ones together, and only for the requests that no newer run has answered. Blocks
- * are decoded on background threads; all else is confined to the event loop.
+ * Finds the newest cell for each of many requests in a range's runs. It first consults the indexes
+ * of all runs at once. It then reads from the newest run to the oldest, each block at most once,
+ * adjacent ones together, and only for the requests that no newer run has answered. Blocks are
+ * decoded on background threads; all else is confined to the event loop.
  */
 public final class BatchLookup {
   /**
@@ -63,13 +63,16 @@ public final class BatchLookup {
       Context context, List<Run> runs, List<CellRequest> requests, ValueBudget budget) {
     BatchLookup lookup = new BatchLookup(context, budget, requests.size());
     return lookup
-        .compute(() -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests))
+        .compute(
+            () -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests))
         .thenCompose(sorted -> lookup.searchRuns(runs, sorted));
   }
 
   /** Runs {@code task} on a background thread, unless the handover would cost more than it. */
   private <T> CompletableFuture<T> compute(Callable<T> task) {
-    return requestCount <= 1 ? Futures.callNow(task) : context.loop.submit(EventLoop.Pool.READ, task);
+    return requestCount <= 1
+        ? Futures.callNow(task)
+        : context.loop.submit(EventLoop.Pool.READ, task);
   }
 
   private CompletableFuture<Void> searchRuns(List<Run> runs, List<CellRequest> requests) {
@@ -79,10 +82,12 @@ public final class BatchLookup {
     // The search of each run's cached index is a task of its own, so that no step is long.
     Executor executor = requestCount <= 1 ? Runnable::run : context.loop;
     for (RunSearch search : searches) {
-      indexSteps = indexSteps.thenRunAsync(() -> indexReads.add(search.findBlocks(requests)), executor);
+      indexSteps =
+          indexSteps.thenRunAsync(() -> indexReads.add(search.findBlocks(requests)), executor);
     }
     CompletableFuture<Void> chain =
-        indexSteps.thenCompose(unused -> CompletableFuture.allOf(indexReads.toArray(CompletableFuture<?>[]::new)));
+        indexSteps.thenCompose(
+            unused -> CompletableFuture.allOf(indexReads.toArray(CompletableFuture<?>[]::new)));
     for (RunSearch search : searches) {
       chain = chain.thenCompose(unused -> search.readCells());
     }
@@ -315,7 +320,11 @@ public final class BatchLookup {
       Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray());
       return reader
           .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
-          .thenCompose(unused -> span.get(0).isLarge() ? context.loop.submit(EventLoop.Pool.READ, decode) : compute(decode))
+          .thenCompose(
+              unused ->
+                  span.get(0).isLarge()
+                      ? context.loop.submit(EventLoop.Pool.READ, decode)
+                      : compute(decode))
           .thenAccept(sectionCount -> {});
     }
 

@@ -80,7 +80,9 @@ final class CellExtractor {
    * those would only evict other rows and lengthen garbage collections.
    */
   private static boolean isWorthCaching(CellRequest request, Slice version) {
-    return request.isRequired || version.isEmpty() || version.getLength() > MAX_NARROW_VERSION_BYTES;
+    return request.isRequired
+        || version.isEmpty()
+        || version.getLength() > MAX_NARROW_VERSION_BYTES;
   }
 
   /** Completes {@code request}, unless {@code version} leaves the answer to older runs. */

@@ -1,9 +1,9 @@
 package io.rowshard.storage.run;
 
-import org.jspecify.annotations.Nullable;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
+import org.jspecify.annotations.Nullable;
 
 /** Names one column of a row, or the whole version of an idempotency key. Ordered as in a run. */
 public record CellId(EntryKey key, Slice column) implements Comparable<CellId> {

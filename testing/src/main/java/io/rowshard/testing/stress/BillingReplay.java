@@ -2,6 +2,8 @@ package io.rowshard.testing.stress;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
@@ -11,6 +13,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.process.Waits;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +32,18 @@ final class BillingReplay {
   private static final int EVENTS_PER_CLIENT = 150_000;
   private static final int PUTS_PER_FLUSH = 20_000;
 
+  /** The figures that show the cost of the replay, with the counter of each. */
+  private static final ImmutableMap<String, String> METRICS =
+      ImmutableMap.of(
+          "node_cpu_s",
+          "process.cpu.seconds",
+          "load_rounds",
+          "rowshard.storage.loads",
+          "run_reads",
+          "rowshard.storage.run.reads",
+          "run_read_bytes",
+          "rowshard.storage.run.read.bytes");
+
   private BillingReplay() {}
 
   static void replayEvents(StressRun run) {
@@ -42,12 +57,17 @@ final class BillingReplay {
     Waits.retryUntilSuccess("the table is flushed", () -> run.getAdmin().flushTable(TABLE));
 
     CounterLedger ledger = new CounterLedger(run, COUNTER_COUNT);
+    Map<String, Long> initialValues =
+        ImmutableMap.copyOf(Maps.transformValues(METRICS, run::sumMetric));
     run.measureWithProbe(
         () -> {
           StressRun.runInParallel(
               CLIENT_COUNT, index -> sendEvents(clients.get(index), index, ledger));
           ledger.addFigures("");
         });
+    METRICS.forEach(
+        (figure, metric) ->
+            run.addFigure(figure, run.sumMetric(metric) - initialValues.getOrDefault(figure, 0L)));
 
     StressRun.runInParallel(
         CLIENT_COUNT, index -> verifyCounters(run, clients.get(index), index, ledger));
