@@ -109,6 +109,23 @@ class OutageTest {
   }
 
   @Test
+  void backlogOfManyRecoveringRangesIsResentAtALimitedRate() {
+    test.cluster.servers.forEach(server -> server.refusal = WriteOutcome.RETRY);
+    for (int i = 0; i < RANGE_COUNT; i++) {
+      var unused =
+          client.write(new Put("wide", encode("%03d".formatted(i))).add("c", new byte[30_000]));
+    }
+    test.simulation.runFor(ofSeconds(15));
+    long startCount = metrics.getSentRowCount();
+
+    test.simulation.runFor(ofSeconds(12));
+
+    // Each server has 3 MB waiting, and gets about 1 MB per second.
+    assertThat(metrics.getSentRowCount() - startCount)
+        .isBetween(2L * RANGE_COUNT, 5L * RANGE_COUNT);
+  }
+
+  @Test
   void longWaitFetchesManyMapChangesAtOnce() {
     test.getProcess(0).kill();
     var unused = client.write(createIncrement("a"));

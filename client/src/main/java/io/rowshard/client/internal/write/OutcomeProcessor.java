@@ -1,5 +1,7 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.internal.ClientContext;
@@ -16,6 +18,8 @@ import java.util.List;
 
 /** Applies the result of a write request: finishes writes, and schedules the retry of the rest. */
 final class OutcomeProcessor {
+  private static final long MAX_REFUSED_BYTES_PER_SECOND = 1 << 20;
+
   private final ClientContext context;
   private final LocationCache cache;
   private final Locator locator;
@@ -60,12 +64,14 @@ final class OutcomeProcessor {
     if (refusedRanges.isEmpty()) {
       return;
     }
+    long minDelayNanos =
+        Math.max(reply.retryAfterNanos, computePacingNanos(refusedRanges, nowNanos));
     long retryNanos =
-        server.retries.recordRefusal(reply.retryAfterNanos, Math.min(waitStartNanos, nowNanos));
+        server.retries.recordRefusal(minDelayNanos, Math.min(waitStartNanos, nowNanos));
     if (overloadReason != null) {
       server.pauseServer(refusedRanges, retryNanos, overloadReason);
     } else {
-      server.backOffRanges(refusedRanges, nowNanos + reply.retryAfterNanos, retryNanos);
+      server.backOffRanges(refusedRanges, nowNanos + minDelayNanos, retryNanos);
     }
     if ((isMapStale && reply.mapVersion >= cache.getOldestVersion())
         || server.retries.isOwnerSuspect()) {
@@ -128,6 +134,24 @@ final class OutcomeProcessor {
       stalls.recordProgress(range, finishedBytes, lastEnqueueNanos, nowNanos);
     }
     return retryIndex;
+  }
+
+  /**
+   * Each refusing range is retried with at least one row, so with thousands of ranges a retry is
+   * most of the buffer. The delay limits that traffic, and prolongs a wait by a quarter at most.
+   */
+  private static long computePacingNanos(List<RangeQueue> refusedRanges, long nowNanos) {
+    long refusedBytes = 0;
+    long oldestNanos = nowNanos;
+    for (RangeQueue range : refusedRanges) {
+      PendingWrite head = range.getHead();
+      if (range.isRefusing && head != null) {
+        refusedBytes += head.getSizeBytes();
+        oldestNanos = Math.min(oldestNanos, Math.max(head.enqueueNanos, range.progressNanos));
+      }
+    }
+    return Math.min(
+        SECONDS.toNanos(refusedBytes) / MAX_REFUSED_BYTES_PER_SECOND, (nowNanos - oldestNanos) / 4);
   }
 
   private boolean followRedirect(

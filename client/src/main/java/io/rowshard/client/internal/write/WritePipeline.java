@@ -34,6 +34,7 @@ public final class WritePipeline {
   private final WriteRouter router;
   private final StepTimer timer;
   private final Runnable stepTask = this::runStep;
+  private long nextDrainNanos;
   private boolean isStepRequested;
   private boolean isClosed;
 
@@ -125,7 +126,8 @@ public final class WritePipeline {
 
   private void advanceStages() {
     router.applyMapChanges();
-    for (PendingWrite write = addBufferedWrites(); write != null; write = write.next) {
+    PendingWrite firstNewWrite = addBufferedWrites();
+    for (PendingWrite write = firstNewWrite; write != null; write = write.next) {
       router.routeWrite(write);
     }
     long nowNanos = context.getNowNanos();
@@ -147,7 +149,19 @@ public final class WritePipeline {
     if (oldest != null) {
       timer.runBy(getDeadlineNanos(oldest));
     }
-    buffer.endStep(sender.hasLingerTimer() && !stalls.isNearLimit());
+    // Rows that cannot be sent start no linger, but their successors need not each wake the loop
+    // either.
+    if (firstNewWrite != null
+        && context.lingerNanos() > 0
+        && !sender.hasLingerTimer()
+        && nowNanos >= nextDrainNanos) {
+      nextDrainNanos = context.getSendNanos(nowNanos);
+    }
+    boolean hasDrainTimer = nowNanos < nextDrainNanos;
+    if (hasDrainTimer) {
+      timer.runBy(nextDrainNanos);
+    }
+    buffer.endStep((sender.hasLingerTimer() || hasDrainTimer) && !stalls.isNearLimit());
   }
 
   /** Moves the buffer's new writes to the ledger, and returns the first of them. */
