@@ -25,5 +25,10 @@ the table. The price is that a cut-off server delays every table command until i
 A creation waits *before* it creates. Waiting afterwards, as first planned, would let a third client receive `TABLE_EXISTS` and write
 through its cached routes into the dropped table.
 
+At first a creation waited only for its ranges. About 1 in 500 simulated seeds then showed `TABLE_NOT_FOUND` after it had returned: a
+client believed an evicted server's map, after a grace period of 200 ms. Now a creation is enforced like any change, and a client
+accepts the absence of a table or grant only from a server that has passed a log barrier. That replaces the grace period. Asking the
+coordinator instead would have made the answer depend on its availability.
+
 Each attempt first reads the table from the coordinator, and names that map version. The coordinator refuses a command that would
 override a later change, and a client that still waits builds it again.

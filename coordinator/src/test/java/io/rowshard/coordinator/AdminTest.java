@@ -96,6 +96,7 @@ class AdminTest {
     otherToken.getCreateTableBuilder().setToken(2);
     AdminRequest.Builder negativeTimeToLive = AdminRequests.createTable("other", 1).toBuilder();
     negativeTimeToLive.getCreateTableBuilder().getOptionsBuilder().setTimeToLiveMillis(-5);
+    cluster.runForSeconds(1); // The creation is recorded as enforced.
     Map<String, ByteString> entries = readEntriesWithoutExpiryTime();
 
     assertRefused(otherToken.build(), Code.ALREADY_EXISTS, "'events'");

@@ -27,6 +27,7 @@ import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -117,7 +118,14 @@ class MetadataFormatTest {
 
   @Test
   void currentCodeWritesTheFixture() throws IOException {
-    assertThat(writeExample()).isEqualTo(readFixture());
+    Map<String, ByteString> expected = new HashMap<>(readFixture());
+    // The fixture predates this field. Concatenated encodings merge.
+    expected.merge(
+        MetadataKeys.CLUSTER,
+        ClusterRecord.newBuilder().setTableChangeVersion(3).build().toByteString(),
+        ByteString::concat);
+
+    assertThat(writeExample()).isEqualTo(expected);
   }
 
   @Test

@@ -102,7 +102,9 @@ public final class StorageServer {
         Methods.SCAN,
         (request, responder) ->
             server.dispatchRead(responder, reads -> reads.handleScan(request, responder)));
-    clientRpc.register(MapService.METHOD, mapService::handleRequest);
+    clientRpc.register(
+        MapService.METHOD,
+        (request, responder) -> mapService.handleRequest(membership.getHost(), request, responder));
     clientRpc.register(
         Methods.FLUSH_RANGES,
         (request, responder) -> admin.flushRanges(membership.getHost(), request, responder));

@@ -17,7 +17,6 @@ import com.google.auto.value.AutoBuilder;
  *     stalled
  * @param requestTimeoutNanos the timeout of a first attempt; it doubles after each timeout
  * @param longPollNanos how long a server may hold a map request
- * @param tableGraceNanos how long a new table may take to reach every server's map
  * @param maxUnknownWrites the writes of unknown status that stay resolvable
  * @param maxScanPageBytes the size at which a scan page ends
  * @param maxRowBytes the memory at which a row that is read in pages fails
@@ -31,7 +30,6 @@ public record ClientTuning(
     long unhealthyNanos,
     long requestTimeoutNanos,
     long longPollNanos,
-    long tableGraceNanos,
     int maxUnknownWrites,
     int maxScanPageBytes,
     long maxRowBytes) {
@@ -45,7 +43,6 @@ public record ClientTuning(
         .unhealthyNanos(SECONDS.toNanos(2))
         .requestTimeoutNanos(SECONDS.toNanos(3))
         .longPollNanos(SECONDS.toNanos(4))
-        .tableGraceNanos(MILLISECONDS.toNanos(200))
         .maxUnknownWrites(1 << 20)
         .maxScanPageBytes(4 << 20)
         .maxRowBytes(Runtime.getRuntime().maxMemory() / 2)
@@ -74,8 +71,6 @@ public record ClientTuning(
     Builder requestTimeoutNanos(long value);
 
     Builder longPollNanos(long value);
-
-    Builder tableGraceNanos(long value);
 
     Builder maxUnknownWrites(int value);
 

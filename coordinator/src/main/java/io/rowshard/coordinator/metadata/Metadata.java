@@ -271,14 +271,20 @@ public final class Metadata {
             .setTable(info.setMapVersion(allocateMapVersion()))
             .setCreationToken(creationToken)
             .build();
-    if (tables.containsKey(info.getTableId())) {
-      cluster.setTableChangeVersion(info.getMapVersion());
+    cluster.setTableChangeVersion(info.getMapVersion());
+    if (info.getDropped()) {
+      cluster.setTableDropVersion(info.getMapVersion());
     }
     writeEntry(MetadataKeys.TABLE + info.getTableId(), record.toByteString());
     return indexTable(record);
   }
 
-  /** Returns the map version of the latest change of an existing table, including a drop. */
+  /** Returns the map version of the latest drop of a table. */
+  public long getTableDropVersion() {
+    return cluster.getTableDropVersion();
+  }
+
+  /** Returns the map version of the latest change of a table, including a creation or drop. */
   public long getTableChangeVersion() {
     return cluster.getTableChangeVersion();
   }

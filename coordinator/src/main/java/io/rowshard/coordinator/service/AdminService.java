@@ -177,10 +177,11 @@ public final class AdminService {
     return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
   }
 
-  private static Operation awaitOpenRanges(Table table) {
+  private Operation awaitOpenRanges(Table table) {
+    long changeVersion = table.getInfo().getMapVersion();
     return () ->
         table.openingRangeCount == 0
-            ? null
+            ? TableChangeEnforcer.findWaitReason(metadata, changeVersion)
             : "%d of the %d ranges of table '%s' are not open yet"
                 .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
   }

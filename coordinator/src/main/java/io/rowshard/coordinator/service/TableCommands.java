@@ -60,11 +60,11 @@ final class TableCommands {
     }
     // Otherwise a former owner could still accept writes for a dropped table of the same name.
     String waitReason =
-        TableChangeEnforcer.findWaitReason(metadata, metadata.getTableChangeVersion());
+        TableChangeEnforcer.findWaitReason(metadata, metadata.getTableDropVersion());
     if (waitReason != null) {
       throw new RpcException(Code.UNAVAILABLE, waitReason);
     }
-    requireUnchanged(metadata.getTableChangeVersion(), baseVersion);
+    requireUnchanged(metadata.getTableDropVersion(), baseVersion);
     Table table =
         metadata.putTable(
             TableInfo.newBuilder()

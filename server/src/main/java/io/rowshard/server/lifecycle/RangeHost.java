@@ -165,6 +165,11 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     return flusher;
   }
 
+  /** Tells {@code waiter} whether the log was still unfenced at some time after this call. */
+  public void confirmOwnership(GroupCommitter.Waiter waiter) {
+    groups.holdForAppendedGroups(waiter);
+  }
+
   public long getSessionBytes() {
     return sessionBytes;
   }

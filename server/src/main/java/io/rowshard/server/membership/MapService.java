@@ -31,12 +31,15 @@ import io.rowshard.server.admission.Flow;
 import io.rowshard.server.admission.Task;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
+import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.range.Grants;
+import io.rowshard.server.write.GroupCommitter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the cluster map to clients, so that no location request reaches a coordinator. */
 public final class MapService {
@@ -52,6 +55,7 @@ public final class MapService {
 
   private static final long MAX_CACHED_BYTES = 16 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final String NO_LOG_MESSAGE = "the server has no open log, so its map may be old";
 
   // Estimates of the heap that a retained request takes, apart from the text of its table names.
   private static final int REQUEST_OVERHEAD_BYTES = 512;
@@ -156,23 +160,57 @@ public final class MapService {
     this.metrics = metrics;
   }
 
-  public void handleRequest(GetMapRequest request, Responder<ByteBuf> responder) {
+  /** {@code host} is null while the server has no log. */
+  public void handleRequest(
+      @Nullable RangeHost host, GetMapRequest request, Responder<ByteBuf> responder) {
     metrics.mapRequests.increment();
     long version = map.getVersion();
     ClientAccount client = admission.getAccount(responder.getPeer());
     if (version == 0) {
       responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
+    } else if (request.getRequireCurrent()) {
+      respondIfUnfenced(host, client, request, responder);
     } else if (version > request.getVersion() || request.getWaitMillis() <= 0) {
       admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
     } else if (client.tryReserveRequest(estimateHeapBytes(request.getTableNamesList()))) {
-      polls.add(
-          new Poll(
-              client,
-              request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build(),
-              responder));
+      polls.add(new Poll(client, discardUnknownFields(request), responder));
     } else {
       admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
     }
+  }
+
+  /** No table change returns before this server has it or its log is fenced. */
+  private void respondIfUnfenced(
+      @Nullable RangeHost host,
+      ClientAccount client,
+      GetMapRequest request,
+      Responder<ByteBuf> responder) {
+    ResponseTask task = new ResponseTask(client, discardUnknownFields(request), responder);
+    if (host == null) {
+      responder.fail(Code.UNAVAILABLE, NO_LOG_MESSAGE);
+    } else if (!client.tryReserveRequest(task.getRequestBytes())) {
+      task.refuse();
+    } else {
+      host.confirmOwnership(
+          new GroupCommitter.Waiter() {
+            @Override
+            public void onCommit() {
+              client.releaseRequest(task.getRequestBytes());
+              admission.getWriteScheduler().submit(task);
+            }
+
+            @Override
+            public void onAbort() {
+              client.releaseRequest(task.getRequestBytes());
+              responder.fail(Code.UNAVAILABLE, NO_LOG_MESSAGE);
+            }
+          });
+    }
+  }
+
+  /** The reservation of a retained request covers only its known fields. */
+  private static GetMapRequest discardUnknownFields(GetMapRequest request) {
+    return request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
   }
 
   /** Serves a server that the coordinator has referred here. */

@@ -134,6 +134,19 @@ final class TableChangeScenarioTest {
     assertSavedPutIsInNewTable();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void serverWithOldMapDoesNotDenyThatNewTableExists(Fault fault) {
+    injectFault(fault);
+    awaitCommand(admin.createTable("other", List.of()));
+    scenario.cluster.getServers().stream()
+        .filter(server -> server != owner)
+        .forEach(server -> scenario.network.block(scenario.clientMachine, server.getMachine()));
+    simulation.schedule(Duration.ofSeconds(20), scenario.network::heal);
+
+    assertThat(simulation.await(scenario.client.get("other", KEY))).isEmpty();
+  }
+
   @Test
   void recreationByAnotherClientWaitsForTheDrop() {
     injectFault(Fault.PARTITION);

@@ -221,7 +221,8 @@ public final class Locator {
   }
 
   private void startFetch() {
-    GetMapRequest.Builder request = GetMapRequest.newBuilder();
+    GetMapRequest.Builder request =
+        GetMapRequest.newBuilder().setRequireCurrent(waiters.needsCurrentMap());
     Set<String> missingTables = waiters.findMissingTables();
     if (missingTables.isEmpty()) {
       request.setVersion(cache.getOldestVersion()).addAllTableNames(cache.getCachedTableNames());

@@ -25,6 +25,7 @@ final class MapWaiters {
   private final LocationCache cache;
   private final ClusterClock clock;
   private final List<Waiter> waiters = new ArrayList<>();
+  private boolean needsCurrentMap;
 
   MapWaiters(ClientContext context, LocationCache cache, ClusterClock clock) {
     this.context = context;
@@ -48,6 +49,14 @@ final class MapWaiters {
     return !waiters.isEmpty() && waiters.get(0).startNanos() <= fetch.startNanos;
   }
 
+  /**
+   * Returns whether the last answer lacked a waiter's table or grant. Its server may be cut off
+   * from the coordinators, so only a map that is known to be current can fail that waiter.
+   */
+  boolean needsCurrentMap() {
+    return needsCurrentMap;
+  }
+
   /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
   Set<String> findMissingTables() {
     Set<String> missingTables = new LinkedHashSet<>();
@@ -64,6 +73,7 @@ final class MapWaiters {
 
   /** Completes the waiters that {@code fetch} has answered. The cache must reflect its response. */
   void completeAnswered(MapFetch fetch, List<String> deniedTables) {
+    needsCurrentMap = false;
     completeWaiters(waiter -> completeIfAnswered(waiter, fetch, deniedTables));
   }
 
@@ -80,29 +90,37 @@ final class MapWaiters {
   private void completeWaiters(Consumer<Waiter> completer) {
     List.copyOf(waiters).forEach(completer); // A callback may add waiters.
     waiters.removeIf(waiter -> waiter.future().isDone());
+    needsCurrentMap &= !waiters.isEmpty();
   }
 
   private void completeIfAnswered(Waiter waiter, MapFetch fetch, List<String> deniedTables) {
-    long freshnessNanos = fetch.startNanos - waiter.startNanos();
-    if (freshnessNanos < 0) {
+    if (fetch.startNanos < waiter.startNanos()) {
       return;
     }
     String table = waiter.table();
-    CompletableFuture<Void> future = waiter.future();
     if (table == null
         || (clock.isSet()
             && cache.getRoutes(table) != null
             && fetch.request.getTableNamesList().contains(table))) {
-      future.complete(null);
+      waiter.future().complete(null);
     } else if (deniedTables.contains(table)) {
-      future.completeExceptionally(
+      failIfMapIsCurrent(
+          waiter,
+          fetch,
           new RpcException(
               Code.PERMISSION_DENIED,
               "this client's certificate has no grant on table '" + table + "'"));
-    } else if (cache.getTable(table) == null
-        && freshnessNanos >= context.tuning().tableGraceNanos()) {
-      future.completeExceptionally(
-          new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
+    } else if (cache.getTable(table) == null) {
+      failIfMapIsCurrent(
+          waiter, fetch, new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
+    }
+  }
+
+  private void failIfMapIsCurrent(Waiter waiter, MapFetch fetch, RpcException failure) {
+    if (fetch.request.getRequireCurrent()) {
+      waiter.future().completeExceptionally(failure);
+    } else {
+      needsCurrentMap = true;
     }
   }
 }
