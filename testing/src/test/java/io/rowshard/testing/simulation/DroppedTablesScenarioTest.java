@@ -14,8 +14,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+@ForEachSeed
 final class DroppedTablesScenarioTest {
-  private final Scenario scenario = new Scenario();
+  private final Scenario scenario;
+
+  DroppedTablesScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
 
   @Test
   void droppedTablesLeaveTheMapAndCachesThatMissedTheDropLearnOfIt() {

@@ -19,10 +19,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The outcomes of mutations whose idempotency key has been used. */
+@ForEachSeed
 class IdempotencyScenarioTest {
   private static final byte[] EVENT_ID = toBytes("event-1");
 
-  private final Scenario scenario = new Scenario();
+  private final Scenario scenario;
+
+  IdempotencyScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
 
   @Test
   void differentMutationIsNotApplied() {

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old, corrupt, empty and unmounted disks, and the operator's commands. Durations are virtual. */
+@ForEachSeed
 class ReplicaEvidenceScenarioTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -42,14 +43,23 @@ class ReplicaEvidenceScenarioTest {
   }
 
   /** With three servers, each holds a replica of every file. */
-  private final Scenario scenario = new Scenario(Collections.nCopies(3, ""));
+  private final Scenario scenario;
 
-  private final Simulation simulation = scenario.simulation;
-  private final AsyncAdmin admin = scenario.getAdmin();
-  private final List<Node> servers = scenario.cluster.getServers();
-  private final Node owner = scenario.getOwner();
-  private final List<Node> followers = servers.stream().filter(server -> server != owner).toList();
+  private final Simulation simulation;
+  private final AsyncAdmin admin;
+  private final List<Node> servers;
+  private final Node owner;
+  private final List<Node> followers;
   private final Map<Node, Snapshot> oldDisks = new HashMap<>();
+
+  ReplicaEvidenceScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(3, ""));
+    simulation = scenario.simulation;
+    admin = scenario.getAdmin();
+    servers = scenario.cluster.getServers();
+    owner = scenario.getOwner();
+    followers = servers.stream().filter(server -> server != owner).toList();
+  }
 
   /** Saves two appends, and copies the disks between them. Metadata lacks the second one's LSN. */
   @BeforeEach

@@ -64,18 +64,6 @@ final class Scenario {
 
   private final SimulatedProcess observerProcess;
 
-  Scenario() {
-    this(1);
-  }
-
-  Scenario(List<String> racks) {
-    this(1, racks);
-  }
-
-  Scenario(List<String> racks, long memoryBytes) {
-    this(1, racks, memoryBytes);
-  }
-
   Scenario(long seed) {
     this(seed, Collections.nCopies(5, ""));
   }
