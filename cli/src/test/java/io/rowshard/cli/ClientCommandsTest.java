@@ -321,6 +321,17 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void counterAcceptsOnlyExactFloats() throws IOException {
+    Path file =
+        writeFile(
+            "floats.csv", ",key,n\n0,a,7.0\n1,b,35.000\n2,c,9007199254740992.0\n3,d,1.2E+11\n");
+
+    assertFailure(run("import", table, file, "--counter=n"), 4, "'35.000' of counter 'n'");
+
+    assertThat(runSuccessfully("scan", table, "--counter=n")).isEqualTo("a\tn\t7\n");
+  }
+
+  @Test
   void unnamedFirstColumnCanBeTheKey() throws IOException {
     runSuccessfully("import", table, writeFile("index.csv", ",a\nk,1\n"), "--key-column", "");
 

@@ -6,11 +6,16 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that say how column names and values are written. */
 final class CellFormat {
+  /** How pandas writes integers in a column with missing values. More digits may be rounded. */
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("(-?\\d{1,15})\\.0");
+
   @Option(
       names = "--column-encoding",
       paramLabel = "ENCODING",
@@ -57,10 +62,12 @@ final class CellFormat {
 
   static long parseInteger(String column, String text) {
     try {
-      return Long.parseLong(text.strip());
+      String number = text.strip();
+      Matcher wholeFloat = WHOLE_FLOAT.matcher(number);
+      return Long.parseLong(wholeFloat.matches() ? wholeFloat.group(1) : number);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(
-          "value '%s' of counter '%s' must be a 64-bit integer, without separators or decimals"
+          "value '%s' of counter '%s' must be a 64-bit integer, without separators, decimals or an exponent"
               .formatted(ByteEncoding.abbreviate(text), column),
           e);
     }

@@ -1,0 +1,48 @@
+# Files: each exported record describes itself
+
+## Problem
+
+A counter of 12345678, exported with `--counter` and imported without it, became eight ASCII digits, and the next increment gave
+3544952156018063161. Hex, base64, `--raw` and empty cells failed in the same way: the file's meaning was in the flags.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| A sidecar file, or a comment line | Lost in a pipe or a split. A comment line breaks other CSV readers. |
+| A type in the column name, `trips:counter` | Breaks programs that read `trips`, collides with HBase's `family:qualifier`, and cannot mark one empty cell. |
+| `""` for an empty cell, as in PostgreSQL | Earlier exports quoted absent cells too, and spreadsheets drop the quotes. |
+| A `_rowshard` field in each record that needs it | Survives sorting, splitting and pandas. Plain text tables export the same bytes as before. |
+
+Escaping formulas inside a field needs the metadata as well. If import always removed an apostrophe after a separator, it would
+change `f(x,'-')` in files from other programs and from earlier exports.
+
+## Stray quotes
+
+Two stray quotes make valid CSV, so no parser setting detects them. Rejecting every field with a line break and a delimiter would
+reject postal addresses, and ignoring quotes in TSV would misread earlier exports. Import therefore rejects a record whose lines have the shape of records, and
+warns about the rest. Export states the line count, so its records need no guess. A file that starts like an earlier export (byte order
+mark, key first, CRLF) only gets the warning.
+
+## What the property tests found
+
+- The first version refused any header that two delimiters could split. That refused exports with a tab or comma in a column name. The character after a leading key column now decides.
+- A key such as `"@7` started a line with only quotes before the `@`.
+
+## Cost
+
+Seconds for three alternating runs on a heavily shared machine, with three local servers. The large file has 1 million rows and 102 MB.
+
+| Command | Before | After | Median user CPU, before and after |
+|---|---|---|---|
+| Import, 100 rows | 2.2, 2.3, 2.4 | 2.2, 2.3, 3.5 | 3.9, 3.9 |
+| Export, 100 rows | 2.1, 3.1, 2.4 | 2.7, 2.4, 2.8 | 3.7, 3.6 |
+| Import, large | 11.0, 10.1, 11.6 | 12.4, 8.9, 7.3 | 13.2, 14.7 |
+| Export as CSV | 10.0, 11.8, 12.6 | 12.9, 13.2, 15.4 | 9.3, 11.5 |
+| Export as JSON Lines | 8.3, 6.1, 6.8 | 8.9, 8.3, 8.8 | 7.7, 8.3 |
+| Export as CSV with `--columns` | 7.5, 6.5, 7.3 | 10.8, 13.0, 15.0 | 7.7, 9.1 |
+
+The first scan of a CSV export now examines values, and `--columns` no longer avoids it, because one empty cell changes the header.
+Always writing the column would save that scan, but add an unrequested column to every such file. Listing `_rowshard` in `--columns` chooses that.
