@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import java.util.EnumMap;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationType;
@@ -46,6 +47,7 @@ final class LoadRound {
   private final List<Run> runs;
   private final long limitBytes;
   private final Map<CellId, CellRequest> requests = new HashMap<>();
+  private final Map<Namespace, List<CellRequest>> requestsByNamespace = new EnumMap<>(Namespace.class);
   private final ColumnLookup lookup = new ColumnLookup();
   private long requestBytes;
   private long recordBytes;
@@ -95,7 +97,7 @@ final class LoadRound {
     requestBytes += costBytes - computeRecordBytes(mutation);
     List<CellRequest> added = new ArrayList<>(2);
     for (CellId id : listMissingCells(mutation)) {
-      CellRequest request = requests.computeIfAbsent(id, CellRequest::new);
+      CellRequest request = requests.computeIfAbsent(id, this::createRequest);
       if (id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
         request.requestLongValue();
       } else if (mutation.getType() == MutationType.APPEND) {
@@ -105,6 +107,12 @@ final class LoadRound {
       added.add(request);
     }
     return added;
+  }
+
+  private CellRequest createRequest(CellId id) {
+    CellRequest request = new CellRequest(id);
+    requestsByNamespace.computeIfAbsent(id.key().getNamespace(), unused -> new ArrayList<>()).add(request);
+    return request;
   }
 
   /** As {@link #addMutation}, but returns null instead of adding a request. */
@@ -142,30 +150,21 @@ final class LoadRound {
     return Math.min(limitBytes, requestBytes + recordBytes + appendedBytes);
   }
 
-  /** Gives every request its outcome. The future never fails. */
-  CompletableFuture<Void> readCells(BatchLookup.Context context) {
-    ValueBudget budget =
-        new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
-    return CompletableFuture.allOf(
-        readCells(context, Namespace.ROW, budget),
-        readCells(context, Namespace.IDEMPOTENCY_KEY, budget));
-  }
-
-  private CompletableFuture<Void> readCells(
-      BatchLookup.Context context, Namespace namespace, ValueBudget budget) {
+  /**
+   * Gives every request its outcome, and returns whether the limits on memory or work ended the
+   * read-ahead. The future never fails.
+   */
+  CompletableFuture<Boolean> readCells(BatchLookup.Context context) {
+    ValueBudget budget = new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
     Cutoffs cutoffs = state.clock.readCutoffs();
-    List<CellRequest> selected =
-        requests.values().stream()
-            .filter(request -> request.getId().key().getNamespace() == namespace)
-            .toList();
-    List<Run> liveRuns =
-        selected.isEmpty() ? List.of() : RangeState.selectLiveRuns(runs, namespace, cutoffs);
-    return BatchLookup.findCells(context, liveRuns, selected, budget);
-  }
-
-  /** Returns whether the limits on memory or work left out any cell. */
-  boolean isTruncated() {
-    return requests.values().stream().anyMatch(CellRequest::isTruncated);
+    List<CompletableFuture<Void>> lookups = new ArrayList<>();
+    requestsByNamespace.forEach(
+        (namespace, selected) -> {
+          List<Run> liveRuns = RangeState.selectLiveRuns(runs, namespace, cutoffs);
+          lookups.add(BatchLookup.findCells(context, liveRuns, selected, budget));
+        });
+    return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> budget.isExhausted());
   }
 
   /** Returns the newest cell in {@code run} and all older runs, or null if it is not known. */

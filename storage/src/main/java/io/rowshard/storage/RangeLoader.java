@@ -95,21 +95,21 @@ final class RangeLoader {
     } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
 
     List<WriteBatch> batches = started.loads.stream().map(load -> load.batch).toList();
-    CompletableFuture<Void> reads =
+    CompletableFuture<Boolean> reads =
         ReadAhead.addLaterMutations(state, round, batches, Math.min(remainingBytes, readAheadBytes))
             .thenCompose(
                 unused -> {
                   memory.shrinkTo(round.getMemoryBytes());
                   return round.readCells(scheduler.getLookupContext());
                 });
-    state.engine.loop().observe(reads, unused -> finishRound(started));
+    state.engine.loop().observe(reads, isTruncated -> finishRound(started, isTruncated));
   }
 
-  private void finishRound(Subscription finished) {
+  private void finishRound(Subscription finished, boolean isTruncated) {
     running = null;
     if (!finished.memory.isExclusive()) {
       readAheadBytes =
-          finished.round.isTruncated()
+          isTruncated
               ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
               : Math.min(MAX_READ_AHEAD_BYTES, readAheadBytes * 3 / 2);
     }

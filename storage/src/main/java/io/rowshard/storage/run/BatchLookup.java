@@ -33,7 +33,7 @@ public final class BatchLookup {
    *
    * @param blockBytes the usual size of a block before compression
    */
-  public record Context(EventLoop loop, LookupQueue queue, int blockBytes) {}
+  public record Context(EventLoop loop, LookupQueue queue, BlockBufferPool buffers, int blockBytes) {}
 
   private static final int MAX_SECTIONS_PER_READ = 16;
 
@@ -99,7 +99,7 @@ public final class BatchLookup {
       long length, Iterable<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
     // The bytes arrive in a network buffer, are copied to the heap, and are decoded block by block.
     return new Read(
-        2 * (length + context.blockBytes),
+        2 * (length + context.buffers.getBufferBytes()),
         () -> {
           CompletableFuture<Void> ended = new CompletableFuture<>();
           context.loop.observe(
@@ -306,7 +306,10 @@ public final class BatchLookup {
 
     private CompletableFuture<Void> readSpan(
         List<LookupTarget> span, long length, List<CellRequest> requests) {
-      if ((workBytes > MAX_WORK_BYTES || budget.isExhausted())
+      if (workBytes > MAX_WORK_BYTES) {
+        budget.markExhausted();
+      }
+      if (budget.isExhausted()
           && requests.stream().noneMatch(request -> request.isRequired)) {
         requests.forEach(CellRequest::skip);
         return completedFuture(null);
@@ -316,8 +319,9 @@ public final class BatchLookup {
               ? LARGE_SECTION_WORK_BYTES
               : (long) span.size() * context.blockBytes;
       workBytes += Math.max(length, expectedRawBytes);
-      ByteBuilder bytes = new ByteBuilder();
-      Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray());
+      ByteBuilder bytes = context.buffers.acquire();
+      ByteBuilder decoded = context.buffers.acquire();
+      Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray(), decoded);
       return reader
           .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
           .thenCompose(
@@ -325,15 +329,20 @@ public final class BatchLookup {
                   span.get(0).isLarge()
                       ? context.loop.submit(EventLoop.Pool.READ, decode)
                       : compute(decode))
+          .whenComplete(
+              (sectionCount, failure) -> {
+                context.buffers.release(bytes);
+                context.buffers.release(decoded);
+              })
           .thenAccept(sectionCount -> {});
     }
 
     /** May run on a background thread. Returns the number of sections. */
-    private int decodeSpan(List<LookupTarget> span, byte[] bytes) throws IOException {
+    private int decodeSpan(List<LookupTarget> span, byte[] bytes, ByteBuilder decoded) throws IOException {
       CellExtractor extractor = new CellExtractor(run, budget);
       for (LookupTarget target : span) {
         try {
-          extractor.answerFromBlock(target, bytes, (int) (target.offset() - span.get(0).offset()));
+          extractor.answerFromBlock(target, bytes, (int) (target.offset() - span.get(0).offset()), decoded);
         } catch (IOException e) {
           throw reader.describeCorruption(target.offset(), e);
         }

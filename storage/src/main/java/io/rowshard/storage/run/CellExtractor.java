@@ -21,7 +21,6 @@ final class CellExtractor {
   private final Run run;
   private final ValueBudget budget;
   private final CellSeeker cell = new CellSeeker();
-  private final ByteBuilder decoded = new ByteBuilder();
 
   CellExtractor(Run run, ValueBudget budget) {
     this.run = run;
@@ -49,7 +48,7 @@ final class CellExtractor {
   /**
    * Decodes {@code target}, which is at {@code offset} of {@code array}, and answers its requests.
    */
-  void answerFromBlock(LookupTarget target, byte[] array, int offset) throws IOException {
+  void answerFromBlock(LookupTarget target, byte[] array, int offset, ByteBuilder decoded) throws IOException {
     Sections.decodeBlock(array, offset, target.length(), decoded);
     EntryCursor entry = new EntryCursor().wrap(decoded.getArray(), 0, decoded.getLength());
     boolean hasEntry = entry.next();

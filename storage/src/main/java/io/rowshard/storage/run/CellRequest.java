@@ -24,7 +24,7 @@ public final class CellRequest {
     this.id = id;
   }
 
-  public CellId getId() {
+  CellId getId() {
     return id;
   }
 

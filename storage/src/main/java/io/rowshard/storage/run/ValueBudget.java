@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ValueBudget {
   private final AtomicLong rowBytes;
   private final AtomicLong idempotencyKeyBytes;
+  private volatile boolean isExhausted;
 
   public ValueBudget(long rowBytes, long idempotencyKeyBytes) {
     this.rowBytes = new AtomicLong(rowBytes);
@@ -19,10 +20,20 @@ public final class ValueBudget {
 
   /** Returns whether {@code byteCount} more bytes fit. After one failure, all later calls fail. */
   boolean tryAcquire(Namespace namespace, int byteCount) {
-    return (namespace == Namespace.ROW ? rowBytes : idempotencyKeyBytes).addAndGet(-byteCount) >= 0;
+    AtomicLong remainingBytes = namespace == Namespace.ROW ? rowBytes : idempotencyKeyBytes;
+    if (remainingBytes.addAndGet(-byteCount) >= 0) {
+      return true;
+    }
+    markExhausted();
+    return false;
   }
 
-  boolean isExhausted() {
-    return rowBytes.get() < 0 || idempotencyKeyBytes.get() < 0;
+  /** Ends the read-ahead of the lookup. */
+  void markExhausted() {
+    isExhausted = true;
+  }
+
+  public boolean isExhausted() {
+    return isExhausted;
   }
 }
