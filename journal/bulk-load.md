@@ -88,3 +88,20 @@ One server's profile on a new cluster, 22 s into the load:
 | Log | 17% | LZ4 11% |
 | Optimizing compiler | 7% | |
 | Socket relay | 5% | |
+
+## Flushes shared their threads with the disk
+
+The eight threads of the flush pool also wrote, synced and deleted run replicas, for this server and for its peers. A flush then waited for a thread while
+cores were idle. Blocking replica I/O now has up to 48 threads at normal priority, and deletes have four. Enlarging the one pool was rejected: it would
+also let 48 recoveries or flushes compute at once, and slow deletes could still fill it. `ArchitectureTest` keeps replica code out of the computation pools.
+
+`bench --shape bulk --clients 4 --verify sampled` ran on new clusters of three servers, alternately, with no other change. The machine's load average was 55 to 98.
+
+| | One pool | Separate pools |
+|---|---|---|
+| Longest stall, ms | 554, 873, 634 | 434, 586, 640 |
+| Latency p99, ms | 922, 1,155, 975 | 664, 909, 602 |
+| Rows/s | 341,000, 282,000, 294,000 | 311,000, 276,000, 366,000 |
+| Rows per CPU second | 61,000, 55,500, 58,800 | 56,000, 55,800, 60,200 |
+
+Only the latency differs beyond the noise, and this load did not reproduce the stalls of several seconds.

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import java.util.EnumMap;
 import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationType;
@@ -16,6 +15,7 @@ import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
 import io.rowshard.storage.run.ValueBudget;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,8 @@ final class LoadRound {
   private final List<Run> runs;
   private final long limitBytes;
   private final Map<CellId, CellRequest> requests = new HashMap<>();
-  private final Map<Namespace, List<CellRequest>> requestsByNamespace = new EnumMap<>(Namespace.class);
+  private final Map<Namespace, List<CellRequest>> requestsByNamespace =
+      new EnumMap<>(Namespace.class);
   private final ColumnLookup lookup = new ColumnLookup();
   private long requestBytes;
   private long recordBytes;
@@ -111,7 +112,9 @@ final class LoadRound {
 
   private CellRequest createRequest(CellId id) {
     CellRequest request = new CellRequest(id);
-    requestsByNamespace.computeIfAbsent(id.key().getNamespace(), unused -> new ArrayList<>()).add(request);
+    requestsByNamespace
+        .computeIfAbsent(id.key().getNamespace(), unused -> new ArrayList<>())
+        .add(request);
     return request;
   }
 
@@ -155,7 +158,8 @@ final class LoadRound {
    * read-ahead. The future never fails.
    */
   CompletableFuture<Boolean> readCells(BatchLookup.Context context) {
-    ValueBudget budget = new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
+    ValueBudget budget =
+        new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
     Cutoffs cutoffs = state.clock.readCutoffs();
     List<CompletableFuture<Void>> lookups = new ArrayList<>();
     requestsByNamespace.forEach(

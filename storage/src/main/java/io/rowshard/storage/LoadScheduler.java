@@ -1,10 +1,10 @@
 package io.rowshard.storage;
 
-import io.rowshard.storage.run.BlockBufferPool;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.run.BatchLookup;
+import io.rowshard.storage.run.BlockBufferPool;
 import io.rowshard.storage.run.LookupQueue;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -33,7 +33,11 @@ final class LoadScheduler {
     long readBufferBytes = config.loadBytes() / 4;
     capacityBytes = config.loadBytes() - readBufferBytes;
     lookupContext =
-        new BatchLookup.Context(loop, new LookupQueue(loop, readBufferBytes), new BlockBufferPool(config.blockBytes()), config.blockBytes());
+        new BatchLookup.Context(
+            loop,
+            new LookupQueue(loop, readBufferBytes),
+            new BlockBufferPool(config.blockBytes()),
+            config.blockBytes());
     Gauge.builder("rowshard.storage.load.bytes", () -> sharedBytes + exclusiveBytes)
         .description("Memory reserved for the cells that increments and appends read from runs")
         .register(registry);

@@ -33,7 +33,8 @@ public final class BatchLookup {
    *
    * @param blockBytes the usual size of a block before compression
    */
-  public record Context(EventLoop loop, LookupQueue queue, BlockBufferPool buffers, int blockBytes) {}
+  public record Context(
+      EventLoop loop, LookupQueue queue, BlockBufferPool buffers, int blockBytes) {}
 
   private static final int MAX_SECTIONS_PER_READ = 16;
 
@@ -309,8 +310,7 @@ public final class BatchLookup {
       if (workBytes > MAX_WORK_BYTES) {
         budget.markExhausted();
       }
-      if (budget.isExhausted()
-          && requests.stream().noneMatch(request -> request.isRequired)) {
+      if (budget.isExhausted() && requests.stream().noneMatch(request -> request.isRequired)) {
         requests.forEach(CellRequest::skip);
         return completedFuture(null);
       }
@@ -338,11 +338,13 @@ public final class BatchLookup {
     }
 
     /** May run on a background thread. Returns the number of sections. */
-    private int decodeSpan(List<LookupTarget> span, byte[] bytes, ByteBuilder decoded) throws IOException {
+    private int decodeSpan(List<LookupTarget> span, byte[] bytes, ByteBuilder decoded)
+        throws IOException {
       CellExtractor extractor = new CellExtractor(run, budget);
       for (LookupTarget target : span) {
         try {
-          extractor.answerFromBlock(target, bytes, (int) (target.offset() - span.get(0).offset()), decoded);
+          extractor.answerFromBlock(
+              target, bytes, (int) (target.offset() - span.get(0).offset()), decoded);
         } catch (IOException e) {
           throw reader.describeCorruption(target.offset(), e);
         }

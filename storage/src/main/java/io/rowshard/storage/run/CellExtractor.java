@@ -48,7 +48,8 @@ final class CellExtractor {
   /**
    * Decodes {@code target}, which is at {@code offset} of {@code array}, and answers its requests.
    */
-  void answerFromBlock(LookupTarget target, byte[] array, int offset, ByteBuilder decoded) throws IOException {
+  void answerFromBlock(LookupTarget target, byte[] array, int offset, ByteBuilder decoded)
+      throws IOException {
     Sections.decodeBlock(array, offset, target.length(), decoded);
     EntryCursor entry = new EntryCursor().wrap(decoded.getArray(), 0, decoded.getLength());
     boolean hasEntry = entry.next();

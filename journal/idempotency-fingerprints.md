@@ -1,0 +1,19 @@
+# Fingerprints of idempotency keys
+
+A key recorded only that it had been used. A worker that gave an increment and an append of one row the same event ID was told that both were
+saved, and lost every append.
+
+| Option | Verdict |
+|---|---|
+| Scope keys by type and columns | It would apply both mutations, but still hide a changed amount, and it would change the meaning of stored keys. |
+| Store the whole mutation | Exact, but it doubles the size of every append. |
+| A 64-bit hash of the type and the sorted cells | Chosen. Only mutations of one row with one key are compared, so a collision needs a mistake and a chance of 2^-64. |
+
+The hash is not cryptographic: whoever can write the row can already change it. Its input states the length of the cells, so a condition can be appended
+later without changing the fingerprints that are stored.
+
+Since a matching mutation has the same columns, the record no longer names them. It is one cell with 8 bytes for each counter, which removed the
+8 MiB limit on keyed increments. The key is also checked before the row, so a duplicate does not depend on the row's cells.
+
+"Duplicate" is a separate outcome that the session retains. Deriving it again on a retry would be wrong: the retry of a mutation that did take effect finds its
+own key.
