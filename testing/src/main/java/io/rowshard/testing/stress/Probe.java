@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -58,9 +57,7 @@ final class Probe {
   /** Creates the table, and returns after the warm-up. */
   static Probe start(StressRun run) {
     Probe probe = new Probe(run);
-    run.getAdmin()
-        .createTable(
-            TABLE, IntStream.range(1, probe.rowCount).mapToObj(Ints::toByteArray).toList());
+    run.createTable(TABLE, probe.rowCount, /* rowsPerRange= */ 1);
     probe.generator = StressRun.startThread(probe::issueRequests);
     Waits.sleep(WARM_UP);
     probe.isMeasuring = true;

@@ -2,6 +2,7 @@ package io.rowshard.testing.stress;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.FormatMethod;
 import io.rowshard.client.Admin;
 import io.rowshard.client.ClientConfig;
@@ -20,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** One scenario's cluster, clients and figures. Thread-safe. */
@@ -63,6 +65,15 @@ final class StressRun implements AutoCloseable {
         RowshardClient.connect(config.bootstrapServers(cluster.getBootstrapServers()).build());
     clients.add(client);
     return client;
+  }
+
+  /** Creates a table whose row keys are indexes, as {@link Ints#toByteArray} encodes them. */
+  void createTable(String table, int rangeCount, int rowsPerRange) {
+    admin.createTable(
+        table,
+        IntStream.range(1, rangeCount)
+            .mapToObj(index -> Ints.toByteArray(index * rowsPerRange))
+            .toList());
   }
 
   /** Runs {@code workload} beside a {@link Probe}, and adds the figures of both. */

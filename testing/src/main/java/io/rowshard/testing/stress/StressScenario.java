@@ -3,6 +3,7 @@ package io.rowshard.testing.stress;
 import static io.rowshard.testing.process.TestCluster.Routing.DIRECT;
 
 import io.rowshard.testing.process.TestCluster;
+import io.rowshard.testing.process.Waits;
 import java.util.function.Consumer;
 
 /**
@@ -18,11 +19,17 @@ enum StressScenario {
   BURSTS_PAUSE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.PAUSE)),
   BURSTS_THROTTLE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.THROTTLE)),
   FLEET_OUTAGE(DIRECT, ClusterOutage::interruptFleet),
+  IDLE(DIRECT, run -> run.measureWithProbe(() -> Waits.sleep(ClosedLoop.DURATION))),
+  LARGE_CELL_APPENDS(DIRECT, LargeCellAppends::appendToCells),
+  LARGE_ROW_READS(DIRECT, LargeRowReads::readRows),
   MANY_RANGES_OUTAGE(DIRECT, ClusterOutage::interruptManyRanges),
   NEW_COUNTER_COLUMNS(DIRECT, WideCounterRow::incrementNewColumns),
+  SHORT_LIVED_CLIENTS(DIRECT, ShortLivedClients::runJobs),
   SUSTAINED_OVERLOAD(DIRECT, SustainedOverload::offerTripleLoad),
+  TABLE_CHURN(DIRECT, TableChurn::createAndDropTables),
   UNREAD_RESPONSES(DIRECT, UnreadResponses::requestLargeRow),
   WIDE_COUNTER_ROW(DIRECT, WideCounterRow::incrementExistingColumns),
+  WIDE_PUTS(DIRECT, WidePuts::overwriteRows),
   ;
 
   private final TestCluster.Routing routing;

@@ -1,0 +1,105 @@
+package io.rowshard.testing.stress;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowScanner;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.testing.process.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Many clients get rows of 8 MiB, and as many scan rows of 512 KiB. One more client gets rows of
+ * 300 KiB from another table. Unlike the probe's rows, those are read from runs, with the memory
+ * and threads for large rows.
+ */
+final class LargeRowReads {
+  private static final int READER_COUNT = 128;
+  private static final int RANGE_COUNT = 4;
+  private static final int CELL_BYTES = 1 << 10;
+  private static final Duration OTHER_GET_INTERVAL = Duration.ofMillis(20);
+
+  private final StressRun run;
+  private final String table;
+  private final List<Row> expectedRows = new ArrayList<>();
+
+  private LargeRowReads(StressRun run, String table) {
+    this.run = run;
+    this.table = table;
+  }
+
+  static void readRows(StressRun run) {
+    LargeRowReads largeRows = createTable(run, "large", /* rowsPerRange= */ 4, 8 << 20);
+    LargeRowReads scannedRows = createTable(run, "scanned", /* rowsPerRange= */ 8, 512 << 10);
+    LargeRowReads otherRows = createTable(run, "other", /* rowsPerRange= */ 1, 300 << 10);
+    List<RowshardClient> clients =
+        Stream.generate(run::connectClient).limit(READER_COUNT + 1).toList();
+    Histogram otherGetNanos = new Histogram(2);
+    ClosedLoop.measureWithProbe(
+        run,
+        clients.size(),
+        (clientIndex, iterationIndex) -> {
+          RowshardClient client = clients.get(clientIndex);
+          if (clientIndex == READER_COUNT) {
+            Waits.sleep(OTHER_GET_INTERVAL);
+            long startNanos = System.nanoTime();
+            try {
+              otherRows.verifyGet(client, iterationIndex);
+            } finally {
+              otherGetNanos.recordValue(System.nanoTime() - startNanos);
+            }
+          } else if (clientIndex % 2 == 0) {
+            largeRows.verifyGet(client, clientIndex / 2 + iterationIndex);
+          } else {
+            scannedRows.verifyScan(client);
+          }
+        });
+    run.addFigure("other_gets", otherGetNanos.getTotalCount());
+    run.addLatencyFigures("other_get_", otherGetNanos);
+  }
+
+  private static LargeRowReads createTable(
+      StressRun run, String table, int rowsPerRange, int rowBytes) {
+    LargeRowReads reads = new LargeRowReads(run, table);
+    run.createTable(table, RANGE_COUNT, rowsPerRange);
+    RowshardClient client = run.connectClient();
+    SplittableRandom random = new SplittableRandom(rowBytes);
+    for (int rowIndex = 0; rowIndex < RANGE_COUNT * rowsPerRange; rowIndex++) {
+      Put put = new Put(table, Ints.toByteArray(rowIndex));
+      byte[][] columns = new byte[rowBytes / CELL_BYTES][];
+      byte[][] values = new byte[columns.length][CELL_BYTES];
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] = Ints.toByteArray(index);
+        random.nextBytes(values[index]);
+        put.add(columns[index], values[index]);
+      }
+      client.write(put).join();
+      reads.expectedRows.add(new Row(put.getRowKey(), columns, values));
+    }
+    run.getAdmin().flushTable(table);
+    return reads;
+  }
+
+  private void verifyGet(RowshardClient client, int getIndex) {
+    Row expected = expectedRows.get(getIndex % expectedRows.size());
+    Optional<Row> actual = client.get(table, expected.getKey());
+    if (!actual.equals(Optional.of(expected))) {
+      run.reportWrongAnswer("a get of table %s returned %s, expected %s", table, actual, expected);
+    }
+  }
+
+  private void verifyScan(RowshardClient client) {
+    try (RowScanner rows = client.scan(table, new byte[0], new byte[0])) {
+      if (!Iterables.elementsEqual(rows, expectedRows)) {
+        run.reportWrongAnswer("a scan of table %s differs from the saved rows", table);
+      }
+    }
+  }
+}
