@@ -66,7 +66,8 @@ By then 3,000 seeds had passed, without testing three central mechanisms. Each n
   delivers it up to 45 s after the load ends: 14 of 50.
 - **Read of the open group** stayed rare, 0 of 300 with only kills, because the writer's retry applies the row that the
   read revealed. Crashing the writers too after any reply to the reader gave 0 of 80. A burst of reads just after a write
-  arrives, then that crash, gave 2 of 80, and 1 of 200 at a later commit. This is the simulation's weakest point.
+  arrives, then that crash, gave 2 of 80, and 1 of 200 at a later commit. It later fell to 0 of 250. The open group usually reached a
+  follower before the crash. Dropping the server's groups, but not its barriers, during ten bursts of reads gives 4 of 40.
 
 ## Fleet simulation
 
@@ -120,7 +121,9 @@ The widened generator was first run on the unfixed product. 126 of 400 seeds fai
 | Row that was never written | 24 | Early expiry | 2 |
 | Lost write | 18 | No recovery | 2 |
 
-Most of the 82 were increments that ended as `UNKNOWN` after a re-creation. With the faults put back into the fixed product:
+Most of the 82 were increments that ended as `UNKNOWN` after a re-creation. The reuse of keys was added later, and failed 14 of 20 seeds.
+
+With the faults put back into the fixed product:
 
 | Bug | Only fault | Seeds with the expected violation |
 |---|---|---|
@@ -131,13 +134,22 @@ Most of the 82 were increments that ended as `UNKNOWN` after a re-creation. With
 | `LOCAL_CLOCK_TIMESTAMPS` | `WRONG_CLOCK` | 4 of 40 |
 | `MISSING_REPLICAS_NOT_REPORTED` | `EMPTY_DISK` | 14 of 20 |
 
+After those fixes, the wider seeds and the scenarios on several seeds found three more faults:
+
+| Found by | Fault | Fix |
+|---|---|---|
+| About 1 of 1,000 seeds | After `createTable` had returned, another client's get failed with `TABLE_NOT_FOUND`. It had asked an evicted server with an old map. | Only an unfenced server can state that a table is absent. |
+| 1 of the first 500 seeds | With little memory, an idle server admitted one 1 ms read every 60 ms, because it refused the others with a retry hint. A burst of 25 never finished in 1.2 s. | A read waits for memory. |
+| The third seed of a scenario | The timeout for opening a range equaled the length of one failed attempt, so heartbeat jitter decided whether the range moved 5 s later. | The timeout is 4 s. |
+
 What went wrong on the way:
 
 - The clock vote first gave 0 of 40. One wrong machine was cut off, but two correct coordinators still outvoted it, and expiry follows a jump slowly
   within a term. The fault now moves several clocks, cuts all of them off, and may end the term.
 - The first check of re-creation forbade every `TABLE_NOT_FOUND` after the creation had returned. That was wrong for a write whose attempt at a cut-off
   former owner is unanswered: its client cannot know that the drop came first. Such a write may now be `UNKNOWN` during faults, and a
-  re-creation in the healed cluster must still save it.
+  re-creation in the healed cluster must still save it. That check needs a new client: in 1 of 2,000 seeds, an old one still had a connection
+  from before a power loss.
 - Any `AssertionError` used to count as the detection of a bug. Requiring a kind showed that no run checksum and replaying flushed records cause
   unreadable ranges, not wrong answers, and that a missing file ID floor trips the coordinator's own check first.
 

@@ -2,11 +2,8 @@ package io.rowshard.testing.simulation;
 
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
-import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
-import io.rowshard.client.internal.ClientCore;
-import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
@@ -39,19 +36,18 @@ final class Administrator {
   // enough servers in service whatever the outcomes are.
   private final Node drainTarget;
   private final Node decommissionTarget;
+  private int pendingCommandCount;
 
   Administrator(SimulatedCluster cluster, String host) {
     this.cluster = cluster;
     this.choices = new Choices(cluster.getSimulation().getRandom());
-    ClientCore client =
-        SimulatedCluster.createClient(
-            cluster.getSimulation().addMachine(host).startProcess(),
-            cluster.getServers(),
-            ClientConfig.builder(),
-            ClientTuning.defaults());
-    this.admin = client.getAdmin();
+    this.admin = cluster.addDefaultClient(host).getAdmin();
     this.drainTarget = cluster.getServers().get(0);
     this.decommissionTarget = cluster.getServers().get(1);
+  }
+
+  boolean hasPendingCommands() {
+    return pendingCommandCount > 0;
   }
 
   AsyncAdmin getAdmin() {
@@ -81,9 +77,11 @@ final class Administrator {
   private void runCommand(Command command) {
     LOG.info("Command {}", command);
     String name = "command." + command.name().toLowerCase(Locale.ROOT);
+    pendingCommandCount++;
     startCommand(command)
         .whenComplete(
             (result, failure) -> {
+              pendingCommandCount--;
               if (failure == null) {
                 cluster.getCounts().increment(name);
               } else if (Throwables.getCausalChain(failure).stream()

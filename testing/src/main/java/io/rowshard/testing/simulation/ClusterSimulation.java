@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
@@ -121,12 +122,7 @@ public final class ClusterSimulation {
     }
     repeatUntilSuccessful(
         "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
-    for (TableWorkload workload : tableWorkloads) {
-      String problem =
-          "the last requests of " + workload.getClass().getSimpleName() + " keep failing";
-      cluster.waitUntilAbsent(
-          () -> workload.verifyTable(clients.get(0).getCore()) ? null : problem, CLIENT_TIMEOUT);
-    }
+    verifyTableWorkloads();
     verifyHistory();
     cluster.verifyStepsAreBounded();
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
@@ -297,6 +293,17 @@ public final class ClusterSimulation {
       clients.stream().map(resolve).toList().forEach(simulation::await);
     } else {
       repeatUntilSuccessful("resolve", clients, resolve);
+    }
+  }
+
+  /** Uses a new client, none of whose connections a fault or a decommission can have broken. */
+  private void verifyTableWorkloads() {
+    simulation.runUntil(() -> !administrator.hasPendingCommands());
+    ClientCore client = cluster.addDefaultClient("verifier");
+    for (TableWorkload workload : tableWorkloads) {
+      String problem =
+          "the last requests of " + workload.getClass().getSimpleName() + " keep failing";
+      cluster.waitUntilAbsent(() -> workload.verifyTable(client) ? null : problem, CLIENT_TIMEOUT);
     }
   }
 

@@ -13,6 +13,7 @@ import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,11 @@ import org.slf4j.LoggerFactory;
 final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
-  private static final int READ_BURST_SIZE = 30;
+  private static final int READ_BURST_COUNT = 10;
+  private static final int READ_BURST_SIZE = 10;
+
+  /** A barrier's frame is smaller than this, and a log group's is larger. */
+  private static final int MAX_BARRIER_BYTES = 64;
 
   private record FrameFault(Verdict verdict, double probability) {}
 
@@ -41,6 +46,7 @@ final class FaultInjector {
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
   private final List<SimulatedMachine> heldFrameSources = new ArrayList<>();
+  private final Set<SimulatedMachine> crashingServers = new HashSet<>();
   private int transitionCrashCount;
 
   private boolean isCrashAfterReadDue;
@@ -59,7 +65,8 @@ final class FaultInjector {
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
-    network.setFrameFilter((source, target, content) -> chooseVerdict(source, target));
+    network.setFrameFilter(
+        (source, target, content) -> chooseVerdict(source, target, content.remaining()));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
   }
@@ -378,10 +385,17 @@ final class FaultInjector {
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void readAndCrash(Node server) {
     schedule.recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
-    listClients(Role.READER).forEach(reader -> reader.issueRequests(READ_BURST_SIZE));
+    crashingServers.add(server.getMachine());
+    Duration interval = choices.chooseDuration(1, 4);
+    for (int index = 0; index < READ_BURST_COUNT; index++) {
+      simulation.schedule(
+          interval.multipliedBy(index),
+          () -> listClients(Role.READER).forEach(reader -> reader.issueRequests(READ_BURST_SIZE)));
+    }
     simulation.schedule(
-        choices.chooseDuration(2, 10),
+        interval.multipliedBy(READ_BURST_COUNT),
         () -> {
+          crashingServers.remove(server.getMachine());
           crash(server);
           listClients(Role.WRITER).forEach(SimulatedClient::restart);
         });
@@ -391,12 +405,18 @@ final class FaultInjector {
     return clients.stream().filter(client -> client.getRole() == role).toList();
   }
 
-  private Verdict chooseVerdict(SimulatedMachine source, SimulatedMachine target) {
+  private Verdict chooseVerdict(SimulatedMachine source, SimulatedMachine target, int frameBytes) {
     Node server = isCrashAfterReadDue ? cluster.findNode(target.getHost()) : null;
     if (server != null
         && listClients(Role.WRITER).stream().anyMatch(writer -> writer.getMachine() == source)) {
       isCrashAfterReadDue = false;
       simulation.schedule(Duration.ZERO, () -> readAndCrash(server));
+    }
+    if (crashingServers.contains(source)
+        && cluster.findNode(target.getHost()) != null
+        && frameBytes > MAX_BARRIER_BYTES) {
+      // Reads still pass their barriers, but the writes that they might reveal reach no follower.
+      return Verdict.DISCARD_REST;
     }
     FrameFault fault = frameFaults.get(source);
     return fault != null && choices.isChosen(fault.probability) ? fault.verdict : Verdict.DELIVER;

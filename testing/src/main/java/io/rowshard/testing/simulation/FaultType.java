@@ -8,7 +8,7 @@ public enum FaultType {
   CRASH_IN_DISK_TASK,
   /** A crash of the new owner or the coordinator just after a range is assigned or opened. */
   CRASH_IN_RANGE_TRANSITION,
-  /** Reads follow a write closely, then its server and all writers crash, so it is not retried. */
+  /** Reads follow writes that reach no follower. Then the server and all writers crash. */
   CRASH_AFTER_READ,
   TWO_SERVER_POWER_LOSS,
   CLUSTER_POWER_LOSS,

@@ -110,6 +110,15 @@ final class SimulatedCluster {
                         config, process, process.getNetwork(), process.getDisk(), registry))));
   }
 
+  /** Starts a client with the default settings on a new machine. */
+  ClientCore addDefaultClient(String host) {
+    return createClient(
+        simulation.addMachine(host).startProcess(),
+        getServers(),
+        ClientConfig.builder(),
+        ClientTuning.defaults());
+  }
+
   /** Creates a client whose bootstrap list is {@code bootstrapServers}. */
   static ClientCore createClient(
       SimulatedProcess process,

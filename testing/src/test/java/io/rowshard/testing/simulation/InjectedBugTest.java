@@ -33,8 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class InjectedBugTest {
   private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
   private static final int MAX_SEED_COUNT = 1_000;
-  private static final Set<InjectedBug> RARE_BUGS =
-      EnumSet.of(InjectedBug.READ_OF_OPEN_GROUP, InjectedBug.FLUSH_REPORTED_EARLY);
+  private static final Set<InjectedBug> RARE_BUGS = EnumSet.of(InjectedBug.FLUSH_REPORTED_EARLY);
 
   @ParameterizedTest
   @EnumSource
@@ -42,7 +41,7 @@ final class InjectedBugTest {
     SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
     assumeTrue(
         !RARE_BUGS.contains(bug) || Boolean.getBoolean("rowshard.test.rareBugs"),
-        "needs about 100 seeds; run with -Drowshard.test.rareBugs=true");
+        "needs about 40 seeds; run with -Drowshard.test.rareBugs=true");
     List<FaultType> faults = getExposingFaults(bug);
     Set<Kind> expectedKinds = getExpectedViolations(bug);
 
@@ -74,7 +73,8 @@ final class InjectedBugTest {
           FLUSH_REPORTED_EARLY,
           LOG_RELEASED_EARLY ->
           Set.of(Kind.LOST_WRITE);
-      case NO_READ_BARRIER, READ_OF_OPEN_GROUP -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
+      case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
+      case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);

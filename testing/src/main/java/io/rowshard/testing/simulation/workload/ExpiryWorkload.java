@@ -124,7 +124,7 @@ public final class ExpiryWorkload implements TableWorkload {
   private boolean verifyTimelyExpiry(ClientCore client) {
     Simulation simulation = context.simulation();
     byte[] probeKey = context.chooseRowKey();
-    Increment probe = new Increment(TABLE, probeKey).add("count", 1);
+
     Increment keyedProbe = new Increment(TABLE, probeKey).add("count", 1).idempotencyKey(probeKey);
     if (!simulation.await(alterTable(new TableOptions(MIN_LIFETIME, MIN_LIFETIME)))
         || !context.callForEachRow(rowKeys, key -> writeCell(client, createCell(key)))
@@ -135,13 +135,12 @@ public final class ExpiryWorkload implements TableWorkload {
     simulation.runFor(MIN_LIFETIME.plus(MAX_EXPIRY_DELAY));
     context.counts().increment("check.timely_expiry");
     return context.callForEachRow(rowKeys, key -> readRow(client, key, cutoffNanos))
-        && trySave(client, probe, result -> {})
         && trySave(
             client,
             keyedProbe,
             result ->
                 context.checkPromise(
-                    result.getLong("count") == 2,
+                    !result.isDuplicate(),
                     Kind.LATE_EXPIRY,
                     "the key of %s outlived its retention",
                     keyedProbe));

@@ -75,7 +75,7 @@ public final class RecreationWorkload implements TableWorkload {
         || !context.callForEachRow(rowKeys, key -> current.issueRead(client, key))) {
       return false;
     }
-    // Every owner has just answered this client, so its stale routes will be refused, not ignored.
+    // The client's connections all work, so its stale routes will be refused, not ignored.
     current.drop(/* createsAgain= */ true);
     context.simulation().runUntil(() -> table.state == State.CREATED);
     expectsAnswers = true;
