@@ -71,12 +71,13 @@ public final class ServerMetrics {
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 
-  public void recordWriteLatency(long latencyNanos) {
+  /** Records a write of which {@code commitNanos} passed between its last step and its commit. */
+public void recordWriteLatency(long latencyNanos, long commitNanos) {
     writeLatency.record(latencyNanos, NANOSECONDS);
-    maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, latencyNanos);
+    maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, commitNanos);
   }
 
-  /** Returns the longest write latency since the last call. */
+  /** Returns the longest wait of a write for its commit since the last call. Time in the scheduler does not count, or one expensive client would make the whole server appear slow. */
   public long takeMaxWriteLatencyNanos() {
     long latencyNanos = maxWriteLatencyNanos;
     maxWriteLatencyNanos = 0;

@@ -57,6 +57,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
   private int retryAfterMillis;
   private boolean revealsState;
+private long holdStartNanos;
 
   /** The unfinished batches, plus one until the request's frame has been read. */
   private int unfinishedPartCount = 1;
@@ -132,7 +133,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
     }
     if (revealsState) {
       factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
-      groups.holdForAllRecords(this, startNanos + groupDelayNanos);
+      holdStartNanos = factory.loop.getMonotonicNanos();
+groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     } else {
       sendResponse();
     }
@@ -146,7 +148,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   public void onCommit() {
     releaseHeldReply();
     sendResponse();
-    factory.metrics.recordWriteLatency(factory.loop.getMonotonicNanos() - startNanos);
+    long nowNanos = factory.loop.getMonotonicNanos();
+factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
   }
 
   @Override

@@ -13,7 +13,7 @@ import org.HdrHistogram.Histogram;
 final class SustainedOverload {
   private static final Duration PHASE_DURATION = Duration.ofSeconds(20);
   private static final Duration RECOVERY_DURATION = Duration.ofSeconds(10);
-  private static final double FIRST_ROWS_PER_SECOND = 10_000;
+  private static final double FIRST_ROWS_PER_SECOND = 20_000;
   private static final double RATE_STEP = 1.4;
 
   /** The search for the peak ends at the first rate of which a smaller share is saved. */
