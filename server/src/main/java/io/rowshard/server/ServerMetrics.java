@@ -72,12 +72,15 @@ public final class ServerMetrics {
   }
 
   /** Records a write of which {@code commitNanos} passed between its last step and its commit. */
-public void recordWriteLatency(long latencyNanos, long commitNanos) {
+  public void recordWriteLatency(long latencyNanos, long commitNanos) {
     writeLatency.record(latencyNanos, NANOSECONDS);
     maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, commitNanos);
   }
 
-  /** Returns the longest wait of a write for its commit since the last call. Time in the scheduler does not count, or one expensive client would make the whole server appear slow. */
+  /**
+   * Returns the longest wait of a write for its commit since the last call. Time in the scheduler
+   * does not count, or one expensive client would make the whole server appear slow.
+   */
   public long takeMaxWriteLatencyNanos() {
     long latencyNanos = maxWriteLatencyNanos;
     maxWriteLatencyNanos = 0;

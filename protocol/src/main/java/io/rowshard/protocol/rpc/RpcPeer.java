@@ -15,8 +15,8 @@ public interface RpcPeer {
 
   void setAttachment(Object attachment);
 
-  /** Sets the task that runs after each response is sent. */
-  void setSendListener(Runnable listener);
+  /** Sets the task that runs after each response that may leave {@code minPendingBytes} unread. */
+  void setBacklogListener(int minPendingBytes, Runnable listener);
 
   /** Closes the connection, which leaves the outcome of all its calls indeterminate. */
   void close();

@@ -70,7 +70,8 @@ public final class RpcServer {
     private boolean connected = true;
     private @Nullable Runnable disconnectListener;
     private @Nullable Object attachment;
-    private Runnable sendListener = () -> {};
+    private int minBacklogBytes;
+    private Runnable backlogListener = () -> {};
     private long sentBytes;
 
     /** The size of the last response that was sent within the limit. */
@@ -152,13 +153,17 @@ public final class RpcServer {
         exemptBytes = frame.readableBytes();
       }
       sentBytes += frame.readableBytes();
+      boolean isBacklogged = pendingBytes + frame.readableBytes() >= minBacklogBytes;
       connection.send(frame);
-      sendListener.run();
+      if (isBacklogged) {
+        backlogListener.run();
+      }
     }
 
     @Override
-    public void setSendListener(Runnable listener) {
-      sendListener = listener;
+    public void setBacklogListener(int minPendingBytes, Runnable listener) {
+      minBacklogBytes = minPendingBytes;
+      backlogListener = listener;
     }
 
     @Override

@@ -80,7 +80,7 @@ public final class Admission {
     }
     ClientAccount account = new ClientAccount(peer, budget);
     peer.setAttachment(account);
-    peer.setSendListener(() -> trackSentResponses(account));
+    peer.setBacklogListener(ClientAccount.MIN_TRACKED_BYTES, () -> trackSentResponses(account));
     return account;
   }
 

@@ -7,7 +7,7 @@ import io.rowshard.protocol.rpc.RpcPeer;
 /** What one client connection holds of the server's memory and of its schedulers' queues. */
 public final class ClientAccount {
   /** Fewer unread bytes count as the connection's fixed cost, so small replies are not tracked. */
-  private static final int MIN_TRACKED_BYTES = 4 << 10;
+  static final int MIN_TRACKED_BYTES = 4 << 10;
 
   static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(5);
 

@@ -57,7 +57,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
   private int retryAfterMillis;
   private boolean revealsState;
-private long holdStartNanos;
+  private long holdStartNanos;
 
   /** The unfinished batches, plus one until the request's frame has been read. */
   private int unfinishedPartCount = 1;
@@ -134,7 +134,7 @@ private long holdStartNanos;
     if (revealsState) {
       factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
       holdStartNanos = factory.loop.getMonotonicNanos();
-groups.holdForAllRecords(this, startNanos + groupDelayNanos);
+      groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     } else {
       sendResponse();
     }
@@ -149,7 +149,7 @@ groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     releaseHeldReply();
     sendResponse();
     long nowNanos = factory.loop.getMonotonicNanos();
-factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
+    factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
   }
 
   @Override

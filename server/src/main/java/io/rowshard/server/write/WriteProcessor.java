@@ -97,8 +97,8 @@ public final class WriteProcessor {
 
     @Override
     protected Status runStep(long deadlineNanos) {
-      // The range may have closed, or a grant been revoked, since the previous step.
-      Refusal refusal = admission.findRefusal(range, call.getCaller());
+      // The range may have closed, or a grant been revoked, since the batch arrived.
+      Refusal refusal = isRetained() ? admission.findRefusal(range, call.getCaller()) : null;
       if (refusal != null) {
         return refuseRemainder(refusal);
       }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A connection whose client reads only when a test says so. */
 final class FakePeer implements RpcPeer {
   private @Nullable Object attachment;
-  private Runnable sendListener = () -> {};
+  private Runnable backlogListener = () -> {};
   private long sentBytes;
   private long pendingBytes;
   private boolean isClosed;
@@ -14,7 +14,7 @@ final class FakePeer implements RpcPeer {
   void sendResponse(int byteCount) {
     sentBytes += byteCount;
     pendingBytes += byteCount;
-    sendListener.run();
+    backlogListener.run();
   }
 
   void readResponse(int byteCount) {
@@ -46,8 +46,8 @@ final class FakePeer implements RpcPeer {
   }
 
   @Override
-  public void setSendListener(Runnable listener) {
-    sendListener = listener;
+  public void setBacklogListener(int minPendingBytes, Runnable listener) {
+    backlogListener = listener;
   }
 
   @Override

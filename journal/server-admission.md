@@ -1,0 +1,39 @@
+# One admission component for the server
+
+## Problem
+
+- A write request ran to its end on the event loop. With 65,536 increments of a wide row, heartbeats stopped, the server was evicted, and the client
+  took the same request to the next owner.
+- Limits were totals without an owner. 300 clients that did not read their 1 MiB responses filled them, and another client's small get took 6 to 10 s.
+- A failed recovery released its reservation but kept its records, and thousands of recoveries could flush at once.
+
+The design is in [docs/admission.md](../docs/admission.md). It replaces the server's half of [read-admission.md](read-admission.md).
+
+## Options
+
+Only the chosen ones were built. The others were rejected by argument.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit of cost | Elapsed time | Bytes or mutations. The wide row was expensive in a way that no such count showed. |
+| Unit of fairness | Client and range: a task runs in the turn of either | Clients alone let many clients of one range crowd out another range. Ranges alone do not help a small get beside a large row. |
+| Order | Two round-robin queues, as in FQ-CoDel | Virtual time. A garbage collection would be charged to an arbitrary flow, which then waits for that time multiplied by the number of flows. |
+| Share of a pool | Leave as much free as you hold | A fixed quota per client. It wastes memory with 8 clients, and bounds nothing with 4,000. |
+| A backlog of the server | Wait until the timeout, then refuse | Refuse at once. Each refusal of a large batch costs its transfer again. |
+
+## What failed
+
+- **Sparse priority alone did not protect the small get.** Large rows are merged on background threads, so their steps on the loop looked cheap, and they
+  took every read slot. A large or failed response now marks its flows as expensive, a new flow starts as expensive, and such flows get half the slots.
+- **Refusing a read for lack of memory** let a server with little memory admit only a few reads per retry hint, although each took 1 ms. The random
+  simulation had shown this for the old limiter. A read now waits.
+- **Evaluating a large row and dropping it** for lack of memory repeated the whole cost for every request. The server now remembers the sizes of 256 large
+  responses, and reserves that much first.
+
+`bin/rowshard-check stress UNREAD_RESPONSES`, one run each, on a shared machine of 32 cores with a load average of 75 to 110:
+
+| Version | Small get, p99 | Maximum |
+|---|---|---|
+| Fair scheduler and pools | 83 ms | 468 ms |
+| With the first two corrections | 20 ms, and 24 ms in a repeat | 675 ms, and 265 ms |
+| With remembered sizes | 27 ms | 98 ms |
