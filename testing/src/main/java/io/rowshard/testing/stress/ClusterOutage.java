@@ -187,6 +187,11 @@ final class ClusterOutage {
             .max()
             .orElse(openedSecond);
     run.addFigure("usual_p99_ms", usualP99Millis);
+    if (millisBySecond.lastKey() < Math.max(normalSecond, openedSecond + 10)) {
+      // The last second was still slow, or the generator was blocked and never caught up.
+      run.addFigure("normal_after_s", "never");
+      return;
+    }
     run.addFigure("normal_after_s", normalSecond - openedSecond);
     run.addFigure("recovered_p99_ms", computeP99Millis(openedSecond + 10, Long.MAX_VALUE));
   }

@@ -1,0 +1,77 @@
+# Client: outages, retries and stalled ranges
+
+## Problem
+
+After a restart of all nodes, clients kept failing writes long after the ranges had opened. Each redirect visited every waiting range,
+each refusal set its own timer, and reads retried separately: 1,000 gets to a dead server made 162,651 attempts in 20 simulated seconds.
+Five rules guessed whether the application was a bulk load ([client-backpressure.md](client-backpressure.md)).
+
+## Design
+
+- Events update state and request a step; one step per loop iteration routes and sends. The cache reports the IDs of changed ranges.
+- `ServerState` has five states, shared by writes and reads. A server without a connection gets only a probe.
+- `RetrySchedule` gives every retry its delay: the hint, plus jitter that grows with the time that the work has waited.
+- The application chooses the `OverflowPolicy`, and `StallPolicy` has the one definition of a stalled range.
+
+The code did not shrink. The classes for health, retries, routing and sending had 1,899 lines without comments and imports, and have 2,209.
+
+## What counts as stalled
+
+These options were rejected by calculation against `BackpressureTest`, and not built.
+
+| Option | Why not |
+|---|---|
+| No reply for a timeout | A server that runs for 100 ms of every 500 ms replies in time, and still fills the buffer. |
+| The oldest row's age alone | A healthy cluster that needs 10 s for a full buffer would fail rows. Hence the minimum progress of 1 MiB. |
+| One timeout of 2 s | A steady writer fills 256 KiB in 0.7 s. |
+| One timeout of 0.4 s | Cold servers take longer for a bulk load's first requests. |
+| A hard share for each server | With every server down, a busy server's rows would fail although the buffer is mostly empty. |
+
+So the timeout follows from the buffer's size, and the short minimum applies only when the buffer first fills. One gap remains: rows in
+flight cannot fail as `NOT_APPLIED`, so three silent servers can hold more than half of the buffer.
+
+## Measurements
+
+`bin/rowshard-check stress`, four servers, one run for each row. The 32-core machine was shared, with a load average of 45 to 130, so
+only large differences mean anything. CPU and requests are relative to the same run before the kill.
+
+`MANY_RANGES_OUTAGE`, with 60,000 ranges and a deadline of 30 s:
+
+| Client | Last range opens | Slowest outcome | Failed | CPU: down; recovery | Requests: down; recovery |
+|---|---|---|---|---|---|
+| Old | 76 s | 94.7 s | 435,280 | 4.1; 21 | 0.46; 0.08 |
+| New | 73 s | 30.7 s | 164,347 | 1.8; 6.7 | 0.06; 1.15 |
+| Also paced retries and batched draining (chosen) | 91 s | 31.3 s | 232,428 | 0.8; 3.6 | 0.06; 1.13 |
+
+The last two changes were not measured apart, but each affects one phase. With nothing lingering, every row had woken the loop. And
+with one row in each of 13,000 ranges, each retry had resent the whole buffer. Latency was normal as soon as the last range opened.
+
+`FLEET_OUTAGE`, with 4,000 clients in one process:
+
+| Client | Last range opens | Slowest outcome | Failed | CPU: down; recovery | Requests: down; recovery | Normal after |
+|---|---|---|---|---|---|---|
+| Old | 27 s | 39.5 s | 315,817 | 1.9 over both | 0.85 over both | 25 s or more |
+| New, probes within 2 to 4 s | 28 s | 29.7 s | 0 | 1.3 over both | 0.53 over both | 24 s |
+| Probes within 4 to 8 s | 30 s | 30.9 s | 3,942 | 1.6; 1.6 | 0.53; 0.49 | 2 s |
+| The same, under a profiler | 27 s | 30.0 s | 7 | 1.4; 1.3 | 0.53; 0.55 | 1 s |
+| Map requests as the only probe, fewer checks, jitter up to 1 s instead of 2 s | 24 s | 29.1 s | 0 | 1.06; 0.85 | 0.35; 0.15 | 5 s |
+| Also paced retries and batched draining (chosen) | 33 s | 31.6 s | 53,520 | 1.2; 1.5 | 0.34; 0.42 | 4 s |
+
+The servers also changed between these runs. They took 9 to 18 s to start and recover, which decides whether writes fail.
+
+No `BURSTS` scenario failed a row of an unaffected range, in two runs each. The old client did not either, so they do not reproduce that fault.
+`BULK_LOAD_PAUSE` and `BULK_LOAD_KILL` saved 5.5 to 7.6 million rows without an error. In a bulk load of 100-byte rows, alternating, the client
+took 6.4, 5.0 and 4.0 µs per row before, and 4.7, 4.8 and 4.7 µs after.
+
+## What failed
+
+- **A map request as the probe.** A scenario that drops map requests then stopped the writes to a cached range. The probe is now a get of no range.
+- **Suspecting an owner by the write's age.** After a power loss, a new owner's first refusal cost a third map request. It now counts from the first refusal.
+- **Assuming that fewer requests mean less CPU.** Half the usual rate, all of it refused connections, cost 1.6 times the usual CPU.
+- **A lower rate while every range answers `RETRY`.** A simulated client at 10 rows/s sends 309 requests in 20 s instead of 176; the old one sent 234.
+  Each new range's first attempt comes on top of the retries. Holding those back would delay the healthy ranges of the same server, so only `OVERLOADED` does it.
+
+## What remains
+
+With 60,000 ranges, recovery still costs more CPU than usual. It was not profiled. A batch without rows, which only asks whether its range
+is open, would remove the resent bytes.
