@@ -32,6 +32,10 @@ import org.slf4j.LoggerFactory;
 public final class LogReplicaStore implements Scrubber.Store {
   private static final Logger LOG = LoggerFactory.getLogger(LogReplicaStore.class);
   private static final int MAX_FREE_FILE_COUNT = 48;
+
+  /** Runs cannot use the space of recycled files, so these take at most this share of a disk. */
+  private static final double MAX_FREE_DISK_SHARE = 0.0625;
+
   private static final long PREWRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** {@code appender} is null if an earlier process created the file. */
@@ -240,8 +244,14 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
   }
 
+  private boolean canKeepFreeFile() {
+    return freeFiles.size() < MAX_FREE_FILE_COUNT
+        && (freeFiles.size() + 1.0) * context.config().segmentBytes()
+            <= MAX_FREE_DISK_SHARE * disk.getStatus().totalBytes();
+  }
+
   private void recycleFile(ReplicaName name) {
-    if (freeFiles.size() >= MAX_FREE_FILE_COUNT || disk.isFull()) {
+    if (!canKeepFreeFile() || disk.isFull()) {
       disk.deleteFile(name);
       return;
     }
@@ -251,7 +261,7 @@ public final class LogReplicaStore implements Scrubber.Store {
         .observe(
             disk.submit(Pool.LOG, () -> disk.files.rename(name.toString(), freeFile.toString())),
             renamed -> {
-              if (freeFiles.size() < MAX_FREE_FILE_COUNT) {
+              if (canKeepFreeFile()) {
                 freeFiles.addLast(freeFile);
               } else {
                 disk.deleteFile(freeFile);

@@ -28,8 +28,10 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.testing.history.ModelTable;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -453,7 +455,7 @@ class ClientApiTest {
         "ffffffff010100000001", // The length is negative.
         "00000000", // The frame has no header.
         "00000006630100000001", // The version is unknown.
-        "0000000601fe00000001", // The method is unknown.
+        "0000000701ff00000000ff", // The handshake is truncated.
         "00000009010100000001ffffff", // The body is truncated.
         "474554202f20485454502f312e310d0a0d0a" // The protocol is HTTP.
       })
@@ -464,6 +466,11 @@ class ClientApiTest {
     try (Socket socket =
         new Socket(InetAddress.getLoopbackAddress(), Address.parse(owner).port())) {
       socket.setSoTimeout((int) Waits.LIVENESS_TIMEOUT.toMillis());
+      String handshake =
+          "0000000a01ff00000000" + "10%1$02x18%1$02x".formatted(ClusterNetwork.PROTOCOL_VERSION);
+      socket.getOutputStream().write(HexFormat.of().parseHex(handshake));
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      input.skipNBytes(input.readInt()); // The server's handshake.
       socket.getOutputStream().write(HexFormat.of().parseHex(frame));
       assertThat(isClosedByPeer(socket)).isTrue();
     }
