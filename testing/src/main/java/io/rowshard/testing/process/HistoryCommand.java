@@ -1,5 +1,9 @@
 package io.rowshard.testing.process;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.rowshard.client.TlsSettings;
+import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
@@ -28,6 +32,9 @@ final class HistoryCommand implements Callable<Integer> {
       description = "host:port,... of any servers.")
   private String bootstrapServers = "";
 
+  @Option(names = "--tls-dir", description = "Holds ca.crt, tls.crt and tls.key of an admin.")
+  private @Nullable Path tlsDirectory;
+
   @Option(names = "--duration", description = "Seconds of load.")
   private int durationSeconds = 60;
 
@@ -52,7 +59,7 @@ final class HistoryCommand implements Callable<Integer> {
     CheckCommand.checkPositive("--ranges", rangeCount);
     String prefix = "history-" + System.currentTimeMillis();
     WorkloadConfig config = new WorkloadConfig(List.of(prefix + "-a", prefix + "-b"), 2_048, 1_024);
-    try (RowshardClient client = RowshardClient.connect(bootstrapServers)) {
+    try (RowshardClient client = RowshardClient.connect(configureClient().build())) {
       config
           .tables()
           .forEach(
@@ -62,10 +69,15 @@ final class HistoryCommand implements Callable<Integer> {
     System.out.printf("Loading tables=%s%n", config.tables());
     try (RecordedLoad load =
         new RecordedLoad(
-            bootstrapServers, new Workload(config, seed), clientCount, requestsPerSecond)) {
+            this::configureClient, new Workload(config, seed), clientCount, requestsPerSecond)) {
       printProgress(load);
       return checkHistory(load);
     }
+  }
+
+  private ClientConfig.Builder configureClient() {
+    ClientConfig.Builder config = ClientConfig.builder().bootstrapServers(bootstrapServers);
+    return tlsDirectory == null ? config : config.tls(TlsSettings.fromDirectory(tlsDirectory));
   }
 
   private void printProgress(RecordedLoad load) {

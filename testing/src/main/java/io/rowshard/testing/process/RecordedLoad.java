@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import java.util.function.Supplier;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
@@ -32,7 +33,7 @@ final class RecordedLoad implements AutoCloseable {
           new Profile(Duration.ofMillis(200), Duration.ofSeconds(30), 32 << 20),
           new Profile(Duration.ofMillis(20), Duration.ofSeconds(3), 256 << 10));
 
-  private final String bootstrapServers;
+  private final Supplier<ClientConfig.Builder> configFactory;
   private final Workload workload;
   private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
   private final List<LoadClient> clients = new ArrayList<>();
@@ -44,8 +45,8 @@ final class RecordedLoad implements AutoCloseable {
    * Starts {@code clientCount} lasting clients that, with the restarted one, share {@code
    * requestsPerSecond}.
    */
-  RecordedLoad(String bootstrapServers, Workload workload, int clientCount, int requestsPerSecond) {
-    this.bootstrapServers = bootstrapServers;
+  RecordedLoad(Supplier<ClientConfig.Builder> configFactory, Workload workload, int clientCount, int requestsPerSecond) {
+    this.configFactory = configFactory;
     this.workload = workload;
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
     for (int i = 0; i < clientCount; i++) {
@@ -104,8 +105,7 @@ final class RecordedLoad implements AutoCloseable {
   private LoadClient connectClient(int index) {
     Profile profile = PROFILES.get(index % PROFILES.size());
     ClientConfig config =
-        ClientConfig.builder()
-            .bootstrapServers(bootstrapServers)
+        configFactory.get()
             .linger(profile.linger())
             .deliveryTimeout(profile.deliveryTimeout())
             .bufferBytes(profile.bufferBytes())
