@@ -1,5 +1,8 @@
 package io.rowshard.client;
 
+import java.util.concurrent.TimeoutException;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.createPut;
 import static io.rowshard.client.ClientSimulation.encode;
@@ -254,6 +257,30 @@ class RowshardClientTest {
 
       assertThat(Thread.interrupted()).isTrue();
       assertThat(interruption.getCode()).isEqualTo(ErrorCode.INTERRUPTED);
+      assertThat(listFailedMutations(client::flush)).containsExactly(mutation);
+    }
+  }
+
+  @Test
+  void asynchronousFlushWhoseWaitEndedEarlyConsumesNoFailure() throws IOException {
+    refuseWrites();
+    CountDownLatch release = new CountDownLatch(1);
+    runtime.getEventLoop().execute(() -> Uninterruptibles.awaitUninterruptibly(release));
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      Mutation mutation = createIncrement("a");
+      var unused = client.write(mutation);
+      CompletableFuture<Void> timedOut = client.flushAsync();
+      CompletableFuture<Void> interrupted = client.flushAsync();
+
+      Throwable timeout = catchThrowable(() -> timedOut.get(1, MILLISECONDS));
+      Thread.currentThread().interrupt();
+      Throwable interruption = catchThrowable(interrupted::get);
+      release.countDown();
+
+      assertThat(timeout).isInstanceOf(TimeoutException.class);
+      assertThat(interruption).isInstanceOf(InterruptedException.class);
+      assertThatThrownBy(timedOut::join).hasCauseInstanceOf(FlushException.class);
+      assertThatThrownBy(interrupted::join).hasCauseInstanceOf(FlushException.class);
       assertThat(listFailedMutations(client::flush)).containsExactly(mutation);
     }
   }

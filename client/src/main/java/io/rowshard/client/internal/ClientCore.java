@@ -199,17 +199,13 @@ public final class ClientCore {
     return failureLog.whenRecorded(closed);
   }
 
-  /** A future that its user has cancelled or timed out takes no failure. */
+  
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
   private CompletableFuture<Void> addReport(CompletableFuture<Void> flushed) {
-    Thread caller = Thread.currentThread();
-    CompletableFuture<Void> result = new CompletableFuture<>();
+    FlushFuture result = new FlushFuture(failureLog, Thread.currentThread());
     flushed.whenComplete(
         (unused, failure) -> {
-          if (!result.isDone()) {
-            Completion.complete(
-                result, null, failure == null ? failureLog.takeReport(caller) : failure);
-          }
+          if (failure == null) { result.completeWithReport(); } else { result.completeExceptionally(failure); }
         });
     return result;
   }

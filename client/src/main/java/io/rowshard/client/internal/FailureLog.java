@@ -48,10 +48,9 @@ public final class FailureLog {
       }
     }
 
-    void addAll(Failures other) {
-      other.listed.forEach(this::add);
-      count += other.count - other.listed.size();
-    }
+    void addAll(Failures other) { addAll(other.listed, other.count); }
+
+    void addAll(List<WriteException> firstFailures, long totalCount) { firstFailures.forEach(this::add); count += totalCount - firstFailures.size(); }
   }
 
   /** The failures of one thread's writes that were not thrown to that thread. */
@@ -137,6 +136,11 @@ public final class FailureLog {
     unthrown = new Failures(MAX_SHARED_LIST_BYTES);
     reportCount++;
     return report.count == 0 ? null : new FlushException(report.count, report.listed);
+  }
+
+  /** Keeps a report that may not have reached the thread {@code writer} for its next flush. */
+  synchronized void restoreReport(Object writer, FlushException report) {
+    failuresByWriter.computeIfAbsent(writer, key -> new WriterFailures()).thrownToOthers.addAll(report.getFailures(), report.getFailureCount());
   }
 
   private synchronized CompletableFuture<Void> getAllRecorded() {
