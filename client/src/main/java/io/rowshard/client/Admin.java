@@ -37,7 +37,10 @@ public interface Admin {
   /** Deletes a table and its data. */
   void dropTable(String table);
 
-  /** Returns all tables in name order. */
+  /**
+   * Returns all tables in name order, with every change that has returned to any client. Like a
+   * read, it needs three machines.
+   */
   List<TableDescription> listTables();
 
   /** Returns a table's ranges in key order. */

@@ -128,7 +128,10 @@ public final class RowshardClient implements AutoCloseable {
     core.throwFailures();
   }
 
-  /** Like {@link #flush}, without waiting. If the future is cancelled, or its {@code get} times out or is interrupted, this thread's next flush also reports its failures. */
+  /**
+   * Like {@link #flush}, without waiting. If the future is cancelled, or its {@code get} times out
+   * or is interrupted, this thread's next flush also reports its failures.
+   */
   public CompletableFuture<Void> flushAsync() {
     return core.flush();
   }

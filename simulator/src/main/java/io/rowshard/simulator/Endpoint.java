@@ -79,7 +79,7 @@ final class Endpoint implements Connection {
 
   @Override
   public PeerIdentity getPeerIdentity() {
-    return PeerIdentity.UNAUTHENTICATED;
+    return peer == null ? PeerIdentity.UNAUTHENTICATED : peer.process.getMachine().getIdentity();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.rowshard.simulator;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.PeerIdentity;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class SimulatedMachine {
   private final SimulatedDisk disk;
   private final Traffic traffic = new Traffic();
   private @Nullable SimulatedProcess process;
+  private PeerIdentity identity = PeerIdentity.UNAUTHENTICATED;
   private boolean isPowered = true;
   private boolean isDroppingConnectRequests;
   private long wallClockOffsetMillis;
@@ -47,6 +49,15 @@ public final class SimulatedMachine {
   /** Returns the disk's fault controls. Code under test uses {@link SimulatedProcess#getDisk}. */
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Gives the machine's processes a certificate, which the peers of their connections see. */
+  public void setIdentity(PeerIdentity identity) {
+    this.identity = identity;
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
   }
 
   /** Returns the totals of all processes that have run on this machine. */

@@ -26,7 +26,7 @@ final class AdminOptions {
 
   /** Runs {@code change}, which may take long, and confirms it with {@code message}. */
   void apply(Consumer<Admin> change, String message) {
-    query(Admin::listTables); // Reports an unreachable cluster within the short timeout.
+    query(Admin::getClusterStatus); // Reports an unreachable cluster within the short timeout.
     try (RowshardClient client = clientOptions.connect(LONG_TIMEOUT)) {
       change.accept(client.admin());
     }

@@ -199,13 +199,16 @@ public final class ClientCore {
     return failureLog.whenRecorded(closed);
   }
 
-  
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
   private CompletableFuture<Void> addReport(CompletableFuture<Void> flushed) {
     FlushFuture result = new FlushFuture(failureLog, Thread.currentThread());
     flushed.whenComplete(
         (unused, failure) -> {
-          if (failure == null) { result.completeWithReport(); } else { result.completeExceptionally(failure); }
+          if (failure == null) {
+            result.completeWithReport();
+          } else {
+            result.completeExceptionally(failure);
+          }
         });
     return result;
   }

@@ -48,9 +48,14 @@ public final class FailureLog {
       }
     }
 
-    void addAll(Failures other) { addAll(other.listed, other.count); }
+    void addAll(Failures other) {
+      addAll(other.listed, other.count);
+    }
 
-    void addAll(List<WriteException> firstFailures, long totalCount) { firstFailures.forEach(this::add); count += totalCount - firstFailures.size(); }
+    void addAll(List<WriteException> firstFailures, long totalCount) {
+      firstFailures.forEach(this::add);
+      count += totalCount - firstFailures.size();
+    }
   }
 
   /** The failures of one thread's writes that were not thrown to that thread. */
@@ -140,7 +145,10 @@ public final class FailureLog {
 
   /** Keeps a report that may not have reached the thread {@code writer} for its next flush. */
   synchronized void restoreReport(Object writer, FlushException report) {
-    failuresByWriter.computeIfAbsent(writer, key -> new WriterFailures()).thrownToOthers.addAll(report.getFailures(), report.getFailureCount());
+    failuresByWriter
+        .computeIfAbsent(writer, key -> new WriterFailures())
+        .thrownToOthers
+        .addAll(report.getFailures(), report.getFailureCount());
   }
 
   private synchronized CompletableFuture<Void> getAllRecorded() {

@@ -115,6 +115,11 @@ public final class Operation<T> {
     await(locator.refreshMap(table, deadlineNanos), unused -> continuation.run());
   }
 
+  /** Continues this attempt once the map has every table change that has returned. */
+  public void refreshTables(Runnable continuation) {
+    await(locator.refreshTables(deadlineNanos), unused -> continuation.run());
+  }
+
   public void complete(@Nullable T value) {
     stopAttempts();
     result.complete(value);

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until that
@@ -160,6 +161,7 @@ public final class ReadProcessor {
     private CompletableFuture<Optional<ByteBuf>> result =
         CompletableFuture.completedFuture(Optional.empty());
 
+    private @Nullable String denialReason;
     private long responseBytes;
 
     Read(
@@ -187,8 +189,9 @@ public final class ReadProcessor {
       }
       String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
       if (denial != null) {
-        responder.fail(Code.PERMISSION_DENIED, denial);
-      } else if (!range.containsKey(target.key)) {
+        return holdDenial(denial);
+      }
+      if (!range.containsKey(target.key)) {
         responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
         responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
@@ -210,6 +213,17 @@ public final class ReadProcessor {
     protected void refuse() {
       metrics.refusedReads.increment();
       admission.refuseAsOverloaded(responder, "reads are behind");
+    }
+
+    /** A former owner may lack a grant that has returned, so a denial needs a barrier too. */
+    private Status holdDenial(String reason) {
+      if (!admission.admitsResponse(client, GET_COST_BYTES)) {
+        return Status.THROTTLED;
+      }
+      resizeReservation(GET_COST_BYTES);
+      denialReason = reason;
+      groups.holdForAppendedGroups(this);
+      return Status.DONE;
     }
 
     private void startEvaluation() {
@@ -259,7 +273,14 @@ public final class ReadProcessor {
 
     @Override
     public void onCommit() {
-      awaitResult(body -> body.ifPresentOrElse(responder::respond, this::refuse));
+      awaitResult(
+          body -> {
+            if (denialReason != null) {
+              responder.fail(Code.PERMISSION_DENIED, denialReason);
+            } else {
+              body.ifPresentOrElse(responder::respond, this::refuse);
+            }
+          });
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class WriteAdmission {
   @Nullable Refusal findRefusal(Range range, PeerIdentity caller) {
     String denial = Grants.findWriteDenial(caller, range.getTable());
     if (denial != null) {
-      return Refusal.failBatch(denial);
+      return Refusal.denyAccess(denial);
     }
     if (range.getState() != Range.State.OPEN) {
       return Refusal.retryAfter(

@@ -94,6 +94,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   void refuseRemainder(WriteBatch batch, Refusal refusal) {
     MutationView view = new MutationView();
     retryAfterMillis = Math.max(retryAfterMillis, refusal.retryAfterMillis());
+    revealsState |= refusal.needsBarrier();
     WriteOutcome outcome = refusal.outcome();
     byte[] payload =
         outcome == WriteOutcome.WRONG_OWNER

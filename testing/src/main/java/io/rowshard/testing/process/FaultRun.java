@@ -65,7 +65,10 @@ final class FaultRun implements AutoCloseable {
                 getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
     load =
         new RecordedLoad(
-            () -> ClientConfig.builder().bootstrapServers(bootstrapServers), new Workload(WORKLOAD, seed), CLIENT_COUNT, requestsPerSecond);
+            () -> ClientConfig.builder().bootstrapServers(bootstrapServers),
+            new Workload(WORKLOAD, seed),
+            CLIENT_COUNT,
+            requestsPerSecond);
   }
 
   /**

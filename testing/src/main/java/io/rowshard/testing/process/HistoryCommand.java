@@ -1,16 +1,16 @@
 package io.rowshard.testing.process;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.rowshard.client.TlsSettings;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TlsSettings;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,5 @@
 package io.rowshard.testing.process;
 
-import java.util.function.Supplier;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * Runs a workload on several clients, each with a thread of its own, and records the history.
@@ -45,7 +45,11 @@ final class RecordedLoad implements AutoCloseable {
    * Starts {@code clientCount} lasting clients that, with the restarted one, share {@code
    * requestsPerSecond}.
    */
-  RecordedLoad(Supplier<ClientConfig.Builder> configFactory, Workload workload, int clientCount, int requestsPerSecond) {
+  RecordedLoad(
+      Supplier<ClientConfig.Builder> configFactory,
+      Workload workload,
+      int clientCount,
+      int requestsPerSecond) {
     this.configFactory = configFactory;
     this.workload = workload;
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
@@ -105,7 +109,8 @@ final class RecordedLoad implements AutoCloseable {
   private LoadClient connectClient(int index) {
     Profile profile = PROFILES.get(index % PROFILES.size());
     ClientConfig config =
-        configFactory.get()
+        configFactory
+            .get()
             .linger(profile.linger())
             .deliveryTimeout(profile.deliveryTimeout())
             .bufferBytes(profile.bufferBytes())

@@ -24,6 +24,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
@@ -139,12 +140,29 @@ final class TableChangeScenarioTest {
   void serverWithOldMapDoesNotDenyThatNewTableExists(Fault fault) {
     injectFault(fault);
     awaitCommand(admin.createTable("other", List.of()));
+    restrictClientToOwner();
+
+    assertThat(simulation.await(scenario.client.get("other", KEY))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void serverWithOldMapDoesNotListOldTables(Fault fault) {
+    injectFault(fault);
+    awaitCommand(admin.dropTable(TABLE));
+    awaitCommand(admin.createTable("other", List.of()));
+    restrictClientToOwner();
+
+    assertThat(simulation.await(scenario.client.getAdmin().listTables()))
+        .extracting(TableDescription::name)
+        .containsExactly("other");
+  }
+
+  private void restrictClientToOwner() {
     scenario.cluster.getServers().stream()
         .filter(server -> server != owner)
         .forEach(server -> scenario.network.block(scenario.clientMachine, server.getMachine()));
     simulation.schedule(Duration.ofSeconds(20), scenario.network::heal);
-
-    assertThat(simulation.await(scenario.client.get("other", KEY))).isEmpty();
   }
 
   @Test
@@ -242,7 +260,35 @@ final class TableChangeScenarioTest {
     return scenario.save(createIncrement(7).idempotencyKey(toBytes("invoice"))).getLong("count");
   }
 
-  /** Simulated clients have no certificates, so this checks that the old grants answer nothing. */
+  @ParameterizedTest
+  @EnumSource
+  void ownerWithOldGrantsDeniesNoWriteWhenGrantReturns(Fault fault) {
+    addGrantDuringFault(fault, Permission.READ, Permission.WRITE);
+
+    assertThat(scenario.save(createIncrement(7)).getLong("count")).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ownerWithOldGrantsDeniesNoReadWhenGrantReturns(Fault fault) {
+    addGrantDuringFault(fault, Permission.WRITE, Permission.READ);
+
+    assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isPresent();
+  }
+
+  private void addGrantDuringFault(Fault fault, Permission initial, Permission added) {
+    simulation.await(admin.grant(TABLE, "worker", Set.of(initial)));
+    scenario.clientMachine.setIdentity(new PeerIdentity(PeerIdentity.Role.CLIENT, "worker"));
+    scenario.network.resetConnections(scenario.clientMachine);
+    CompletableFuture<?> denied =
+        added == Permission.READ
+            ? scenario.client.get(TABLE, KEY)
+            : scenario.client.write(createIncrement(1));
+    assertThatThrownBy(() -> simulation.await(denied)).hasMessageContaining("grant on table");
+    injectFault(fault);
+    awaitCommand(admin.grant(TABLE, "worker", Set.of(added)));
+  }
+
   @ParameterizedTest
   @EnumSource(names = "DELAY", mode = EnumSource.Mode.EXCLUDE)
   void ownerWithOldGrantsServesNoReadWhenRevokeReturns(Fault fault) {

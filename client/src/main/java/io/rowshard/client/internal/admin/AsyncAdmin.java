@@ -158,11 +158,13 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<List<TableDescription>> listTables() {
-    return runOnFreshMap(
+    return runOperation(
         "listTables",
-        null,
         operation ->
-            operation.complete(cache.getTables().stream().map(AsyncAdmin::describeTable).toList()));
+            operation.refreshTables(
+                () ->
+                    operation.complete(
+                        cache.getTables().stream().map(AsyncAdmin::describeTable).toList())));
   }
 
   public CompletableFuture<List<RangeLocation>> listRanges(String table) {

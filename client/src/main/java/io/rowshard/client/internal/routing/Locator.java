@@ -92,11 +92,23 @@ public final class Locator {
    * time after {@code deadlineNanos}.
    */
   public CompletableFuture<Void> refreshMap(@Nullable String table, long deadlineNanos) {
+    return addWaiter(table, /* needsCurrentMap= */ false, deadlineNanos);
+  }
+
+  /**
+   * Like {@link #refreshMap}, for a map with every table change that has returned to any client.
+   */
+  public CompletableFuture<Void> refreshTables(long deadlineNanos) {
+    return addWaiter(null, /* needsCurrentMap= */ true, deadlineNanos);
+  }
+
+  private CompletableFuture<Void> addWaiter(
+      @Nullable String table, boolean needsCurrentMap, long deadlineNanos) {
     if (fetch != null && fetch.isLongPoll()) {
       endFetch(fetch);
     }
     timer.runBy(nextFetchNanos);
-    return waiters.add(table, deadlineNanos);
+    return waiters.add(table, needsCurrentMap, deadlineNanos);
   }
 
   /** Makes later refreshes wait for a map that reflects an administrative command. */

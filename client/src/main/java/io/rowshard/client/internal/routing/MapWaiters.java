@@ -17,6 +17,7 @@ final class MapWaiters {
   /** A caller that needs the routes of {@code table}, unless that is null. */
   private record Waiter(
       @Nullable String table,
+      boolean needsCurrentMap,
       long startNanos,
       long deadlineNanos,
       CompletableFuture<Void> future) {}
@@ -33,10 +34,17 @@ final class MapWaiters {
     this.clock = clock;
   }
 
-  CompletableFuture<Void> add(@Nullable String table, long deadlineNanos) {
+  CompletableFuture<Void> add(@Nullable String table, boolean needsCurrentMap, long deadlineNanos) {
     Waiter waiter =
-        new Waiter(table, context.getNowNanos(), deadlineNanos, new CompletableFuture<>());
+        new Waiter(
+            table,
+            needsCurrentMap,
+            context.getNowNanos(),
+            deadlineNanos,
+            new CompletableFuture<>());
     waiters.add(waiter);
+    // A new client first takes any map, to learn of servers beyond its bootstrap list.
+    this.needsCurrentMap |= needsCurrentMap && cache.getVersion() > 0;
     return waiter.future();
   }
 
@@ -50,8 +58,9 @@ final class MapWaiters {
   }
 
   /**
-   * Returns whether the last answer lacked a waiter's table or grant. Its server may be cut off
-   * from the coordinators, so only a map that is known to be current can fail that waiter.
+   * Returns whether a waiter needs a map that is known to be current, because it asked for one or
+   * the last answer lacked its table or grant. Any other map may be from a server that is cut off
+   * from the coordinators.
    */
   boolean needsCurrentMap() {
     return needsCurrentMap;
@@ -94,7 +103,9 @@ final class MapWaiters {
   }
 
   private void completeIfAnswered(Waiter waiter, MapFetch fetch, List<String> deniedTables) {
-    if (fetch.startNanos < waiter.startNanos()) {
+    if (fetch.startNanos < waiter.startNanos()
+        || (waiter.needsCurrentMap() && !fetch.request.getRequireCurrent())) {
+      needsCurrentMap |= waiter.needsCurrentMap();
       return;
     }
     String table = waiter.table();
