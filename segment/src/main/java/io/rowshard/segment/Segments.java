@@ -57,14 +57,14 @@ public final class Segments implements SegmentService {
   private final List<ReplicatedFileWriter> writers = new ArrayList<>();
 
   private Segments(
-      SegmentContext context, long incarnation, Peers peers, ClusterMap map, Disk files)
+      SegmentContext context, long incarnation, Peers peers, Placement placement, Disk files)
       throws IOException {
     List<ReplicaName> existingFiles =
         files.list().stream().map(ReplicaName::parse).filter(Objects::nonNull).toList();
     this.context = context;
     this.incarnation = incarnation;
     this.peers = peers;
-    this.placement = new Placement(context, map);
+    this.placement = placement;
     this.disk = new LocalDisk(context, files);
     this.damage = new DamagedReplicas(context);
     this.blockedRecoveries = new BlockedRecoveries(context);
@@ -90,8 +90,9 @@ public final class Segments implements SegmentService {
       throws IOException {
     SegmentContext context =
         new SegmentContext(config, loop, network.getAllocator(), new SegmentMetrics(registry));
-    Peers peers = new Peers(context, network, peerRpc, map, incarnation);
-    Segments segments = new Segments(context, incarnation, peers, map, disk);
+    Placement placement = new Placement(context, map);
+    Peers peers = new Peers(context, network, peerRpc, map, placement.getSilentRacks(), incarnation);
+    Segments segments = new Segments(context, incarnation, peers, placement, disk);
     segments.registerLogMethods();
     segments.registerRunMethods();
     segments.startVerification();

@@ -56,11 +56,15 @@ public final class FailureDetector {
 
   public void recordRegistration(Server server) {
     recordHeartbeat(server, HeartbeatRequest.getDefaultInstance());
+    server.contact.lastReturnNanos = server.contact.lastContactNanos;
   }
 
   public void recordHeartbeat(Server server, HeartbeatRequest heartbeat) {
     long nowNanos = loop.getMonotonicNanos();
     ServerContact contact = server.contact;
+    if (contact.liveness.isAtLeast(Liveness.UNREACHABLE)) {
+      contact.lastReturnNanos = nowNanos;
+    }
     contact.liveness = Liveness.RESPONSIVE;
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
@@ -107,11 +111,18 @@ public final class FailureDetector {
         metadata.getServers().stream().filter(Server::isResponsive).toList();
     for (Server server : overdueServers) {
       server.contact.nextProbeNanos = nowNanos + probeTimeoutNanos * 3 / 2;
-      probeServer(server, chooseWitnesses(responsiveServers));
+      probeServer(server, chooseWitnesses(server, responsiveServers));
     }
   }
 
-  private List<Server> chooseWitnesses(List<Server> candidates) {
+  private List<Server> chooseWitnesses(Server suspect, List<Server> responsiveServers) {
+    // The servers of a lost rack become overdue one by one, so the others still look responsive.
+    List<Server> otherRackServers =
+        responsiveServers.stream()
+            .filter(server -> !server.info.getRack().equals(suspect.info.getRack()))
+            .toList();
+    List<Server> candidates =
+        otherRackServers.size() < WITNESS_COUNT ? responsiveServers : otherRackServers;
     if (candidates.size() <= WITNESS_COUNT) {
       return candidates;
     }

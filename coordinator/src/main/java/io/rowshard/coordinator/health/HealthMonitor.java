@@ -62,8 +62,10 @@ public final class HealthMonitor {
     return new Observation(
         server.id,
         server.info.getMachine(),
+        server.info.getRack(),
         contact.liveness,
         contact.lastContactNanos,
+        contact.lastReturnNanos,
         MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
         contact.peakLatencyMillis,
         contact.heartbeat.getRowsPerSecond(),

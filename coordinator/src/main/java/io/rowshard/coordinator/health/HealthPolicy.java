@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.health;
 
+import java.util.stream.Collectors;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.EVICTED;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.IN_OUTAGE;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.MISSING;
@@ -25,7 +26,8 @@ import java.util.function.Predicate;
  *
  * <p>Fencing makes any eviction safe, so each decision is about cost. An eviction helps only if the
  * fault is that server's own and the others can carry its load. A symptom that many servers share
- * is therefore treated as an outage, and a server under extra load has longer timeouts.
+ * is therefore treated as an outage, and a server under extra load has longer timeouts. The
+ * loss of one rack is a single fault, however many servers it has.
  */
 final class HealthPolicy {
   /** How long the recoveries after an eviction load the cluster, in silence timeouts. */
@@ -105,8 +107,9 @@ final class HealthPolicy {
     }
     // At the start of a term, the extent of an outage is not known yet.
     if (nowNanos >= policy.timeoutNanos) {
-      policy.detectOutage();
-      policy.evictMissingServers();
+      List<Member> lostRack = policy.findLostRack();
+      policy.detectOutage(lostRack);
+      policy.evictMissingServers(lostRack);
       if (config.evictionEnabled()) {
         policy.evictStalledServers();
         policy.relieveSlowServers();
@@ -147,22 +150,55 @@ final class HealthPolicy {
     }
   }
 
+  /**
+   * Returns the servers of the only rack that sends no heartbeat, or none. Half of the cluster must
+   * have run without interruption, or the rack may just be the last to return from an outage.
+   */
+  private List<Member> findLostRack() {
+    List<Member> running = selectMembers(SERVING, STALLED);
+    Map<String, List<Member>> silentRacks =
+        selectMembers(SILENT, MISSING, IN_OUTAGE).stream()
+            .filter(member -> !member.observed.rack().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    member -> member.observed.rack(), HashMap::new, Collectors.toList()));
+    running.forEach(member -> silentRacks.remove(member.observed.rack()));
+    if (silentRacks.size() != 1) {
+      return List.of();
+    }
+    List<Member> rack = silentRacks.values().iterator().next();
+    long uninterruptedCount =
+        running.stream()
+            .mapToLong(member -> member.observed.lastReturnNanos())
+            .filter(nanos -> nanos == 0 || nowNanos - nanos >= config.startupGraceNanos())
+            .count();
+    long serverCount = members.size() + countEvictedServers();
+    int faultCount = members.size() - running.size() - rack.size() + 1;
+    return 2 * uninterruptedCount >= serverCount && faultCount <= getMaxFaultCount(serverCount)
+        ? rack
+        : List.of();
+  }
+
   /** When many servers are missing, a restart or a network fault is more likely than their loss. */
-  private void detectOutage() {
+  private void detectOutage(List<Member> lostRack) {
     List<Member> missing = selectMembers(MISSING);
     if (!missing.isEmpty()
-        && (isWidespread(missing) || !canRecoverRanges(selectMembers(SERVING, STALLED, SILENT)))) {
+        && ((lostRack.isEmpty() && isWidespread(missing))
+            || !canRecoverRanges(selectMembers(SERVING, STALLED, SILENT)))) {
       missing.forEach(member -> member.health = member.health.withCondition(IN_OUTAGE, nowNanos));
       graceEndNanos = nowNanos + config.startupGraceNanos();
     }
   }
 
-  private void evictMissingServers() {
+  private void evictMissingServers(List<Member> lostRack) {
     List<Member> survivors = selectMembers(SERVING, STALLED);
+    // A rack is evicted in one change of the map, when the last of its probes has ended.
+    boolean isRackDecided =
+        lostRack.stream().allMatch(member -> hasFailed(member) || !hasRecentContact(member));
     List<Member> failed =
-        (nowNanos < graceEndNanos ? selectMembers(MISSING) : selectMembers(MISSING, IN_OUTAGE))
-            .stream()
-                .filter(this::hasFailed)
+        selectMembers(MISSING, IN_OUTAGE).stream()
+            .filter(member -> lostRack.contains(member) ? isRackDecided : !isInGracePeriod(member))
+            .filter(this::hasFailed)
                 .filter(member -> config.evictionEnabled() || member.observed.leaving())
                 .toList();
     if (failed.isEmpty() || !canRecoverRanges(survivors)) {
@@ -179,6 +215,15 @@ final class HealthPolicy {
     }
   }
 
+  private boolean isInGracePeriod(Member member) {
+    return member.health.isInOutage() && nowNanos < graceEndNanos;
+  }
+
+  /** Returns whether the detection of a failure of the server may still be in progress. */
+  private boolean hasRecentContact(Member member) {
+    return nowNanos - member.observed.lastContactNanos() < 2 * timeoutNanos;
+  }
+
   private boolean hasFailed(Member member) {
     return member.observed.liveness() == Liveness.DEAD
         || (member.observed.liveness() == Liveness.FAILED
@@ -190,8 +235,7 @@ final class HealthPolicy {
     // A log may be waiting for a follower that has just failed.
     boolean isFailurePending =
         selectMembers(SILENT, MISSING, IN_OUTAGE, EVICTED).stream()
-                .anyMatch(
-                    member -> nowNanos - member.observed.lastContactNanos() < 2 * timeoutNanos)
+.anyMatch(this::hasRecentContact)
             || recentEvictions.stream()
                 .anyMatch(eviction -> nowNanos - eviction.timeNanos() < timeoutNanos);
     if (isFailurePending || isWidespread(stalled) || !canRecoverRanges(selectMembers(SERVING))) {
@@ -282,14 +326,22 @@ final class HealthPolicy {
     if (affected.isEmpty()) {
       return false;
     }
-    long evictedCount =
-        recentEvictions.stream()
-            .filter(
-                eviction ->
-                    members.stream()
-                        .noneMatch(member -> member.observed.serverId() == eviction.serverId()))
-            .count();
-    return affected.size() + evictedCount > Math.max(2, (members.size() + evictedCount + 3) / 4);
+    long evictedCount = countEvictedServers();
+    return affected.size() + evictedCount > getMaxFaultCount(members.size() + evictedCount);
+  }
+
+  private static long getMaxFaultCount(long serverCount) {
+    return Math.max(2, (serverCount + 3) / 4);
+  }
+
+  /** Counts the recently evicted servers that have not returned. */
+  private long countEvictedServers() {
+    return recentEvictions.stream()
+        .filter(
+            eviction ->
+                members.stream()
+                    .noneMatch(member -> member.observed.serverId() == eviction.serverId()))
+        .count();
   }
 
   /** Returns how many running servers' load the others can take without becoming slow too. */

@@ -3,7 +3,9 @@ package io.rowshard.coordinator.health;
 /**
  * The facts about one server with an open log, from which the {@link HealthPolicy} decides.
  *
+ * @param rack empty if it has no label
  * @param lastContactNanos the time of its last heartbeat or registration, or 0
+ * @param lastReturnNanos when it last registered or ended an absence, or 0 if not in this term
  * @param logStallNanos the age of its oldest log write that has not completed
  * @param latencyMillis its highest recent write or heartbeat latency
  * @param leaving whether an operator has asked it to give up its ranges
@@ -12,8 +14,10 @@ package io.rowshard.coordinator.health;
 record Observation(
     int serverId,
     String machine,
+    String rack,
     Liveness liveness,
     long lastContactNanos,
+    long lastReturnNanos,
     long logStallNanos,
     int latencyMillis,
     double rowsPerSecond,

@@ -10,6 +10,9 @@ public final class ServerContact {
   /** The time of the last heartbeat or registration, or 0 if this term has seen neither. */
   long lastContactNanos;
 
+  /** The time of the last registration, or of a later heartbeat that ended an absence, or 0. */
+  long lastReturnNanos;
+
   /** The earliest time for another probe of a silent server. */
   long nextProbeNanos;
 

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.health;
 
+import java.util.function.IntFunction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
- * same server's next one. Each server starts with 20 ranges.
+ * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
+ * servers in 3 racks of consecutive IDs.
  */
 final class HealthPolicyTest {
   private static final CoordinatorConfig CONFIG =
@@ -69,11 +71,30 @@ final class HealthPolicyTest {
           slow server releases nothing    |  6 | 5 STUCK 0                         | 15.0 KEEP_15 0, 25.0 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           server with a hot range         |  6 | 5 BUSY 0                          | none
+          rack cut off                    | 12/3 | 5 PAUSED 0-3                    | 6.5 SILENCE 0 1 2 3
+          rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3   | 6.8 SILENCE 0 1 2 3
+          small rack falls silent         | 12/6 | 5 PAUSED 0, 5.25 PAUSED 1       | 6.8 SILENCE 0 1
+          rack lost with the coordinator  | 12/3 | 0 PAUSED 0-3                    | 1.5 SILENCE 0 1 2 3
+          rack crashes gradually          | 18/3 | 5 DEAD 0-4, 6 DEAD 5            | 5.0 CRASH 0 1 2 3 4, 6.0 CRASH 5
+          rest of a rack ends its grace   | 10/2 | 5 DEAD 0-3, 7 DEAD 4            | 7.0 CRASH 0 1 2 3 4
+          rack with an unconfirmed server | 12/3 | 5 PAUSED 0-2, 5 PARTITIONED 3   | 8.0 SILENCE 0 1 2
+          rack and one other server       | 12/3 | 5 DEAD 0-4                      | 5.0 CRASH 0 1 2 3 4
+          rack and many other servers     | 12/3 | 5 DEAD 0-6, 14 NONE 0-6         | none
+          a third crash across racks      | 12/3 | 5 DEAD 2-5, 14 NONE 2-5         | none
+          two racks in succession         | 12/3 | 5 DEAD 0-3, 7 DEAD 4-7          | 5.0 CRASH 0 1 2 3, 17.0 CRASH 4 5 6 7
+          coordinator keeps only its rack | 12/3 | 5 PAUSED 4-11, 14 NONE 4-11     | none
+          coordinator loses all racks     | 12/3 | 5 PARTITIONED 0-11, 40 NONE 0-11 | none
+          restart with a late rack        | 12/3 | 5 DEAD 0-11, 30 NONE 0-7, 39 NONE 8-11 | none
+          new term with a late rack       | 12/3 | 0 DEAD 0-11, 1 NONE 0-7, 9 NONE 8-11 | none
           """)
   void policyTakesExactlyTheExpectedActions(
-      String name, int serverCount, String events, String expectedActions) {
+      String name, String size, String events, String expectedActions) {
+    List<Integer> counts = Splitter.on('/').splitToStream(size).map(Integer::valueOf).toList();
+    int serverCount = counts.get(0);
+    IntFunction<String> getRack =
+        id -> counts.size() == 1 ? "" : "rack-" + id * counts.get(1) / serverCount;
     List<ScriptedServer> servers =
-        IntStream.range(0, serverCount).mapToObj(id -> new ScriptedServer(id, events)).toList();
+        IntStream.range(0, serverCount).mapToObj(id -> new ScriptedServer(id, getRack.apply(id), events)).toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
     for (int nowMillis = 0; nowMillis <= 60_000; nowMillis += TICK_MILLIS) {
@@ -116,16 +137,19 @@ final class HealthPolicyTest {
   /** Produces what the {@link FailureDetector} would report of a server's symptoms. */
   private static final class ScriptedServer {
     private final int id;
+    private final String rack;
     private final Map<Integer, Symptom> symptomsByMillis = new LinkedHashMap<>();
     private Symptom symptom = Symptom.NONE;
     private int sinceMillis;
+    private int returnMillis;
     private int latencyMillis;
     private int rangeCount = 20;
     private int rangeLimit = rangeCount;
     private boolean evicted;
 
-    ScriptedServer(int id, String events) {
+    ScriptedServer(int id, String rack, String events) {
       this.id = id;
+      this.rack = rack;
       for (String event : Splitter.on(", ").split(events)) {
         List<String> words = Splitter.onPattern("[ -]").splitToList(event);
         if (id >= Integer.parseInt(words.get(2))
@@ -140,6 +164,7 @@ final class HealthPolicyTest {
       if (symptomsByMillis.containsKey(nowMillis)) {
         symptom = symptomsByMillis.get(nowMillis);
         sinceMillis = nowMillis;
+        returnMillis = symptom == Symptom.NONE ? nowMillis : returnMillis;
       }
       int ageMillis = nowMillis - sinceMillis;
       Liveness liveness =
@@ -157,8 +182,10 @@ final class HealthPolicyTest {
       return new Observation(
           id,
           "machine-" + id,
+          rack,
           liveness,
           MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
+          MILLISECONDS.toNanos(returnMillis),
           MILLISECONDS.toNanos(symptom == Symptom.STALLED ? ageMillis : 0),
           latencyMillis,
           symptom == Symptom.BUSY ? 50_000 : 1000,

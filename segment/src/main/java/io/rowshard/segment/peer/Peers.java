@@ -52,18 +52,21 @@ public final class Peers {
   private final long incarnation;
   private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
+  private final SilentRacks silentRacks;
 
   public Peers(
       SegmentContext context,
       Network network,
       RpcServer rpcServer,
       ClusterMap map,
+      SilentRacks silentRacks,
       long incarnation) {
     this.context = context;
     this.loop = context.loop();
     this.network = network;
     this.rpcServer = rpcServer;
     this.map = map;
+    this.silentRacks = silentRacks;
     this.incarnation = incarnation;
   }
 
@@ -109,7 +112,12 @@ public final class Peers {
           .await(invokeHandler(handler, request));
     } else {
       loop.observe(
-          getChannel(server, traffic).call(method, request, timeoutNanos), onResponse, onFailure);
+          getChannel(server, traffic).call(method, request, timeoutNanos),
+          response -> {
+            silentRacks.recordResponse(server);
+            onResponse.accept(response);
+          },
+          onFailure);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.rowshard.segment.peer;
 
+import java.util.function.IntPredicate;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Comparator.comparingInt;
 
 import io.rowshard.protocol.ClusterMap;
@@ -34,6 +37,9 @@ public final class Placement {
   private static final int INACTIVE_PENALTY = 2;
   private static final int SUSPECT_PENALTY = 4;
 
+  /** One replica that will not respond is worse than any number that may be late. */
+  private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * SUSPECT_PENALTY;
+
   /** What is known about the available servers, for one version of the map. */
   private record Topology(
       @Nullable ServerInfo local,
@@ -45,6 +51,7 @@ public final class Placement {
   private final ClusterMap map;
   private final Suspects lateServers;
   private final Suspects failedServers;
+  private final SilentRacks silentRacks;
   private final Int2LongMap downSinceNanos = new Int2LongOpenHashMap();
   private int localServerId;
   private @Nullable Topology topology;
@@ -54,6 +61,7 @@ public final class Placement {
     this.map = map;
     this.lateServers = new Suspects(context);
     this.failedServers = new Suspects(context);
+    this.silentRacks = new SilentRacks(map);
   }
 
   public void setLocalServerId(int serverId) {
@@ -68,26 +76,59 @@ public final class Placement {
 
   public void reportLate(int serverId) {
     lateServers.add(serverId);
+    recordRackFailure(serverId);
   }
 
   public void reportFailure(int serverId) {
     failedServers.add(serverId);
+    recordRackFailure(serverId);
+  }
+
+  private void recordRackFailure(int serverId) {
+    ServerInfo server = map.getServer(serverId);
+    if (server != null && isRemoteRack(server.getRack())) {
+      silentRacks.recordFailure(server);
+    }
+  }
+
+  public SilentRacks getSilentRacks() {
+    return silentRacks;
+  }
+
+  /** Returns an empty string for a server that is unknown or has no label. */
+  public String getRack(int serverId) {
+    ServerInfo server = map.getServer(serverId);
+    return server == null ? "" : server.getRack();
+  }
+
+  /** Returns whether {@code rack} names a rack that can fail without the local server. */
+  public boolean isRemoteRack(String rack) {
+    return !rack.isEmpty() && !rack.equals(getRack(localServerId));
+  }
+
+  /** A server without a label counts as a rack of its own. */
+  public int countRacks(List<SegmentReplica> replicas) {
+    Set<String> racks = new HashSet<>();
+    int rackCount = 0;
+    for (SegmentReplica replica : replicas) {
+      String rack = getRack(replica.getServerId());
+      rackCount += rack.isEmpty() || racks.add(rack) ? 1 : 0;
+    }
+    return rackCount;
   }
 
   public List<Integer> getLateServerIds() {
     return lateServers.getServerIds();
   }
 
-  /** Returns a new list of the servers that were late or failed recently. */
-  public IntList getSuspectServerIds() {
-    IntList serverIds = new IntArrayList(lateServers.getServerIds());
-    serverIds.addAll(failedServers.getServerIds());
-    return serverIds;
+  /** Returns whether a server was late or failed recently, or its rack is silent. */
+  public boolean isSuspect(int serverId) {
+    return getPenalty(serverId) >= SUSPECT_PENALTY;
   }
 
   /** Returns the replicas of a new segment, or an empty list if three machines are not left. */
-  public List<SegmentReplica> chooseLogReplicas(int rotation, IntCollection excludedIds) {
-    return chooseEligibleServers(rotation, server -> !excludedIds.contains(server.getServerId()));
+  public List<SegmentReplica> chooseLogReplicas(int rotation, IntPredicate isExcluded) {
+    return chooseEligibleServers(rotation, server -> !isExcluded.test(server.getServerId()));
   }
 
   /** As {@link #chooseLogReplicas}, but on a full disk only if the cluster is full. */
@@ -165,7 +206,7 @@ public final class Placement {
     int start =
         ring.isEmpty() ? 0 : Math.floorMod(2 * rotation, Math.min(SCATTER_WIDTH, ring.size()));
     List<ServerInfo> chosen = new ArrayList<>(REPLICA_COUNT);
-    for (int limit = 0; limit <= SUSPECT_PENALTY + INACTIVE_PENALTY; limit += INACTIVE_PENALTY) {
+    for (int limit = 0; limit <= SILENT_RACK_PENALTY; limit += INACTIVE_PENALTY) {
       for (boolean distinctRacks : new boolean[] {true, false}) {
         for (int i = -1; i < ring.size() && chosen.size() < REPLICA_COUNT; i++) {
           ServerInfo server = i < 0 ? current.local : ring.get((start + i) % ring.size());
@@ -184,6 +225,9 @@ public final class Placement {
   }
 
   private int getPenalty(int serverId) {
+    if (silentRacks.containsServer(serverId)) {
+      return SILENT_RACK_PENALTY;
+    }
     ServerInfo server = map.getServer(serverId);
     boolean active = server != null && server.getState() == State.ACTIVE && !server.getDiskFull();
     boolean suspect = lateServers.contains(serverId) || failedServers.contains(serverId);

@@ -1,5 +1,7 @@
 package io.rowshard.segment.writer;
 
+import static io.rowshard.segment.writer.SparePool.NO_SERVER;
+import java.util.function.IntPredicate;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -169,16 +171,22 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     current = null;
   }
 
-  /** Leaves segments that have lost a replica, and keeps a current segment and enough spares. */
+  /**
+   * Leaves segments that have lost a replica or span too few racks, and keeps a current segment and
+   * enough spares.
+   */
   void maintainSegments() {
     if (closed) {
       return;
     }
     spares.removeSpares(healthMonitor::isDegraded);
     if (current == null) {
-      tryRoll(IntList.of());
-    } else if (healthMonitor.isDegraded(current.getInfo()) && trySwitch(IntList.of())) {
+      tryRoll(NO_SERVER, /* allowFallback= */ true);
+    } else if (healthMonitor.isDegraded(current.getInfo()) && trySwitch(NO_SERVER)) {
       context.metrics().failureSwitches.increment();
+    } else if (spares.areAllSparesReady()
+        && writer.placement().countRacks(current.getReplicas()) < spares.countAvailableRacks()) {
+      tryRoll(this::isOtherSuspect, /* allowFallback= */ false);
     }
     sendGroups();
     replenishSpares();
@@ -236,6 +244,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     if (!closed) {
       maintainSegments();
       catalog.maintainManifest();
+      healthMonitor.probeSilentRacks();
       updateAgedLsn();
       context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
     }
@@ -269,7 +278,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       boolean canOverflow = canAppend(group, segmentBytes * OVERFLOW_FACTOR);
       if (!canAppend(group, segmentBytes)) {
         // Growing the current file costs less than a stall on a server that is known to be slow.
-        if (tryRoll(canOverflow ? getOtherSuspects() : IntList.of())) {
+        if (tryRoll(canOverflow ? this::isOtherSuspect : NO_SERVER, !canOverflow)) {
           replenishSpares();
         }
       }
@@ -349,7 +358,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private void onLateCall(ReplicatedCall call) {
     IntList lateServerIds = call.getPendingServerIds();
     lateServerIds.forEach(writer.placement()::reportLate);
-    if (trySwitch(lateServerIds)) {
+    if (trySwitch(lateServerIds::contains)) {
       long nowNanos = context.getNowNanos();
       LOG.info(
           "Switching to a spare segment, because servers {} are late after {} ms",
@@ -360,27 +369,23 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     maintainSegments();
   }
 
-  /** Returns the suspected servers that the current segment does not use. */
-  private IntList getOtherSuspects() {
-    IntList serverIds = writer.placement().getSuspectServerIds();
-    if (current != null) {
-      current
-          .getReplicas()
-          .forEach(replica -> serverIds.removeIf((int id) -> id == replica.getServerId()));
-    }
-    return serverIds;
+  /** Returns whether a server is suspected, and the current segment does not use it. */
+  private boolean isOtherSuspect(int serverId) {
+    return writer.placement().isSuspect(serverId)
+        && (current == null
+            || current.getReplicas().stream().noneMatch(each -> each.getServerId() == serverId));
   }
 
-  private boolean tryRoll(IntList excludedIds) {
-    SegmentInfo spare = spares.takeSpare(excludedIds);
+  private boolean tryRoll(IntPredicate isExcluded, boolean allowFallback) {
+    SegmentInfo spare = spares.takeSpare(isExcluded, allowFallback);
     if (spare != null) {
       activateSpare(spare);
     }
     return spare != null;
   }
 
-  private boolean trySwitch(IntList excludedIds) {
-    SegmentInfo spare = spares.takeSpare(excludedIds);
+  private boolean trySwitch(IntPredicate isExcluded) {
+    SegmentInfo spare = spares.takeSpare(isExcluded, /* allowFallback= */ true);
     if (spare != null) {
       abandonSegments();
       activateSpare(spare);

@@ -75,6 +75,19 @@ final class ReplicaHealthMonitor {
         .forEach(replica -> requestCheck(segment.getFileId(), replica.getServerId()));
   }
 
+  /** Sends an empty check to each silent rack, because no new file is placed there. */
+  void probeSilentRacks() {
+    for (int serverId : placement.getSilentRacks().chooseProbeTargets(context.loop().getRandom())) {
+      peers.call(
+          serverId,
+          Traffic.INTERACTIVE,
+          Methods.CHECK_REPLICAS,
+          CheckReplicasRequest.getDefaultInstance(),
+          response -> {},
+          failure -> {});
+    }
+  }
+
   boolean isDamaged(long fileId, int serverId) {
     Holder holder = holders.get(serverId);
     return holder != null && holder.damageExpiryNanos.get(fileId) > context.getNowNanos();

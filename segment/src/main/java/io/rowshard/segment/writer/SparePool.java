@@ -1,5 +1,10 @@
 package io.rowshard.segment.writer;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -26,6 +31,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One log's spare segments: created on their replicas and registered in metadata ahead of time, so
  * that the log can continue on one without a round trip.
+ *
+ * <p>For each current replica and for each remote rack, one spare excludes it. With three racks, a
+ * spare that excludes one spans fewer racks than a new segment would. Such a spare is a
+ * <em>fallback</em>: the log takes it only when it has no other way to continue.
  */
 final class SparePool {
   private static final Logger LOG = LoggerFactory.getLogger(SparePool.class);
@@ -36,10 +45,12 @@ final class SparePool {
   private static final int MAX_DEMAND_COUNT = 12;
 
   /**
-   * The allowance for spares that exclude a current replica, or that wait for a suspicion to
-   * expire.
+   * The allowance for spares that exclude a current replica or a rack, or that wait for a suspicion
+   * to expire.
    */
-  private static final int MAX_SURPLUS_COUNT = 5;
+  private static final int MAX_SURPLUS_COUNT = 7;
+
+  static final IntPredicate NO_SERVER = serverId -> false;
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
@@ -59,9 +70,9 @@ final class SparePool {
       this.info = info;
     }
 
-    boolean excludes(IntCollection serverIds) {
+    boolean excludes(IntPredicate isExcluded) {
       return info.getReplicasList().stream()
-          .noneMatch(replica -> serverIds.contains(replica.getServerId()));
+          .noneMatch(replica -> isExcluded.test(replica.getServerId()));
     }
   }
 
@@ -89,12 +100,15 @@ final class SparePool {
     this.onChange = onChange;
   }
 
-  /** Removes and returns the best ready spare without {@code excludedIds}, or null. */
-  @Nullable SegmentInfo takeSpare(IntCollection excludedIds) {
+  /** Removes and returns the best ready spare without an excluded server, or null. */
+  @Nullable SegmentInfo takeSpare(IntPredicate isExcluded, boolean allowFallback) {
+    int rackCount = countAvailableRacks();
+    Predicate<Spare> isFallback = spare -> countRacks(spare) < rackCount;
     Optional<Spare> best =
         spares.stream()
-            .filter(spare -> spare.state == State.READY && spare.excludes(excludedIds))
-            .min(comparingInt(this::getPenalty));
+            .filter(spare -> spare.state == State.READY && spare.excludes(isExcluded))
+            .filter(spare -> allowFallback || !isFallback.test(spare))
+            .min(Comparator.comparing(isFallback::test).thenComparingInt(this::getPenalty));
     if (best.isEmpty()) {
       return null;
     }
@@ -111,17 +125,52 @@ final class SparePool {
     }
   }
 
-  /** Creates spares until there are enough, and until one excludes each of the given replicas. */
+  /** Creates spares until there are enough, and one excludes each current replica and each rack. */
   void replenishSpares(List<SegmentReplica> currentReplicas) {
     if (paused || closed) {
       return;
     }
     int targetCount = context.config().minSpareCount() + getDemandCount();
     int maxCount = targetCount + MAX_SURPLUS_COUNT;
-    createSpares(IntList.of(), targetCount, maxCount);
+    Set<Spare> required = new HashSet<>(provideSpares(NO_SERVER, 1, targetCount, maxCount));
     for (SegmentReplica replica : currentReplicas) {
-      createSpares(IntList.of(replica.getServerId()), 1, maxCount);
+      required.addAll(provideSpares(serverId -> serverId == replica.getServerId(), 1, 1, maxCount));
     }
+    for (String rack : listRemoteRacks(currentReplicas)) {
+      // Recovery must fence every spare, so one within the local rack would block it after the
+      // loss of that rack.
+      required.addAll(
+          provideSpares(serverId -> placement.getRack(serverId).equals(rack), 2, 1, maxCount));
+    }
+    // A rack that returns turns the spares from its absence into fallbacks, which fill the pool.
+    if (areAllSparesReady()) {
+      int rackCount = countAvailableRacks();
+      spares.stream()
+          .filter(spare -> !required.contains(spare) && countRacks(spare) < rackCount)
+          .toList()
+          .forEach(this::abandonSpare);
+    }
+  }
+
+  /** Returns whether no spare is waiting for a replica or for the coordinator. */
+  boolean areAllSparesReady() {
+    return !paused && spares.stream().allMatch(spare -> spare.state == State.READY);
+  }
+
+  /** Returns the number of racks that a new segment would span. */
+  int countAvailableRacks() {
+    return placement.countRacks(placement.chooseLogReplicas(rotation, NO_SERVER));
+  }
+
+  /** Includes the racks of the spares, so that the log is covered from the moment it takes one. */
+  private List<String> listRemoteRacks(List<SegmentReplica> currentReplicas) {
+    return Stream.concat(
+            currentReplicas.stream(),
+            spares.stream().flatMap(spare -> spare.info.getReplicasList().stream()))
+        .map(replica -> placement.getRack(replica.getServerId()))
+        .filter(placement::isRemoteRack)
+        .distinct()
+        .toList();
   }
 
   /** Suspends creation briefly, so that a failure that repeats cannot cause a busy loop. */
@@ -153,19 +202,26 @@ final class SparePool {
     return Math.max(0, recentTakeNanos.size() - 1);
   }
 
-  /** Creates spares until {@code targetCount} of them are as good as a new one would be. */
-  private void createSpares(IntCollection excludedIds, int targetCount, int maxCount) {
+  /**
+   * Returns up to {@code targetCount} spares that are as good as a new one would be. It creates the
+   * missing ones, unless they would span fewer than {@code minRackCount} racks.
+   */
+  private List<Spare> provideSpares(
+      IntPredicate isExcluded, int minRackCount, int targetCount, int maxCount) {
     while (true) {
-      List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, excludedIds);
+      List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, isExcluded);
       int penalty = placement.getPenalty(replicas);
-      long usableCount =
+      int rackCount = placement.countRacks(replicas);
+      List<Spare> usable =
           spares.stream()
-              .filter(spare -> spare.excludes(excludedIds) && getPenalty(spare) <= penalty)
-              .count();
-      if (replicas.isEmpty()
-          || usableCount >= targetCount
+              .filter(spare -> spare.excludes(isExcluded))
+              .filter(spare -> getPenalty(spare) <= penalty && countRacks(spare) >= rackCount)
+              .limit(targetCount)
+              .toList();
+      if (rackCount < minRackCount
+          || usable.size() == targetCount
           || (spares.size() >= maxCount && !abandonWorseSpare(penalty))) {
-        return;
+        return usable;
       }
       rotation++;
       createSpare(replicas);
@@ -179,6 +235,10 @@ final class SparePool {
             .max(comparingInt(this::getPenalty));
     worst.ifPresent(this::abandonSpare);
     return worst.isPresent();
+  }
+
+  private int countRacks(Spare spare) {
+    return placement.countRacks(spare.info.getReplicasList());
   }
 
   private int getPenalty(Spare spare) {
@@ -215,8 +275,10 @@ final class SparePool {
       return;
     }
     spare.state = State.REGISTERING;
+    int rackCount = countAvailableRacks();
     long healthyCount =
-        spares.stream().filter(each -> each.state == State.READY && getPenalty(each) == 0).count();
+        spares.stream().filter(each -> each.state == State.READY && getPenalty(each) == 0)
+.filter(each -> countRacks(each) >= rackCount).count();
     boolean urgent = healthyCount < context.config().minSpareCount() + getDemandCount() / 2 - 1;
     context
         .loop()

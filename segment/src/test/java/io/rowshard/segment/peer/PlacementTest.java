@@ -66,6 +66,22 @@ class PlacementTest {
   }
 
   @Test
+  void avoidsARackFromItsSecondFailureUntilItResponds() {
+    addServers(30, server -> server.setRack("rack" + server.getServerId() % 3));
+
+    placement.reportLate(3);
+    placement.getSilentRacks().recordResponse(map.getServer(9));
+    placement.reportLate(6);
+    assertThat(choose(0)).extracting(serverId -> serverId % 3).containsOnly(0, 1, 2);
+
+    placement.reportLate(9);
+    assertThat(choose(0)).extracting(serverId -> serverId % 3).containsOnly(1, 2);
+
+    placement.getSilentRacks().recordResponse(map.getServer(12));
+    assertThat(choose(0)).extracting(serverId -> serverId % 3).containsOnly(0, 1, 2);
+  }
+
+  @Test
   void usesThreeMachinesWhenThereAreTwoRacks() {
     addServers(
         12,
@@ -110,7 +126,7 @@ class PlacementTest {
   }
 
   private List<Integer> choose(int rotation) {
-    return placement.chooseLogReplicas(rotation, IntList.of()).stream()
+    return placement.chooseLogReplicas(rotation, serverId -> false).stream()
         .map(SegmentReplica::getServerId)
         .toList();
   }
