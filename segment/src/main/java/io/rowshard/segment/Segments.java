@@ -91,7 +91,8 @@ public final class Segments implements SegmentService {
     SegmentContext context =
         new SegmentContext(config, loop, network.getAllocator(), new SegmentMetrics(registry));
     Placement placement = new Placement(context, map);
-    Peers peers = new Peers(context, network, peerRpc, map, placement.getSilentRacks(), incarnation);
+    Peers peers =
+        new Peers(context, network, peerRpc, map, placement.getSilentRacks(), incarnation);
     Segments segments = new Segments(context, incarnation, peers, placement, disk);
     segments.registerLogMethods();
     segments.registerRunMethods();

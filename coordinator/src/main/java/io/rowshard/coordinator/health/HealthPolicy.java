@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.health;
 
-import java.util.stream.Collectors;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.EVICTED;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.IN_OUTAGE;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.MISSING;
@@ -20,14 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides which servers lose ranges, as a pure function of the observations and its previous state.
  *
  * <p>Fencing makes any eviction safe, so each decision is about cost. An eviction helps only if the
  * fault is that server's own and the others can carry its load. A symptom that many servers share
- * is therefore treated as an outage, and a server under extra load has longer timeouts. The
- * loss of one rack is a single fault, however many servers it has.
+ * is therefore treated as an outage, and a server under extra load has longer timeouts. The loss of
+ * one rack is a single fault, however many servers it has.
  */
 final class HealthPolicy {
   /** How long the recoveries after an eviction load the cluster, in silence timeouts. */
@@ -199,8 +199,8 @@ final class HealthPolicy {
         selectMembers(MISSING, IN_OUTAGE).stream()
             .filter(member -> lostRack.contains(member) ? isRackDecided : !isInGracePeriod(member))
             .filter(this::hasFailed)
-                .filter(member -> config.evictionEnabled() || member.observed.leaving())
-                .toList();
+            .filter(member -> config.evictionEnabled() || member.observed.leaving())
+            .toList();
     if (failed.isEmpty() || !canRecoverRanges(survivors)) {
       return;
     }
@@ -234,8 +234,7 @@ final class HealthPolicy {
     List<Member> stalled = selectMembers(STALLED);
     // A log may be waiting for a follower that has just failed.
     boolean isFailurePending =
-        selectMembers(SILENT, MISSING, IN_OUTAGE, EVICTED).stream()
-.anyMatch(this::hasRecentContact)
+        selectMembers(SILENT, MISSING, IN_OUTAGE, EVICTED).stream().anyMatch(this::hasRecentContact)
             || recentEvictions.stream()
                 .anyMatch(eviction -> nowNanos - eviction.timeNanos() < timeoutNanos);
     if (isFailurePending || isWidespread(stalled) || !canRecoverRanges(selectMembers(SERVING))) {

@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.health;
 
-import java.util.function.IntFunction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +94,9 @@ final class HealthPolicyTest {
     IntFunction<String> getRack =
         id -> counts.size() == 1 ? "" : "rack-" + id * counts.get(1) / serverCount;
     List<ScriptedServer> servers =
-        IntStream.range(0, serverCount).mapToObj(id -> new ScriptedServer(id, getRack.apply(id), events)).toList();
+        IntStream.range(0, serverCount)
+            .mapToObj(id -> new ScriptedServer(id, getRack.apply(id), events))
+            .toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
     for (int nowMillis = 0; nowMillis <= 60_000; nowMillis += TICK_MILLIS) {

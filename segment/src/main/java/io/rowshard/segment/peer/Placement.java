@@ -1,8 +1,5 @@
 package io.rowshard.segment.peer;
 
-import java.util.function.IntPredicate;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Comparator.comparingInt;
 
 import io.rowshard.protocol.ClusterMap;
@@ -14,11 +11,12 @@ import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -17,7 +17,8 @@ import java.util.random.RandomGenerator;
  */
 public final class SilentRacks {
   private final ClusterMap map;
-  private final SetMultimap<String, String> unresponsiveMachinesByRack = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> unresponsiveMachinesByRack =
+      LinkedHashMultimap.create();
   private final Set<String> silentRacks = new LinkedHashSet<>();
 
   SilentRacks(ClusterMap map) {

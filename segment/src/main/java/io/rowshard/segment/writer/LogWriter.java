@@ -1,8 +1,7 @@
 package io.rowshard.segment.writer;
 
-import static io.rowshard.segment.writer.SparePool.NO_SERVER;
-import java.util.function.IntPredicate;
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.rowshard.segment.writer.SparePool.NO_SERVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

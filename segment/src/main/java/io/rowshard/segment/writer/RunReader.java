@@ -93,7 +93,9 @@ final class RunReader {
   /** Lower is better. */
   private int rankReplica(long fileId, int serverId) {
     return (healthMonitor.isDamaged(fileId, serverId) ? 8 : 0)
-        + (placement.isLive(serverId) && !placement.getSilentRacks().containsServer(serverId) ? 0 : 4)
+        + (placement.isLive(serverId) && !placement.getSilentRacks().containsServer(serverId)
+            ? 0
+            : 4)
         + (slowServers.contains(serverId) ? 2 : 0)
         + (peers.isLocal(serverId) ? 0 : 1);
   }

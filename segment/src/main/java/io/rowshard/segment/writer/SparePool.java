@@ -1,10 +1,5 @@
 package io.rowshard.segment.writer;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.function.IntPredicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,14 +11,17 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.Placement;
 import io.rowshard.segment.peer.SegmentMethods;
-import it.unimi.dsi.fastutil.ints.IntCollection;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -277,8 +275,10 @@ final class SparePool {
     spare.state = State.REGISTERING;
     int rackCount = countAvailableRacks();
     long healthyCount =
-        spares.stream().filter(each -> each.state == State.READY && getPenalty(each) == 0)
-.filter(each -> countRacks(each) >= rackCount).count();
+        spares.stream()
+            .filter(each -> each.state == State.READY && getPenalty(each) == 0)
+            .filter(each -> countRacks(each) >= rackCount)
+            .count();
     boolean urgent = healthyCount < context.config().minSpareCount() + getDemandCount() / 2 - 1;
     context
         .loop()

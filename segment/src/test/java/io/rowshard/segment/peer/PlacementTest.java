@@ -15,7 +15,6 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
