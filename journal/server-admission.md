@@ -37,3 +37,28 @@ Only the chosen ones were built. The others were rejected by argument.
 | Fair scheduler and pools | 83 ms | 468 ms |
 | With the first two corrections | 20 ms, and 24 ms in a repeat | 675 ms, and 265 ms |
 | With remembered sizes | 27 ms | 98 ms |
+
+## Cost
+
+Rows per server CPU second of `bin/rowshard bench` on three servers, against the parent commit. Each pair ran at the same time on that shared machine.
+
+| Shape | Before | After |
+|---|---|---|
+| Fleet, 3,000 clients, 15,000 rows/s | 10,935 and 9,718 | 11,023 and 9,811 |
+| Bulk, with waiting batches copied to the heap | 49,653 and 45,823 | 40,361 and 39,758 |
+| Bulk, with waiting batches in pooled direct buffers | 40,687 | 40,132 |
+
+The heap copy was expected to cost 2%, and cost 13 to 19%. Only a batch that needs a load is now copied to the heap.
+
+The design was meant to be smaller than the limiters that it replaces, and is not. Without comments, admission and the two processors grew from about
+680 to 1,020 lines, because the old code had no scheduling of writes and no accounting by client.
+
+## Sustained overload
+
+`bin/rowshard-check stress SUSTAINED_OVERLOAD --servers 3`. Other processes shared the servers' cores, at a load average of 50 to 160, so the latencies
+say little, and the recovery within 10 s is not established.
+
+| Overload | Peak, rows/s | Saved, against the peak | p99 before | p99 from 10 to 20 s after |
+|---|---|---|---|---|
+| 60 s | 347,594 | 95% | 158 ms | 2,450 ms |
+| 300 s | 256,779 | 106% | 484 ms | 228 ms |

@@ -1,7 +1,6 @@
 package io.rowshard.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -70,8 +69,13 @@ public final class WriteBatch {
 
   /** Copies the remaining mutations, so that the cursor outlives the request's frame. */
   public void detach() {
-    buffer = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer, offset, getRemainingBytes()));
+    moveTo(Unpooled.buffer(getRemainingBytes()));
+  }
+
+  /** As {@link #detach}, into an empty buffer that the caller releases after the last use. */
+  public void moveTo(ByteBuf target) {
+    buffer = target.writeBytes(buffer, offset, getRemainingBytes());
     offset = 0;
-    endOffset = buffer.capacity();
+    endOffset = buffer.writerIndex();
   }
 }

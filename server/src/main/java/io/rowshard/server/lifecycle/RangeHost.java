@@ -116,6 +116,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     writes =
         new WriteProcessor(
             context.createWriteCallFactory(),
+            context.allocator(),
             ranges,
             groups,
             admission,

@@ -3,6 +3,8 @@ package io.rowshard.server.write;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.WriteBatch;
 import io.rowshard.protocol.rpc.Responder;
@@ -21,6 +23,7 @@ public final class WriteProcessor {
   private static final int LOAD_RETRY_MILLIS = 20;
 
   private final WriteCall.Factory calls;
+  private final ByteBufAllocator allocator;
   private final FairScheduler scheduler;
   private final RangeTable ranges;
   private final GroupCommitter groups;
@@ -30,11 +33,13 @@ public final class WriteProcessor {
 
   public WriteProcessor(
       WriteCall.Factory calls,
+      ByteBufAllocator allocator,
       RangeTable ranges,
       GroupCommitter groups,
       WriteAdmission admission,
       MutationApplier applier) {
     this.calls = calls;
+    this.allocator = allocator;
     this.ranges = ranges;
     this.groups = groups;
     this.admission = admission;
@@ -82,6 +87,10 @@ public final class WriteProcessor {
     private final Range range;
     private final WriteBatch batch;
     private final long acknowledgedBelow;
+
+    /** The retained mutations. On the heap, each garbage collection would copy them. */
+    private ByteBuf requestCopy = Unpooled.EMPTY_BUFFER;
+
     private RangeStore.@Nullable Load load;
 
     /** The reason for a refusal while {@link #load} has not succeeded. */
@@ -115,6 +124,12 @@ public final class WriteProcessor {
 
     private Status startLoad() {
       calls.metrics().parkedBatches.increment();
+      if (load == null) {
+        // The store's read-ahead may still use the batch after this task has ended.
+        batch.detach();
+        requestCopy.release();
+        requestCopy = Unpooled.EMPTY_BUFFER;
+      }
       closeLoad();
       load = range.getStore().startLoad(batch);
       loadProblem = "a run read is slow";
@@ -146,7 +161,8 @@ public final class WriteProcessor {
 
     @Override
     protected void retainRequest() {
-      batch.detach();
+      requestCopy = allocator.ioBuffer(batch.getRemainingBytes());
+      batch.moveTo(requestCopy);
     }
 
     @Override
@@ -164,6 +180,7 @@ public final class WriteProcessor {
 
     private Status finish() {
       closeLoad();
+      requestCopy.release();
       call.finishPart(groups);
       return Status.DONE;
     }

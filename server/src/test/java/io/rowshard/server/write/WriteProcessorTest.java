@@ -84,6 +84,7 @@ final class WriteProcessorTest {
     WriteProcessor processor =
         new WriteProcessor(
             new WriteCall.Factory(loop, () -> 0, map, admission, metrics, 0),
+            server.getNetwork().getAllocator(),
             ranges,
             groups,
             writeAdmission,
