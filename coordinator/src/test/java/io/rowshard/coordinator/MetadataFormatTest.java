@@ -1,5 +1,8 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.protocol.proto.LogRecord;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.Message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -145,6 +148,21 @@ class MetadataFormatTest {
         .extracting(RangeRoute::getEpoch)
         .containsExactly(1, 2);
     assertThat(metadata.allocateTableId()).isEqualTo(2);
+  }
+
+  /** A new number or type for one of these fields would silently reset its stored value. */
+  @Test
+  void fieldsThatTheFixturePredatesKeepTheirEncoding() throws IOException {
+assertEncoding(ClusterRecord.class, "pruned_tables { last_table_id: 1 retained_table_ids: 2 map_version: 3 } table_change_version: 4 enforced_table_change_version: 5 expiry_time_millis: 6 table_drop_version: 7", "420708011201021803a00104a80105b00106b80107");
+assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
+assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
+assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
+assertEncoding(LogRecord.class, "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true", "5204080110025801");
+assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
+}
+
+  private static void assertEncoding(Class<? extends Message> type, String fields, String expectedHex) throws IOException {
+    assertThat(TextFormat.parse(fields, type).toByteString()).as(fields).isEqualTo(ByteString.fromHex(expectedHex));
   }
 
   @Test

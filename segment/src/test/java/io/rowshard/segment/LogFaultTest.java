@@ -54,10 +54,12 @@ class LogFaultTest {
     scenario.runLoad();
     scenario.heal();
     if (!recovery.isDone() || recovery.isCompletedExceptionally()) {
-
-      // Without a running replica, an erased disk blocks the recovery until an operator acts.
+      recovery = log.recover(scenario.pickFollower(), 0);
+      scenario.simulation.runUntil(recovery::isDone);
+    }
+    if (recovery.isCompletedExceptionally() && scenario.hasLostFiles) {
+      // Without a running replica, a missing file blocks the recovery until an operator acts.
       log.declareReplicasLost(scenario.unreliableServer);
-
       recovery = log.recover(scenario.pickFollower(), 0);
     }
     List<Long> recoveredLsns = scenario.simulation.await(recovery);
@@ -80,6 +82,7 @@ class LogFaultTest {
     final Server unreliableServer;
     Snapshot oldDisk;
     boolean ownerRunning = true;
+ boolean hasLostFiles;
 
     Scenario(long seed) {
       cluster = new TestCluster(seed, 3 + (int) (seed % 4), TestCluster.CONFIG);
@@ -139,14 +142,16 @@ class LogFaultTest {
         case 6 -> log.metadataAvailable = false;
         case 7 -> server.publish(info -> info.setLive(false));
         case 8 -> restart(follower, () -> {});
-        case 9 -> restart(unreliableServer, unreliableServer.getDisk()::erase);
-        case 10 -> restart(unreliableServer, () -> unreliableServer.getDisk().restore(oldDisk));
+        case 9 -> damageDisk(unreliableServer.getDisk()::erase);
+        case 10 -> damageDisk(() -> unreliableServer.getDisk().restore(oldDisk));
         case 11 -> oldDisk = unreliableServer.getDisk().createSnapshot();
         default -> heal();
       }
     }
 
-    private static void restart(Server server, Runnable whileDown) {
+    private void damageDisk(Runnable damage) { hasLostFiles = true; restart(unreliableServer, damage); }
+
+private static void restart(Server server, Runnable whileDown) {
       server.getDisk().setErrorProbability(0);
       server.restart(whileDown);
     }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Run files in a map, with random latency and optional failures. */
 final class InMemoryRunFiles implements RunFiles {
-  private static final int LARGE_READ_BYTES = 256 << 10;
+  
 
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
@@ -28,7 +28,8 @@ final class InMemoryRunFiles implements RunFiles {
   long readCount;
   long readBytes;
   long pendingReadBytes;
-  int maxConcurrentLargeReadCount;
+  int largeReadBytes = Integer.MAX_VALUE;
+ int maxConcurrentLargeReadCount;
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
@@ -89,7 +90,7 @@ final class InMemoryRunFiles implements RunFiles {
     readCount++;
     readBytes += length;
     pendingReadBytes += length;
-    int weight = length >= LARGE_READ_BYTES ? 1 : 0;
+    int weight = length >= largeReadBytes ? 1 : 0;
     largeReadCount += weight;
     maxConcurrentLargeReadCount = Math.max(maxConcurrentLargeReadCount, largeReadCount);
     return completeLater(

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import org.junit.jupiter.api.Test;
 import static io.rowshard.storage.TestMutation.append;
 import static io.rowshard.storage.TestMutation.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +45,24 @@ class LargeEntryFormatTest {
     fixture.files.damagedFileIds.add(fixture.store.getRuns().get(0).getFile().getFileId());
     fixture.simulation.runUntil(() -> fixture.getCount("repair.runs") == 1);
     assertThat(fixture.get("row")).isEqualTo(expected);
+    fixture.closeAndAssertNoLeak();
+  }
+
+  /** A block of format version 1 may take 64 MiB when it is decoded. */
+  @Test
+  void readsOneUnindexedEntryAtATime() {
+    StoreFixture fixture = RunFormatTest.createFixture();
+    List<byte[]> run = RunFormatTest.readResource("large-entry-v1.hex");
+    fixture.simulation.await(RunFormatTest.open(fixture, run.get(0), run.get(1)));
+    fixture.files.largeReadBytes = run.get(0).length / 2;
+
+    List.of(
+            fixture.getAsync("row"),
+            fixture.scanAsync("", "", 1, 1 << 20),
+            fixture.applyAsync(append("row", "c01", "suffix").encode()))
+        .forEach(fixture.simulation::await);
+
+    assertThat(fixture.files.maxConcurrentLargeReadCount).isOne();
     fixture.closeAndAssertNoLeak();
   }
 

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
  */
 class ModelTest {
   private static final int OPERATION_COUNT = 1500;
-  private static final int LARGE_CACHE_BYTES = 1 << 24;
+  
 
   @Property(tries = 250, seed = "1", shrinking = ShrinkingMode.OFF)
   void matchesReferenceModel(@ForAll long seed) {
@@ -48,7 +48,7 @@ class ModelTest {
     private final Random random;
     private final StoreFixture fixture;
     private final ReferenceStore expected;
-    private final int cacheBytes;
+    private final boolean isReadMemoryScarce;
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
@@ -64,11 +64,11 @@ class ModelTest {
 
     Scenario(long seed) {
       random = new Random(seed);
-      cacheBytes = choose(0, 20_000, LARGE_CACHE_BYTES);
+      isReadMemoryScarce = random.nextInt(5) == 0;
       fixture =
           new StoreFixture(
               seed,
-              StoreFixture.createSmallConfig(cacheBytes)
+              StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24)).pagedReadBytes(isReadMemoryScarce ? choose(0, 10_000) : 1 << 30)
                   .loadBytes(choose(0, 100_000, 1 << 24))
                   .build());
       int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
@@ -241,8 +241,7 @@ class ModelTest {
     }
 
     /**
-     * Only the end of its store may make a read of several pages start again. Such reads have
-     * memory in proportion to the cache, so they may be refused only if that is small.
+     * Only the end of its store may make a read of several pages start again. A read may be refused only if the memory for such reads is scarce.
      */
     private <T> void checkRead(CompletableFuture<T> read, Consumer<T> check) {
       int earlierCrashCount = crashCount;
@@ -254,7 +253,7 @@ class ModelTest {
             if (crashCount > earlierCrashCount) {
               pattern += "|the read started again|range \\d+ is closed";
             }
-            if (cacheBytes < LARGE_CACHE_BYTES) {
+            if (isReadMemoryScarce) {
               pattern += "|the server is overloaded: reads of large rows .*";
             }
             assertThat(failure).hasMessageMatching(pattern);

@@ -50,7 +50,7 @@ final class ArchitectureTest {
     "io.rowshard.storage..",
     "io.rowshard.server..",
     "io.rowshard.coordinator",
-    "io.rowshard.coordinator.(health|metadata|placement|replica|service)"
+    "io.rowshard.coordinator.(clock|health|metadata|placement|replica|service)"
   };
 
   private static final JavaClasses CLASSES =

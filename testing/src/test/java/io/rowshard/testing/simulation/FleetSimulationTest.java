@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.testing.simulation.FleetSimulation.Shape;
@@ -15,8 +16,8 @@ final class FleetSimulationTest {
     Map<String, FleetPhase> small = runFleet(new Shape(20, 200, 1, 100));
     Map<String, FleetPhase> large = runFleet(new Shape(60, 600, 1, 300));
 
-    for (String name :
-        new String[] {"Steady load", "One server is killed", "One server loses power"}) {
+    List<String> names = List.of("Steady load", "One server is killed", "One server loses power");
+    for (String name : names) {
       FleetPhase phase = large.get(name);
       assertThat(phase.client().meanFrameCount())
           .as(name)
@@ -31,6 +32,8 @@ final class FleetSimulationTest {
       assertThat(phase.maxAffectedLatency()).as(name).isLessThan(Duration.ofSeconds(3));
       assertThat(phase.maxOtherLatency()).as(name).isLessThan(Duration.ofMillis(700));
     }
+    // The counts above omit handshakes. One connection to each of 20 servers has two.
+    assertThat(names.stream().mapToDouble(name -> small.get(name).client().meanHandshakeCount()).sum()).isBetween(1.0, 2.0 * 20);
     assertThat(large.get("A rack of 10% loses power").maxAffectedLatency())
         .isLessThan(Duration.ofSeconds(3));
   }
