@@ -1,14 +1,13 @@
 package io.rowshard.coordinator;
 
-import io.rowshard.protocol.proto.LogRecord;
-import com.google.protobuf.TextFormat;
-import com.google.protobuf.Message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataKeys;
@@ -19,6 +18,7 @@ import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -153,16 +153,25 @@ class MetadataFormatTest {
   /** A new number or type for one of these fields would silently reset its stored value. */
   @Test
   void fieldsThatTheFixturePredatesKeepTheirEncoding() throws IOException {
-assertEncoding(ClusterRecord.class, "pruned_tables { last_table_id: 1 retained_table_ids: 2 map_version: 3 } table_change_version: 4 enforced_table_change_version: 5 expiry_time_millis: 6 table_drop_version: 7", "420708011201021803a00104a80105b00106b80107");
-assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
-assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
-assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
-assertEncoding(LogRecord.class, "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true", "5204080110025801");
-assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
-}
+    assertEncoding(
+        ClusterRecord.class,
+        "pruned_tables { last_table_id: 1 retained_table_ids: 2 map_version: 3 } table_change_version: 4 enforced_table_change_version: 5 expiry_time_millis: 6 table_drop_version: 7",
+        "420708011201021803a00104a80105b00106b80107");
+    assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
+    assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
+    assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
+    assertEncoding(
+        LogRecord.class,
+        "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true",
+        "5204080110025801");
+    assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
+  }
 
-  private static void assertEncoding(Class<? extends Message> type, String fields, String expectedHex) throws IOException {
-    assertThat(TextFormat.parse(fields, type).toByteString()).as(fields).isEqualTo(ByteString.fromHex(expectedHex));
+  private static void assertEncoding(
+      Class<? extends Message> type, String fields, String expectedHex) throws IOException {
+    assertThat(TextFormat.parse(fields, type).toByteString())
+        .as(fields)
+        .isEqualTo(ByteString.fromHex(expectedHex));
   }
 
   @Test

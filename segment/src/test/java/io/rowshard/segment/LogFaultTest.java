@@ -82,7 +82,7 @@ class LogFaultTest {
     final Server unreliableServer;
     Snapshot oldDisk;
     boolean ownerRunning = true;
- boolean hasLostFiles;
+    boolean hasLostFiles;
 
     Scenario(long seed) {
       cluster = new TestCluster(seed, 3 + (int) (seed % 4), TestCluster.CONFIG);
@@ -149,9 +149,12 @@ class LogFaultTest {
       }
     }
 
-    private void damageDisk(Runnable damage) { hasLostFiles = true; restart(unreliableServer, damage); }
+    private void damageDisk(Runnable damage) {
+      hasLostFiles = true;
+      restart(unreliableServer, damage);
+    }
 
-private static void restart(Server server, Runnable whileDown) {
+    private static void restart(Server server, Runnable whileDown) {
       server.getDisk().setErrorProbability(0);
       server.restart(whileDown);
     }

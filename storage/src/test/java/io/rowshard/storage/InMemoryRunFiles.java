@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 
 /** Run files in a map, with random latency and optional failures. */
 final class InMemoryRunFiles implements RunFiles {
-  
 
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
@@ -29,7 +28,7 @@ final class InMemoryRunFiles implements RunFiles {
   long readBytes;
   long pendingReadBytes;
   int largeReadBytes = Integer.MAX_VALUE;
- int maxConcurrentLargeReadCount;
+  int maxConcurrentLargeReadCount;
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import org.junit.jupiter.api.Test;
 import static io.rowshard.storage.TestMutation.append;
 import static io.rowshard.storage.TestMutation.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

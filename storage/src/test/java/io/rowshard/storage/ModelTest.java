@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
  */
 class ModelTest {
   private static final int OPERATION_COUNT = 1500;
-  
 
   @Property(tries = 250, seed = "1", shrinking = ShrinkingMode.OFF)
   void matchesReferenceModel(@ForAll long seed) {
@@ -68,7 +67,8 @@ class ModelTest {
       fixture =
           new StoreFixture(
               seed,
-              StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24)).pagedReadBytes(isReadMemoryScarce ? choose(0, 10_000) : 1 << 30)
+              StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24))
+                  .pagedReadBytes(isReadMemoryScarce ? choose(0, 10_000) : 1 << 30)
                   .loadBytes(choose(0, 100_000, 1 << 24))
                   .build());
       int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
@@ -241,7 +241,8 @@ class ModelTest {
     }
 
     /**
-     * Only the end of its store may make a read of several pages start again. A read may be refused only if the memory for such reads is scarce.
+     * Only the end of its store may make a read of several pages start again. A read may be refused
+     * only if the memory for such reads is scarce.
      */
     private <T> void checkRead(CompletableFuture<T> read, Consumer<T> check) {
       int earlierCrashCount = crashCount;

@@ -1,11 +1,11 @@
 package io.rowshard.testing.simulation;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.testing.simulation.FleetSimulation.Shape;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,9 @@ final class FleetSimulationTest {
       assertThat(phase.maxOtherLatency()).as(name).isLessThan(Duration.ofMillis(700));
     }
     // The counts above omit handshakes. One connection to each of 20 servers has two.
-    assertThat(names.stream().mapToDouble(name -> small.get(name).client().meanHandshakeCount()).sum()).isBetween(1.0, 2.0 * 20);
+    assertThat(
+            names.stream().mapToDouble(name -> small.get(name).client().meanHandshakeCount()).sum())
+        .isBetween(1.0, 2.0 * 20);
     assertThat(large.get("A rack of 10% loses power").maxAffectedLatency())
         .isLessThan(Duration.ofSeconds(3));
   }
