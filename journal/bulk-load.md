@@ -105,3 +105,5 @@ also let 48 recoveries or flushes compute at once, and slow deletes could still 
 | Rows per CPU second | 61,000, 55,500, 58,800 | 56,000, 55,800, 60,200 |
 
 Only the latency differs beyond the noise, and this load did not reproduce the stalls of several seconds.
+
+With separate pools at `d18b8cf`, two consecutive default bulk loads of 8 s on six servers had longest stalls of 503 and 508 ms, at a load average of 95 to 144.
