@@ -40,6 +40,10 @@ public final class Log {
     return isFenced || appliedMapVersion >= mapVersion;
   }
 
+  public boolean isFenced() {
+    return isFenced;
+  }
+
   public boolean isClosed() {
     return record.getClosed();
   }

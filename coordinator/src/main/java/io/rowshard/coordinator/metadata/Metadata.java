@@ -235,10 +235,7 @@ public final class Metadata {
   }
 
   private void deleteIfUnused(Log log) {
-    if (log.isClosed()
-        && log.ranges.isEmpty()
-        && log.dependentRangeCount == 0
-        && enforcesTableChanges(log)) {
+    if (log.isClosed() && log.ranges.isEmpty() && log.dependentRangeCount == 0 && log.isFenced) {
       logs.remove(log.id);
       files.replaceFiles(FileReferences.listFiles(log.record.getManifest()), List.of());
       writeEntry(MetadataKeys.LOG + log.id, null);

@@ -152,6 +152,10 @@ public final class CommitService {
 
   private void applyUpdate(Range range, RangeUpdate update) {
     RangeRecord.Builder record = range.decodeRecord().toBuilder();
+    Log dataLog = metadata.getLog(record.getDataLogId());
+    if (update.hasManifest() && dataLog != null && dataLog.isClosed()) {
+      metadata.markFenced(dataLog); // The owner has recovered the range from it.
+    }
     if (update.getKind() == RangeUpdate.Kind.SERVE) {
       if (!range.isOpen()) {
         committer.expediteBatch(); // Writes to the range wait for this commit.

@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A server checks requests against its own map. An open log enforces a change once its server
  * has reported that map version; a server that never does is evicted. Closing a log stops nothing,
  * because its server may not know, and the ranges of a dropped table have no new owner that would
- * fence it. So this class fences each closed log that lacks a change, and {@link Metadata} keeps
- * the log's record until then. Only the versions of changes are stored, and a new term repeats the
- * rest.
+ * fence it. So this class fences each closed log that lacks a change or has no range to recover,
+ * and {@link Metadata} keeps a log's record until it is fenced. Only the versions of changes are
+ * stored, and a new term repeats the rest.
  */
 public final class TableChangeEnforcer {
   private static final long FENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -76,20 +76,25 @@ public final class TableChangeEnforcer {
 
   /** Starts the fences that are needed, or records that none is. Call this at each tick. */
   public void enforceChanges() {
-    if (!metadata.hasUnenforcedTableChange()) {
-      return;
-    }
-    List<Log> laggingLogs =
-        metadata.getLogs().stream().filter(log -> !metadata.enforcesTableChanges(log)).toList();
-    if (laggingLogs.isEmpty()) {
+    if (metadata.hasUnenforcedTableChange()
+        && metadata.getLogs().stream().allMatch(metadata::enforcesTableChanges)) {
       metadata.markTableChangesEnforced();
     }
-    for (Log log : laggingLogs) {
-      if (log.isClosed() && fencingLogs.size() < MAX_CONCURRENT_LOG_COUNT && fencingLogs.add(log)) {
+    for (Log log : metadata.getLogs()) {
+      if (needsFence(log)
+          && fencingLogs.size() < MAX_CONCURRENT_LOG_COUNT
+          && fencingLogs.add(log)) {
         // Until its closure has committed, the log can gain segments in another term.
         committer.runAfterCommit(() -> fenceLog(log));
       }
     }
+  }
+
+  /** A log that no recovery will fence could otherwise vouch for its map after a later change. */
+  private boolean needsFence(Log log) {
+    return log.isClosed()
+        && !log.isFenced()
+        && (log.dependentRangeCount == 0 || !metadata.enforcesTableChanges(log));
   }
 
   /** Makes one attempt. A reply needs all replicas of a segment, so one fence in each suffices. */

@@ -79,6 +79,11 @@ final class CommittedMetadata {
     return requireNonNull(tableNames.get((long) range.getTableId()));
   }
 
+  boolean hasOpenLog(String host) {
+    return logs.values().stream()
+        .anyMatch(log -> !log.getClosed() && getHost(log.getServerId()).equals(host));
+  }
+
   boolean isOpen(RangeRecord range) {
     return range.getDataEpoch() == range.getEpoch() && findOwnerHost(range) != null;
   }

@@ -140,7 +140,7 @@ final class TableChangeScenarioTest {
   void serverWithOldMapDoesNotDenyThatNewTableExists(Fault fault) {
     injectFault(fault);
     awaitCommand(admin.createTable("other", List.of()));
-    restrictClientToOwner();
+    restrictClientTo(owner);
 
     assertThat(simulation.await(scenario.client.get("other", KEY))).isEmpty();
   }
@@ -151,16 +151,33 @@ final class TableChangeScenarioTest {
     injectFault(fault);
     awaitCommand(admin.dropTable(TABLE));
     awaitCommand(admin.createTable("other", List.of()));
-    restrictClientToOwner();
+    restrictClientTo(owner);
 
     assertThat(simulation.await(scenario.client.getAdmin().listTables()))
         .extracting(TableDescription::name)
         .containsExactly("other");
   }
 
-  private void restrictClientToOwner() {
+  /** No recovery fences its log, and the failover delays the deletion of that log's segments. */
+  @Test
+  void evictedServerWithoutRangesDoesNotDenyThatNewTableExists() {
+    Node server = scenario.findOtherServer();
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      scenario.network.block(server.getMachine(), coordinator.getMachine());
+      scenario.network.block(coordinator.getMachine(), server.getMachine());
+    }
+    simulation.runUntil(
+        () -> !scenario.cluster.getMetadata().hasOpenLog(server.getMachine().getHost()));
+    restartActiveCoordinator();
+    simulation.await(admin.createTable("other", List.of()));
+    restrictClientTo(server);
+
+    assertThat(simulation.await(scenario.client.get("other", KEY))).isEmpty();
+  }
+
+  private void restrictClientTo(Node reachable) {
     scenario.cluster.getServers().stream()
-        .filter(server -> server != owner)
+        .filter(server -> server != reachable)
         .forEach(server -> scenario.network.block(scenario.clientMachine, server.getMachine()));
     simulation.schedule(Duration.ofSeconds(20), scenario.network::heal);
   }
