@@ -69,12 +69,13 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
       EventLoop processLoop,
       ClusterNetwork network,
       MetadataStore.Activation activation,
+      Metadata metadata,
       CoordinatorMetrics metrics,
       Consumer<String> stepDown) {
     this.metrics = metrics;
     this.stepDown = stepDown;
     tickNanos = config.silenceTimeoutNanos() / TICKS_PER_SILENCE_TIMEOUT;
-    metadata = new Metadata(activation.entries(), processLoop.getRandom(), config.heapBytes());
+    this.metadata = metadata;
     network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);

@@ -1,5 +1,10 @@
 package io.rowshard.coordinator;
 
+import com.google.protobuf.ByteString;
+import java.util.function.Supplier;
+import java.util.Map;
+import io.rowshard.coordinator.metadata.MetadataLoader;
+import io.rowshard.coordinator.metadata.Metadata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -41,6 +46,7 @@ public final class Coordinator {
   private final EventLoop loop;
   private final ClusterNetwork network;
   private final MetadataStore store;
+  private final MetadataLoader loader;
   private final CoordinatorMetrics metrics;
   private final RpcServer rpcServer;
   private final Network.Listener listener;
@@ -58,6 +64,7 @@ public final class Coordinator {
     this.loop = loop;
     this.network = ClusterNetwork.createForNode(network, "");
     this.store = store;
+    this.loader = new MetadataLoader(loop, config.heapBytes());
     this.metrics = new CoordinatorMetrics(registry);
     this.rpcServer = new RpcServer(this.network, MAX_PENDING_RESPONSE_BYTES);
     this.listener =
@@ -75,6 +82,7 @@ public final class Coordinator {
       throws IOException {
     Coordinator coordinator = new Coordinator(config, loop, network, store, registry);
     coordinator.registerMethods(registry);
+    store.setElectionListener(coordinator.loader);
     coordinator.acquireTerm();
     return coordinator;
   }
@@ -130,21 +138,27 @@ public final class Coordinator {
     }
     loop.observe(
         store.acquireTerm(),
-        this::startTerm,
+        this::loadMetadata,
         failure -> {
           LOG.warn("Cannot become the active coordinator: {}", failure.getMessage());
           loop.schedule(ACQUIRE_RETRY_DELAY_NANOS, this::acquireTerm);
         });
   }
 
-  private void startTerm(MetadataStore.Activation activation) {
+  private void loadMetadata(MetadataStore.Activation activation) {
+    long startNanos = loop.getMonotonicNanos();
+    loop.observe(
+        loader.loadMetadata(activation.entries()),
+        metadata -> startTerm(activation, metadata, startNanos));
+  }
+
+  private void startTerm(MetadataStore.Activation activation, Metadata metadata, long startNanos) {
     if (closed) {
       activation.term().close();
       return;
     }
-    long startNanos = loop.getMonotonicNanos();
     ActiveCoordinator coordinator =
-        new ActiveCoordinator(config, loop, network, activation, metrics, this::stepDown);
+        new ActiveCoordinator(config, loop, network, activation, metadata, metrics, this::stepDown);
     activeTerm = new ActiveTerm(activation.term(), coordinator);
     metrics.terms.increment();
     LOG.info(

@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -93,9 +95,14 @@ public final class Metadata {
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.TABLE)) {
       indexTable(MetadataCodec.decode(TableRecord.parser(), value));
     }
+    List<RangeRoute> routes = new ArrayList<>();
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.RANGE)) {
-      addRange(MetadataCodec.decode(RangeRecord.parser(), value), value);
+      RangeRecord record = MetadataCodec.decode(RangeRecord.parser(), value);
+      routes.add(toRoute(record, addRange(record, value).getOwner()));
     }
+    // With one sorted update, the map neither grows nor sorts its index by copying it.
+    routes.sort(Comparator.comparingLong(RangeRoute::getMapVersion));
+    map.apply(MapUpdate.newBuilder().addAllRoutes(routes).build());
     if (cluster.hasPrunedTables()) {
       publishPrunedTables();
     }
@@ -375,7 +382,9 @@ public final class Metadata {
   public Range createRange(RangeRecord.Builder builder, Log owner) {
     long rangeId = cluster.setLastRangeId(cluster.getLastRangeId() + 1).getLastRangeId();
     RangeRecord record = buildAssignment(builder.setRangeId(rangeId), owner);
-    return addRange(record, writeRange(record));
+    Range range = addRange(record, writeRange(record));
+    publishRoute(range, record);
+    return range;
   }
 
   /** Stores {@code builder} in the range's next epoch, and publishes its route. */
@@ -403,7 +412,8 @@ public final class Metadata {
     files.replaceManifest(oldRecord.getManifest(), record.getManifest());
     if (record.getEpoch() != oldRecord.getEpoch()) {
       oldOwner.ranges.remove(range);
-      publishAssignment(range, record);
+      range.getOwner().ranges.add(range);
+      publishRoute(range, record);
     } else if (Range.isOpen(record) == Range.isOpen(oldRecord)) {
       return;
     }
@@ -434,13 +444,12 @@ public final class Metadata {
     budget.countRange(record, 1);
     range.table.ranges.add(range);
     files.replaceManifest(RangeManifest.getDefaultInstance(), record.getManifest());
-    publishAssignment(range, record);
+    range.getOwner().ranges.add(range);
     countRange(range.table, record, 1);
     return range;
   }
 
-  private void publishAssignment(Range range, RangeRecord record) {
-    range.getOwner().ranges.add(range);
+  private void publishRoute(Range range, RangeRecord record) {
     map.apply(
         MapUpdate.newBuilder()
             .addRoutes(toRoute(record, range.getOwner()))

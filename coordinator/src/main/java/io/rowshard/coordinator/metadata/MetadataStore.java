@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,16 @@ public interface MetadataStore {
     /** Ends this term, so that any coordinator may acquire the next one. Idempotent. */
     void close();
   }
+
+  /** Receives hints, on which only the duration of a failover depends. */
+  interface ElectionListener {
+    /** {@code localEntries} is thread-safe, and may return old, inconsistent or damaged entries. */
+    void onElectionStart(Supplier<Map<String, ByteString>> localEntries);
+
+    void onElectionLoss();
+  }
+
+  default void setElectionListener(ElectionListener listener) {}
 
   /**
    * Waits until this coordinator is elected, then starts a term. After an {@link

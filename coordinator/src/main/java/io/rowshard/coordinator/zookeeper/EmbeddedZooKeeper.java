@@ -36,9 +36,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   private static final int QUORUM_PORT_OFFSET = 1;
   private static final int ELECTION_PORT_OFFSET = 2;
 
-  private static final int TICK_MILLIS = 500;
-  private static final int SILENCE_TICKS = 5;
-  private static final int SYNCHRONIZATION_TICKS = 60;
+  private static final int TICK_MILLIS = 250;
+  private static final int SILENCE_TICKS = 10;
+  private static final int SYNCHRONIZATION_TICKS = 120;
   private static final int SESSION_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_CLIENT_COUNT = 8;
   private static final int DEFAULT_BACKLOG = -1;

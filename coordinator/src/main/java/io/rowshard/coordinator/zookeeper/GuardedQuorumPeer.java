@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import java.net.SocketException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -41,6 +42,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final String NO_QUORUM = "too few coordinators are reachable";
+
+  /** A leader sends two pings in each tick. */
+  private static final int LEADER_SILENCE_TICKS = 3;
 
   private final VerifiedDatabase database;
   private final EventLoop loop;
@@ -193,9 +197,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
   public void setZabState(ZabState state) {
     if (state == ZabState.BROADCAST) {
       database.markSynchronized();
+      shortenLeaderTimeout();
     }
     super.setZabState(state);
     stateListener.run();
+  }
+
+  /**
+   * ZooKeeper has one timeout for both directions. An acknowledgement waits for the follower's disk,
+   * but a ping waits for none, so a follower can leave a silent leader much sooner.
+   */
+  private void shortenLeaderTimeout() {
+    if (follower != null) {
+      try {
+        follower.getSocket().setSoTimeout(LEADER_SILENCE_TICKS * getTickTime());
+      } catch (SocketException e) {
+        LOG.debug("The connection to the leader has closed, so its next read fails", e);
+      }
+    }
   }
 
   @Override

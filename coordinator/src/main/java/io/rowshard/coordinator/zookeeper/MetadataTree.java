@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.coordinator.metadata.MetadataKeys;
@@ -66,6 +68,14 @@ final class MetadataTree {
       }
     }
     return nodes;
+  }
+
+  /** Returns the entries among {@code nodes}, with which they share their arrays. */
+  static Map<String, ByteString> selectEntries(Map<String, byte[]> nodes) {
+    Map<String, ByteString> entries = Maps.newHashMapWithExpectedSize(nodes.size());
+    Maps.filterKeys(nodes, MetadataTree::isEntry)
+        .forEach((key, data) -> entries.put(key, UnsafeByteOperations.unsafeWrap(data)));
+    return entries;
   }
 
   private List<String> listChunks() {

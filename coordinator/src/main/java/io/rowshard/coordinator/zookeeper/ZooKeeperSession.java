@@ -85,10 +85,7 @@ final class ZooKeeperSession {
     writeNodes(List.of(), createWrite(EPOCHS, history.encode()));
     finishStagedBatch(nodes);
 
-    Map<String, ByteString> entries = Maps.newHashMapWithExpectedSize(nodes.size());
-    Maps.filterKeys(nodes, MetadataTree::isEntry)
-        .forEach((key, data) -> entries.put(key, UnsafeByteOperations.unsafeWrap(data)));
-    return entries;
+    return MetadataTree.selectEntries(nodes);
   }
 
   /** Returns the version of the last batch before this term. */

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
@@ -34,6 +35,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable ZooKeeperTerm currentTerm;
   private CompletableFuture<Void> leadership = new CompletableFuture<>();
+  private @Nullable ElectionListener electionListener;
 
   private interface BlockingCall<T> {
     T call() throws IOException, KeeperException, InterruptedException;
@@ -104,6 +106,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       return;
     }
     boolean leading = peer.isLeading();
+    ServerState state = peer.getPeerState();
     loop.execute(
         () -> {
           if (leading) {
@@ -117,7 +120,25 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
           if (term != null) {
             term.endFuture.complete(null);
           }
+          notifyElectionListener(state);
         });
+  }
+
+  private void notifyElectionListener(ServerState state) {
+    if (electionListener == null) {
+      return;
+    }
+    if (state == ServerState.LOOKING) {
+      electionListener.onElectionStart(
+          () -> MetadataTree.selectEntries(peer.getDatabase().getMetadataTree().readNodes()));
+    } else if (state == ServerState.FOLLOWING) {
+      electionListener.onElectionLoss();
+    }
+  }
+
+  @Override
+  public void setElectionListener(ElectionListener listener) {
+    electionListener = listener;
   }
 
   @Override

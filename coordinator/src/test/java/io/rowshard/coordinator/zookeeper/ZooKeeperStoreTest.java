@@ -87,6 +87,20 @@ class ZooKeeperStoreTest {
   }
 
   @Test
+  void followersReplaceALeaderThatSendsNoPing() throws Exception {
+    int leaderIndex = ensemble.waitForLeader();
+    GuardedQuorumPeer first = ensemble.getPeer((leaderIndex + 1) % 3);
+    GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);
+    assertThat(first.follower.getSocket().getSoTimeout()).isEqualTo(750);
+
+    // The leader's thread takes this monitor before each round of pings.
+    Object leader = ensemble.getPeer(leaderIndex).leader;
+    synchronized (leader) {
+      Ensemble.waitUntil(() -> first.isLeading() || second.isLeading());
+    }
+  }
+
+  @Test
   void winnerWithoutFollowersDoesNotWaitForTheSynchronizationTimeout() throws Exception {
     ensemble.stop(0, 1, 2);
     ensemble.start(0);
