@@ -1,14 +1,11 @@
 package io.rowshard.coordinator;
 
-import com.google.protobuf.ByteString;
-import java.util.function.Supplier;
-import java.util.Map;
-import io.rowshard.coordinator.metadata.MetadataLoader;
-import io.rowshard.coordinator.metadata.Metadata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataLoader;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.MetricsSnapshot;

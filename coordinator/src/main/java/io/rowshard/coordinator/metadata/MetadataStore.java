@@ -1,10 +1,10 @@
 package io.rowshard.coordinator.metadata;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.zookeeper;
 
-import java.net.SocketException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -204,8 +204,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
   }
 
   /**
-   * ZooKeeper has one timeout for both directions. An acknowledgement waits for the follower's disk,
-   * but a ping waits for none, so a follower can leave a silent leader much sooner.
+   * ZooKeeper has one timeout for both directions. An acknowledgement waits for the follower's
+   * disk, but a ping waits for none, so a follower can leave a silent leader much sooner.
    */
   private void shortenLeaderTimeout() {
     if (follower != null) {

@@ -1,9 +1,9 @@
 package io.rowshard.coordinator.zookeeper;
 
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.MemberSummary;

@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.zookeeper;
 
-import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.jspecify.annotations.Nullable;
 
 /**
