@@ -1,0 +1,58 @@
+# The loss of a rack
+
+## Problem
+
+On 30 machines in three racks, cutting off one rack with the active coordinator stopped all writes for 3 s and stalled some for 19 s.
+`RackLossScenarioTest` reproduced it with the production timeouts. It had three causes:
+
+- With exactly three racks, every spare had a replica in the lost one, and a new spare needs a coordinator.
+- A third of the servers counted as an outage, with a grace period of 10 s.
+- A standby waited 2.5 s for a silent leader, and loaded the metadata only after the election.
+
+| Simulated, three seeds | Before | After |
+|---|---|---|
+| Rack and active coordinator cut off: longest stall of other ranges | 12.2 to 12.6 s | 0.07 s |
+| The same: the rack's ranges | 12.1 to 12.5 s | 1.8 to 2.7 s |
+| The same: location requests of a client | 6 to 15 | 2 or 3 |
+| No coordinator for 12 s: other ranges; the rack's ranges | 24.4; 24.4 to 25.0 s | 0.07; 14.5 s |
+
+The changes to spares and evictions were measured only together. In the last row the first figure is due to the spares alone, because
+nothing is evicted without a coordinator. The simulated election takes about 1 s at most, and the logs are short. With all coordinators
+paused for 2.5 s, as long as a real failover, the rack's ranges stalled for 4.3 to 4.4 s with 3 or 4 location requests (six seeds).
+That misses the target of 4 s: a new term still waits 1.5 s for heartbeats.
+
+## Spares
+
+For each remote rack, one spare excludes it. These simpler variants were rejected by reasoning, and not built:
+
+| Variant | Defect |
+|---|---|
+| Treat that spare like any other | Ordinary rolls would put groups on two racks. |
+| Avoid the rack of any late replica | Replicas are often late on busy machines, with the same result. |
+| Let the suspicion of a rack expire | The log would return to the rack, and have no spare left to leave it again. |
+| Exclude the other rack of two | The spare would lie in the owner's rack, and block recovery after that rack's loss. |
+
+Files that were written on two racks stay there until the log releases them or a compaction rewrites them.
+
+## Eviction
+
+The only rack without heartbeats counts as one fault. The last rack to return from a restart looks the same, so half of all servers must
+have run without interruption for the grace period. Witnesses now come from other racks, because a lost rack's servers become overdue one by one.
+
+## Coordinator failover
+
+A follower now leaves a silent leader after 0.75 s. ZooKeeper's `syncLimit` stays at 2.5 s, because it also bounds a follower's sync.
+The cost is an election after a pause of the leader above about 0.7 s. Each standby also indexes its own replica during the election. The winner
+uses the result only if its entries equal the term's verified entries, so the rules of [metadata-verification.md](metadata-verification.md) are unchanged.
+
+`FleetLoad` with 300 servers and 60,000 ranges, alternating runs, on 32 shared cores with a load average of 30 to 66:
+
+| From the signal to an active successor, s | Before | After |
+|---|---|---|
+| SIGKILL | 3.2, 3.8, 4.3 | 2.0, 2.8, 3.1 |
+| SIGSTOP | 5.4, 5.0, 5.0 | 2.5, 2.4, 2.3 |
+| Of these, loading after the term is claimed | 1.4 to 2.2 | 0.3 to 0.9 |
+
+No failover caused an eviction, and none met the target of 2 s. With the preload alone, loading still took 0.7 to 1.7 s after the claim. We
+had blamed cold code, but the load added routes one at a time, so the map copied its index about 40 times. It now applies one sorted update.
+ZooKeeper's snapshot before it leads (0.6 s here) and both digest verifications remain.
