@@ -278,6 +278,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
     replays.startReads(); // The recoveries of an earlier log may have released memory.
     flusher.poll();
     unflushedLogBytes = flusher.getUnflushedLogBytes();
+    releaseLog();
     garbageCollector.poll();
     heartbeater.send(ranges.getAll(), phase == 0 ? openRanges : List.of());
   }
@@ -336,6 +337,13 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
 
   @Override
   public void onRequestCommit() {
+    releaseLog();
+  }
+
+  /**
+   * Also runs at each tick, because no commit follows when a range leaves with its dropped table.
+   */
+  private void releaseLog() {
     long releasedLsn = groups.getCommittedLsn();
     for (Range range : ranges.getAll()) {
       releasedLsn = Math.min(releasedLsn, range.getLogPosition().getFirstNeededLsn() - 1);

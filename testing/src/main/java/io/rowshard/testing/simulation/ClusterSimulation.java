@@ -238,9 +238,7 @@ public final class ClusterSimulation {
   }
 
   private void verifyLivenessDuringLastingFault() {
-    cluster.waitUntilAbsent(
-        () -> operator.tryWaitUntilReplicated() ? null : "waitUntilReplicated keeps failing",
-        FILE_MAINTENANCE_TIMEOUT);
+    cluster.waitUntilAbsent(operator::findReplicationProblem, FILE_MAINTENANCE_TIMEOUT);
     // Three servers must remain beside the faulty one and one that is being decommissioned.
     Node server = choices.chooseElement(cluster.getServers());
     if (cluster.getServers().size() < 5 || !faults.getDiskFaults().canLoseServer(server)) {

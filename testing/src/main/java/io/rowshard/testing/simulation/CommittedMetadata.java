@@ -239,6 +239,13 @@ final class CommittedMetadata {
     return replicas;
   }
 
+  long countSealedSegments() {
+    return logs.values().stream()
+        .flatMap(log -> log.getManifest().getSegmentsList().stream())
+        .filter(SegmentInfo::getSealed)
+        .count();
+  }
+
   /** Returns the replicas of every run. */
   List<Replica> listRunReplicas() {
     return ranges.values().stream()

@@ -19,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,14 +68,18 @@ final class Operator {
     }
   }
 
-  /** Returns whether the cluster has confirmed that a machine can be taken away. */
-  boolean tryWaitUntilReplicated() {
+  /**
+   * Waits until a machine can be taken away. Returns null then, or else the reason for the delay.
+   */
+  @Nullable String findReplicationProblem() {
     Set<Replica> missingBefore = findMissingReplicas();
-    boolean isConfirmed = tryAwait(admin.waitUntilReplicated());
-    if (isConfirmed) {
-      verifyNoneStaysMissing(missingBefore, "waitUntilReplicated has returned");
+    try {
+      simulation.await(admin.waitUntilReplicated());
+    } catch (CompletionException e) {
+      return String.valueOf(e.getCause());
     }
-    return isConfirmed;
+    verifyNoneStaysMissing(missingBefore, "waitUntilReplicated has returned");
+    return null;
   }
 
   private void handleStatus(ClusterStatus status, Set<Replica> missingBefore) {
