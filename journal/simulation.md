@@ -134,13 +134,14 @@ With the faults put back into the fixed product:
 | `LOCAL_CLOCK_TIMESTAMPS` | `WRONG_CLOCK` | 4 of 40 |
 | `MISSING_REPLICAS_NOT_REPORTED` | `EMPTY_DISK` | 14 of 20 |
 
-After those fixes, the wider seeds and the scenarios on several seeds found four more faults:
+After those fixes, the wider seeds and the scenarios on several seeds found five more faults:
 
 | Found by | Fault | Fix |
 |---|---|---|
 | About 1 of 1,000 seeds | After `createTable` had returned, another client's get failed with `TABLE_NOT_FOUND`. It had asked an evicted server with an old map. | Only an unfenced server can state that a table is absent. |
 | 1 of the first 500 seeds | With little memory, an idle server admitted one 1 ms read every 60 ms, because it refused the others with a retry hint. A burst of 25 never finished in 1.2 s. | A read waits for memory. |
 | 1 of the first 2,200 seeds with only disk, clock and pause faults | After a table was dropped, an idle server kept its log segments, because it released them only after a commit. One had a corrupt replica, so `waitUntilReplicated` never returned. | Each tick releases the log. |
+| The 43rd seed after a change of the coordinator | Fencing a log without segments deleted its record inside a loop over all logs, and the coordinator aborted. | The loop runs over a copy. |
 | The third seed of a scenario | The timeout for opening a range equaled the length of one failed attempt, so heartbeat jitter decided whether the range moved 5 s later. | The timeout is 4 s. |
 
 What went wrong on the way:

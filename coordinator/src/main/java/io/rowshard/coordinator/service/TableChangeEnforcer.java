@@ -80,7 +80,8 @@ public final class TableChangeEnforcer {
         && metadata.getLogs().stream().allMatch(metadata::enforcesTableChanges)) {
       metadata.markTableChangesEnforced();
     }
-    for (Log log : metadata.getLogs()) {
+    // A log without an open segment is fenced at once, which can delete its record.
+    for (Log log : List.copyOf(metadata.getLogs())) {
       if (needsFence(log)
           && fencingLogs.size() < MAX_CONCURRENT_LOG_COUNT
           && fencingLogs.add(log)) {
