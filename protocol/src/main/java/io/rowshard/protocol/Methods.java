@@ -1,6 +1,7 @@
 package io.rowshard.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
@@ -48,6 +49,14 @@ public final class Methods {
   /** See {@link WriteRequest} and {@link WriteOutcome}. Any failure is indeterminate. */
   public static final Method<ByteBuf, ByteBuf> WRITE =
       new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW);
+
+  public static final Method<AcknowledgeRequest, Empty> ACKNOWLEDGE =
+      new Method<>(
+          8,
+          "Acknowledge",
+          Role.CLIENT,
+          Codec.of(AcknowledgeRequest.parser()),
+          Codec.of(Empty.parser()));
 
   /** The response is a {@link ColumnPage}. */
   public static final Method<GetRequest, ByteBuf> GET =

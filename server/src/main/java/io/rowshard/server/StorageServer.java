@@ -22,7 +22,6 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
-import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
 import java.io.IOException;
@@ -95,13 +94,20 @@ public final class StorageServer {
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
     clientRpc.register(
+        Methods.ACKNOWLEDGE,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getAcknowledgements().handleRequest(request, responder)));
+    clientRpc.register(
         Methods.GET,
         (request, responder) ->
-            server.dispatchRead(responder, reads -> reads.handleGet(request, responder)));
+            server.dispatchRequest(
+                responder, host -> host.getReads().handleGet(request, responder)));
     clientRpc.register(
         Methods.SCAN,
         (request, responder) ->
-            server.dispatchRead(responder, reads -> reads.handleScan(request, responder)));
+            server.dispatchRequest(
+                responder, host -> host.getReads().handleScan(request, responder)));
     clientRpc.register(
         MapService.METHOD,
         (request, responder) -> mapService.handleRequest(membership.getHost(), request, responder));
@@ -174,12 +180,12 @@ public final class StorageServer {
     }
   }
 
-  private void dispatchRead(Responder<ByteBuf> responder, Consumer<ReadProcessor> read) {
+  private void dispatchRequest(Responder<?> responder, Consumer<RangeHost> handler) {
     RangeHost host = membership.getHost();
     if (host == null) {
       responder.fail(Code.WRONG_OWNER, "the server owns no range");
     } else {
-      read.accept(host.getReads());
+      handler.accept(host);
     }
   }
 

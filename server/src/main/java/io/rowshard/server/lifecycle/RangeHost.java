@@ -21,6 +21,7 @@ import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.write.AcknowledgementProcessor;
 import io.rowshard.server.write.Flusher;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.server.write.MutationApplier;
@@ -53,6 +54,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   private final Flusher flusher;
   private final WriteAdmission admission;
   private final WriteProcessor writes;
+  private final AcknowledgementProcessor acknowledgements;
   private final ReadProcessor reads;
   private final ReplayQueue replays;
   private final RangeOpener opener;
@@ -121,6 +123,8 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
             groups,
             admission,
             new MutationApplier(loop, clock, groups, flusher, admission, metrics));
+    acknowledgements =
+        new AcknowledgementProcessor(loop, context.admission(), ranges, groups, flusher);
     reads =
         new ReadProcessor(
             loop, context.admission(), ranges, groups, context.engine()::getReadBytes, metrics);
@@ -152,6 +156,10 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
 
   public WriteProcessor getWrites() {
     return writes;
+  }
+
+  public AcknowledgementProcessor getAcknowledgements() {
+    return acknowledgements;
   }
 
   public ReadProcessor getReads() {

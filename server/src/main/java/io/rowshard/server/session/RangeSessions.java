@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.EventLoop;
@@ -36,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeSessions {
   private static final int FORMAT_VERSION = 2;
+  private static final int CHECKPOINT_HEADER_BYTES = 17;
+  private static final int ENCODED_SESSION_BYTES = 36;
   private static final int OUTCOME_MEMORY_BYTES = 96;
 
   /** Keeps a jump of the cluster time from dropping an entry that was only just written. */
@@ -60,6 +61,7 @@ public final class RangeSessions {
   private long outcomeFloorMillis;
 
   private long outcomeMemoryBytes;
+  private long encodedOutcomeBytes;
 
   /** Restores a checkpoint, which is empty for a new range. */
   public RangeSessions(byte[] checkpoint, Now now) throws IOException {
@@ -86,8 +88,16 @@ public final class RangeSessions {
     }
   }
 
+  /** Returns the size of the result of {@link #createCheckpoint}. */
+  public long getCheckpointBytes() {
+    return CHECKPOINT_HEADER_BYTES
+        + (long) ENCODED_SESSION_BYTES * table.getSessionCount()
+        + encodedOutcomeBytes;
+  }
+
   public byte[] createCheckpoint() {
-    ByteBuf target = Unpooled.buffer(64 + 48 * table.getSessionCount());
+    ByteBuf target =
+        Unpooled.wrappedBuffer(new byte[Math.toIntExact(getCheckpointBytes())]).clear();
     target.writeByte(FORMAT_VERSION).writeLong(expiredFloorMillis).writeLong(outcomeFloorMillis);
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       if (table.isUsed(slot)) {
@@ -98,13 +108,18 @@ public final class RangeSessions {
         retained.forEach(outcome -> outcome.write(target));
       }
     }
-    return ByteBufUtil.getBytes(target);
+    return target.array();
   }
 
   /** Returns the highest sequence decided for a session, or 0 if the session is not known. */
   public long getHighestSequence(SessionId id) {
     int slot = table.find(id);
     return slot == SessionTable.ABSENT ? 0 : table.get(slot, Field.HIGHEST_SEQUENCE);
+  }
+
+  /** Returns the latest deadline of a known session. */
+  public long getDeadlineMillis(SessionId id) {
+    return table.get(table.find(id), Field.DEADLINE_MILLIS);
   }
 
   public @Nullable RetainedOutcome findOutcome(SessionId id, long sequence) {
@@ -142,12 +157,17 @@ public final class RangeSessions {
     retained.add(outcome);
     table.set(table.find(id), Field.OUTCOME_COUNT, retained.size());
     outcomeMemoryBytes += OUTCOME_MEMORY_BYTES + outcome.payload().length;
+    encodedOutcomeBytes += outcome.getEncodedBytes();
   }
 
-  /** Drops the outcomes below {@code sequence}, except the ascending {@code unknownSequences}. */
-  public void acknowledgeOutcomes(SessionId id, long sequence, long[] unknownSequences) {
+  /**
+   * Drops the outcomes below {@code sequence}, except the ascending {@code unknownSequences}, and
+   * returns whether there were any.
+   */
+  public boolean acknowledgeOutcomes(SessionId id, long sequence, long[] unknownSequences) {
     int slot = table.find(id);
     List<RetainedOutcome> retained = slot == SessionTable.ABSENT ? List.of() : getOutcomes(slot);
+    int previousCount = retained.size();
     if (!retained.isEmpty() && retained.get(0).sequence() < sequence) {
       dropOutcomes(
           slot,
@@ -155,6 +175,7 @@ public final class RangeSessions {
               outcome.sequence() < sequence
                   && Arrays.binarySearch(unknownSequences, outcome.sequence()) < 0);
     }
+    return retained.size() < previousCount;
   }
 
   /** Drops the outcomes and sessions that have expired, and returns the number of sessions. */
@@ -205,6 +226,7 @@ public final class RangeSessions {
           boolean dropped = filter.test(outcome);
           if (dropped) {
             outcomeMemoryBytes -= OUTCOME_MEMORY_BYTES + outcome.payload().length;
+            encodedOutcomeBytes -= outcome.getEncodedBytes();
           }
           return dropped;
         });

@@ -15,6 +15,8 @@ import io.rowshard.protocol.WriteOutcome;
 @SuppressWarnings("ArrayRecordComponent") // The payload is never modified or compared.
 public record RetainedOutcome(
     long sequence, long deadlineMillis, WriteOutcome outcome, byte[] payload) {
+  private static final int HEADER_BYTES = 21;
+
   /** An outcome is stored as its index here, which is independent of the wire format. */
   private static final ImmutableList<WriteOutcome> STORED_OUTCOMES =
       ImmutableList.of(WriteOutcome.SAVED, WriteOutcome.REJECTED, WriteOutcome.DUPLICATE);
@@ -29,6 +31,10 @@ public record RetainedOutcome(
     WriteOutcome outcome = STORED_OUTCOMES.get(source.readUnsignedByte());
     byte[] payload = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
     return new RetainedOutcome(sequence, deadlineMillis, outcome, payload);
+  }
+
+  int getEncodedBytes() {
+    return HEADER_BYTES + payload.length;
   }
 
   public void write(ByteBuf target) {

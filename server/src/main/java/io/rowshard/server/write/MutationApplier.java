@@ -86,8 +86,7 @@ public final class MutationApplier {
           refusal =
               duplicate
                   ? answerDuplicate(call, sessions)
-                  : admission.findSessionRefusal(
-                      sessions, highestSequence == 0, mutation.getType());
+                  : admission.findSessionRefusal(sessions, highestSequence == 0, mutation);
         }
         if (refusal != null) {
           call.refuseRemainder(batch, refusal);
@@ -150,7 +149,8 @@ public final class MutationApplier {
     long deadlineMillis = mutation.getDeadlineMillis();
     ByteBuf group = groups.getGroup();
     int recordOffset =
-        MutationRecord.begin(group, range, call.getSessionId(), mutation, acknowledgedBelow);
+        MutationRecord.begin(
+            group, range, call.getSessionId(), sequence, deadlineMillis, acknowledgedBelow);
     RetainedOutcome retained = null;
     if (mutation.getType() != MutationType.RESOLVE) {
       RangeStore.Result result = range.getStore().apply(mutation, group);

@@ -1,7 +1,6 @@
 package io.rowshard.server.write;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.MutationView;
 import io.rowshard.segment.LogRecords;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.session.RangeSessions;
@@ -33,11 +32,12 @@ public final class MutationRecord {
       ByteBuf group,
       Range range,
       SessionId sessionId,
-      MutationView mutation,
+      long sequence,
+      long deadlineMillis,
       long acknowledgedBelow) {
     int offset = LogRecords.begin(group, range.getId(), range.getEpoch());
     sessionId.write(group);
-    group.writeLong(mutation.getSequence()).writeLong(mutation.getDeadlineMillis());
+    group.writeLong(sequence).writeLong(deadlineMillis);
     group.writeLong(acknowledgedBelow).writeInt(0);
     return offset;
   }
@@ -50,6 +50,16 @@ public final class MutationRecord {
       outcome.write(group);
     }
     LogRecords.end(group, offset);
+  }
+
+  /** Appends a record that only acknowledges outcomes of a known session, and returns its size. */
+  static int appendAcknowledgement(
+      ByteBuf group, Range range, SessionId sessionId, long acknowledgedBelow) {
+    long sequence = range.getSessions().getHighestSequence(sessionId);
+    long deadlineMillis = range.getSessions().getDeadlineMillis(sessionId);
+    int offset = begin(group, range, sessionId, sequence, deadlineMillis, acknowledgedBelow);
+    end(group, offset, null);
+    return group.writerIndex() - offset;
   }
 
   /** Applies whole log records to {@code sessions}, and returns their non-empty redos. */

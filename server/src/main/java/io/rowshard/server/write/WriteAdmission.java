@@ -1,7 +1,9 @@
 package io.rowshard.server.write;
 
 import com.google.common.primitives.Ints;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.MutationView;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.Admission;
@@ -30,6 +32,7 @@ public final class WriteAdmission {
   private static final int MOVE_RETRY_MILLIS = 5;
 
   private static final int RANGE_RETRY_MILLIS = 50;
+  private static final int MAX_OUTCOME_BYTES = Long.BYTES * Limits.MAX_EVALUATED_COLUMN_COUNT;
   private static final Refusal RANGE_FLUSH_BEHIND =
       createRangeOverload("the range's flushes are behind");
   private static final Refusal COMPACTION_BEHIND = createRangeOverload("compaction is behind");
@@ -141,7 +144,11 @@ public final class WriteAdmission {
 
   /** Returns why {@code sessions} has no memory for the state that a mutation adds, or null. */
   @Nullable Refusal findSessionRefusal(
-      RangeSessions sessions, boolean isNewSession, MutationType type) {
+      RangeSessions sessions, boolean isNewSession, MutationView mutation) {
+    boolean hasOutcome = mutation.getType().isReadModifyWrite();
+    if (hasOutcome && !admitsOutcome(sessions, mutation)) {
+      return SESSIONS_FULL;
+    }
     MemoryPool pool = budget.sessions();
     if (!pool.isScarce()) {
       return null;
@@ -151,7 +158,21 @@ public final class WriteAdmission {
     boolean isRefused =
         pool.getFreeBytes() > 0
             ? isNewSession && 2 * sessions.getMemoryBytes() > meanSessionBytes
-            : isNewSession || type.isReadModifyWrite();
+            : isNewSession || hasOutcome;
     return isRefused ? SESSIONS_FULL : null;
+  }
+
+  /**
+   * Each flush copies its range's outcomes in one step, and holds several copies, so one range gets
+   * only a fraction of the pool. An outcome must leave as much of that free as it takes, which
+   * keeps memory for smaller ones.
+   */
+  private boolean admitsOutcome(RangeSessions sessions, MutationView mutation) {
+    long limitBytes = Math.max(4L * MAX_OUTCOME_BYTES, budget.sessions().getLimitBytes() / 16);
+    long maxValueBytes =
+        mutation.getType() == MutationType.INCREMENT
+            ? Math.min(mutation.getCellsLength(), MAX_OUTCOME_BYTES)
+            : 0;
+    return sessions.getCheckpointBytes() + 2 * maxValueBytes <= limitBytes;
   }
 }

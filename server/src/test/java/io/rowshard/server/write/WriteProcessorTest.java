@@ -37,6 +37,8 @@ import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.RetainedOutcome;
+import io.rowshard.server.session.SessionId;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
@@ -231,6 +233,22 @@ final class WriteProcessorTest {
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
     assertThat(commitAndAwait(reply)).endsWith(OVERLOADED);
     budget.log().release(backlogBytes);
+  }
+
+  @Test
+  void unacknowledgedOutcomesStopOnlyTheIncrementsOfTheirRange() {
+    store.load.complete(null);
+    otherStore.load.complete(null);
+    RangeSessions sessions = ranges.getAll().get(0).getSessions();
+    SessionId holder = new SessionId(2, 2);
+    sessions.advanceSession(holder, 1, 30_000, NOW);
+    sessions.retainOutcome(holder, new RetainedOutcome(1, 30_000, SAVED, new byte[16 << 20]));
+
+    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(RETRY);
+    assertThat(commitAndAwait(sendBatch(2, INCREMENT, 1))).containsExactly(SAVED);
+
+    assertThat(sessions.acknowledgeOutcomes(holder, 2, new long[0])).isTrue();
+    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(SAVED);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class ServerQueue implements RequestQueue {
   /** The bytes of all pending writes. Maintained by {@link RangeQueue}. */
   long sizeBytes;
 
+  /** Maintained by {@link AcknowledgementSender}. */
+  long unacknowledgedBytes;
+
   /** Whether the sender must look at this server in its next step. */
   boolean isChanged;
 

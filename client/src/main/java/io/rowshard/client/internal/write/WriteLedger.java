@@ -13,6 +13,7 @@ import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,15 @@ final class WriteLedger {
             || unknownWrites.size() > context.tuning().maxUnknownWrites())) {
       removeFromQueue(unknownWrites.remove());
     }
+  }
+
+  /** Returns the sequences of the writes that can still be resolved, in ascending order. */
+  List<Long> listUnknownSequences() {
+    return unknownWrites.stream()
+        .filter(unknown -> unknown.queue != null)
+        .map(unknown -> unknown.sequence)
+        .sorted()
+        .toList();
   }
 
   /** Runs {@code listener} when no write up to {@code sequence} is pending. */

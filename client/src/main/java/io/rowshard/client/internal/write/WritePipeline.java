@@ -96,8 +96,8 @@ public final class WritePipeline {
     }
     isClosed = true;
     buffer.release(ledger.takeReleasedBytes());
-    ledger.finishFlushes();
     sender.close();
+    ledger.finishFlushes();
     timer.close();
   }
 

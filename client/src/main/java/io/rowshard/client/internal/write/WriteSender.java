@@ -39,6 +39,7 @@ final class WriteSender {
   private final OutcomeProcessor outcomes;
   private final Runnable stepRequester;
   private final UUID session;
+  private final AcknowledgementSender acknowledgements;
   private final Map<@Nullable Address, ServerQueue> servers = new LinkedHashMap<>();
   private final ArrayDeque<ServerQueue> changedServers = new ArrayDeque<>();
   private final ObjectLinkedOpenHashSet<ServerQueue> lingeringServers =
@@ -64,6 +65,7 @@ final class WriteSender {
     loop = context.loop();
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
     session = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    acknowledgements = new AcknowledgementSender(context, ledger, session);
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */
@@ -125,7 +127,9 @@ final class WriteSender {
     }
   }
 
+  /** Stops the timers. The next {@link WriteLedger#finishFlushes} acknowledges all outcomes. */
   void close() {
+    servers.values().forEach(acknowledgements::scheduleAcknowledgement);
     servers.values().forEach(server -> server.timer.close());
   }
 
@@ -162,6 +166,7 @@ final class WriteSender {
     WriteCall call = new WriteCall(session, server, nowNanos);
     call.maxDelayMicros = server.isUrgent(urgentSequence) ? 0 : context.getServerDelayMicros();
     long timeoutNanos = server.startCall(call, cluster.clock());
+    acknowledgements.recordCall(call);
     monitor.recordRequest(nowNanos);
     context.counters().writeRequestCount.incrementAndGet();
     context.counters().sentRowCount.addAndGet(call.writes.size());

@@ -1,0 +1,113 @@
+package io.rowshard.server.write;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.AcknowledgeRequest;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.Flow;
+import io.rowshard.server.admission.Task;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.session.SessionId;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Drops the outcomes that a client acknowledges outside a batch, in all open ranges. Each drop is
+ * logged, or a recovery would restore outcomes that no client acknowledges again.
+ */
+public final class AcknowledgementProcessor {
+  private static final long NO_ROWS = 0;
+
+  private final EventLoop loop;
+  private final Admission admission;
+  private final RangeTable ranges;
+  private final GroupCommitter groups;
+  private final Flusher flusher;
+
+  /** Stands for the range of each task, since an acknowledgement has none. */
+  private final Flow flow = new Flow();
+
+  public AcknowledgementProcessor(
+      EventLoop loop,
+      Admission admission,
+      RangeTable ranges,
+      GroupCommitter groups,
+      Flusher flusher) {
+    this.loop = loop;
+    this.admission = admission;
+    this.ranges = ranges;
+    this.groups = groups;
+    this.flusher = flusher;
+  }
+
+  public void handleRequest(AcknowledgeRequest request, Responder<Empty> responder) {
+    if (!Comparators.isInOrder(request.getUnknownSequencesList(), Comparator.naturalOrder())) {
+      responder.fail(Code.INVALID_ARGUMENT, "unknown_sequences are not in ascending order");
+      return;
+    }
+    ClientAccount client = admission.getAccount(responder.getPeer());
+    admission.getWriteScheduler().submit(new Acknowledgement(client, request, responder));
+  }
+
+  private final class Acknowledgement extends Task {
+    private final SessionId sessionId;
+    private final long acknowledgedBelow;
+    private final long[] unknownSequences;
+    private final Responder<Empty> responder;
+    private final List<Range> allRanges = ranges.getAll();
+    private int rangeIndex;
+
+    Acknowledgement(ClientAccount client, AcknowledgeRequest request, Responder<Empty> responder) {
+      super(client, client.getWriteFlow(), flow);
+      this.responder = responder;
+      sessionId = new SessionId(request.getSessionHigh(), request.getSessionLow());
+      acknowledgedBelow = request.getAcknowledgedBelow();
+      unknownSequences = Longs.toArray(request.getUnknownSequencesList());
+    }
+
+    @Override
+    protected Status runStep(long deadlineNanos) {
+      while (rangeIndex < allRanges.size()) {
+        dropOutcomes(allRanges.get(rangeIndex++));
+        if (loop.getMonotonicNanos() >= deadlineNanos) {
+          return Status.RUNNABLE;
+        }
+      }
+      groups.appendGroup();
+      responder.respond(Empty.getDefaultInstance());
+      return Status.DONE;
+    }
+
+    private void dropOutcomes(Range range) {
+      if (range.getState() == Range.State.OPEN
+          && range
+              .getSessions()
+              .acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)) {
+        long loggedBelow =
+            unknownSequences.length == 0
+                ? acknowledgedBelow
+                : Math.min(acknowledgedBelow, unknownSequences[0]);
+        int recordBytes =
+            MutationRecord.appendAcknowledgement(groups.getGroup(), range, sessionId, loggedBelow);
+        flusher.addRecord(range, recordBytes, NO_ROWS);
+        groups.finishRecord();
+      }
+    }
+
+    @Override
+    protected int getRequestBytes() {
+      return Long.BYTES * (unknownSequences.length + allRanges.size());
+    }
+
+    @Override
+    protected void refuse() {
+      admission.refuseAsOverloaded(responder, "writes are behind");
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.Increment;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.WriteOutcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The outcomes of a client's last batch for a range, which no later batch acknowledges. */
+@ForEachSeed
+class RetainedOutcomeScenarioTest {
+  private final Scenario scenario;
+
+  RetainedOutcomeScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
+
+  @Test
+  void closedClientLeavesNoOutcomeEvenAfterRecovery() {
+    byte[] request = saveAndRecordRequest(createIncrement(5));
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
+
+    scenario.simulation.await(scenario.client.close(Scenario.DELIVERY_TIMEOUT));
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+
+    scenario.crashOwner();
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+  }
+
+  @Test
+  void idleClientLeavesNoLargeOutcome() {
+    byte[] request = saveAndRecordRequest(createWideIncrement());
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+  }
+
+  @Test
+  void acknowledgementKeepsOutcomeOfUnknownWrite() {
+    scenario.blockReplies();
+    WriteException first = scenario.awaitFailure(scenario.client.write(createIncrement(5)));
+    scenario.dropRepliesAndHeal();
+    scenario.save(createPut("opens a connection"));
+    scenario.blockReplies();
+    WriteException second = scenario.awaitFailure(scenario.client.write(createIncrement(5)));
+    scenario.dropRepliesAndHeal();
+
+    byte[] request = saveAndRecordRequest(createWideIncrement());
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+
+    assertThat(resolveWrite(first)).isEqualTo(WriteStatus.SAVED);
+    scenario.crashOwner();
+    assertThat(resolveWrite(second)).isEqualTo(WriteStatus.SAVED);
+  }
+
+  private static Increment createWideIncrement() {
+    Increment increment = new Increment(TABLE, KEY);
+    IntStream.range(0, 1 << 15).forEach(index -> increment.add("c" + index, 1));
+    return increment;
+  }
+
+  private byte[] saveAndRecordRequest(Increment increment) {
+    List<byte[]> requests = scenario.interceptRequests();
+    CompletableFuture<WriteResult> write = scenario.client.write(increment);
+    scenario.simulation.runUntil(() -> !requests.isEmpty());
+    scenario.network.setFrameFilter(null);
+    scenario.simulation.await(write);
+    return requests.get(0);
+  }
+
+  /** A repeated increment is denied if its outcome is no longer retained. */
+  private List<WriteOutcome> repeatRequest(byte[] request) {
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    return scenario.simulation.await(scenario.deliverRequest(request));
+  }
+
+  private WriteStatus resolveWrite(WriteException failure) {
+    return scenario.simulation.await(scenario.client.resolve(failure));
+  }
+}
