@@ -112,6 +112,7 @@ public final class MutationView {
   private @Nullable String findCellViolation() {
     int previousOffset = -1;
     int previousLength = 0;
+    long previousPrefix = 0;
     int columnCount = 0;
     for (openCells(); cells.next(); ) {
       if (++columnCount > Limits.MAX_EVALUATED_COLUMN_COUNT && type != MutationType.PUT) {
@@ -136,15 +137,29 @@ public final class MutationView {
       if (valueLength != expectedLength) {
         return type + " has a value of " + valueLength + " bytes, expected " + expectedLength;
       }
+      long prefix = readNamePrefix(nameOffset, nameLength);
       if (previousOffset >= 0
+          && Long.compareUnsigned(previousPrefix, prefix) >= 0
           && Keys.compare(buffer, previousOffset, previousLength, buffer, nameOffset, nameLength)
               >= 0) {
         return "column names are not in strictly ascending order";
       }
       previousOffset = nameOffset;
       previousLength = nameLength;
+      previousPrefix = prefix;
     }
     return null;
+  }
+
+  /**
+   * Returns a name's first eight bytes, padded with zeros. A greater prefix means a greater name.
+   */
+  private long readNamePrefix(int nameOffset, int nameLength) {
+    int paddingBytes = Math.max(0, Long.BYTES - nameLength);
+    // A name follows the mutation's header, so the bytes before it are always in the buffer.
+    return nameLength == 0
+        ? 0
+        : buffer.getLong(nameOffset - paddingBytes) << (Byte.SIZE * paddingBytes);
   }
 
   /** Returns the message for a value above one of the {@link Limits}. */

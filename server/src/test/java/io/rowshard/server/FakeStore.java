@@ -24,17 +24,22 @@ public final class FakeStore implements RangeStore {
   public final CompletableFuture<Void> flush = new CompletableFuture<>();
   public Runnable onApply = () -> {};
   public double compactionPressure;
+  public int copiedBytes;
   public int openLoadCount;
   public int replayCount;
   public boolean isClosed;
 
   /** An increment needs a load. */
   @Override
-  public Result apply(MutationView mutation, ByteBuf redo) {
+  public Result apply(MutationView mutation, ByteBuf redo, int maxCopiedBytes) {
     checkState(!isClosed, "the store is closed");
     if (mutation.getType().isReadModifyWrite() && !load.isDone()) {
       return new Result.NeedsLoad();
     }
+    if (copiedBytes > maxCopiedBytes) {
+      return new Result.ExceedsCopyLimit();
+    }
+    redo.writeZero(copiedBytes);
     onApply.run();
     appliedSequences.add(mutation.getSequence());
     return new Result.Applied(new byte[0], false);

@@ -117,6 +117,15 @@ final class ColumnLookup {
     return true;
   }
 
+  /** Returns the total size of each {@link Column#value}. */
+  long sumValueBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < columnCount; index++) {
+      byteCount += columns.get(index).value.length;
+    }
+    return byteCount;
+  }
+
   /** Returns the first unresolved column from {@code startIndex} on, or else the column count. */
   int findUnresolved(int startIndex) {
     int index = startIndex;

@@ -59,9 +59,9 @@ final class LsmRangeStore implements RangeStore {
   }
 
   @Override
-  public Result apply(MutationView mutation, ByteBuf redo) {
+  public Result apply(MutationView mutation, ByteBuf redo, int maxCopiedBytes) {
     checkState(!isClosed, "range %s is closed", state.rangeId);
-    return evaluator.apply(state, resolver, mutation, redo);
+    return evaluator.apply(state, resolver, mutation, redo, maxCopiedBytes);
   }
 
   @Override

@@ -38,7 +38,12 @@ final class MutationEvaluator {
     this.workspace = workspace;
   }
 
-  Result apply(RangeState state, CellResolver resolver, MutationView mutation, ByteBuf redo) {
+  Result apply(
+      RangeState state,
+      CellResolver resolver,
+      MutationView mutation,
+      ByteBuf redo,
+      int maxCopiedBytes) {
     record.clear();
     return switch (mutation.getType()) {
       case PUT -> {
@@ -50,7 +55,7 @@ final class MutationEvaluator {
         encodeDelete(mutation, state.clock.readMillis());
         yield commitRecord(state, redo, APPLIED);
       }
-      case INCREMENT, APPEND -> evaluateMutation(state, resolver, mutation, redo);
+      case INCREMENT, APPEND -> evaluateMutation(state, resolver, mutation, redo, maxCopiedBytes);
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE does not change a row");
     };
   }
@@ -72,7 +77,11 @@ final class MutationEvaluator {
   }
 
   private Result evaluateMutation(
-      RangeState state, CellResolver resolver, MutationView mutation, ByteBuf redo) {
+      RangeState state,
+      CellResolver resolver,
+      MutationView mutation,
+      ByteBuf redo,
+      int maxCopiedBytes) {
     Cutoffs cutoffs = state.clock.readCutoffs();
     boolean hasIdempotencyKey = mutation.getIdempotencyKeyLength() > 0;
     Result keyResult = hasIdempotencyKey ? checkIdempotencyKey(resolver, mutation, cutoffs) : null;
@@ -89,6 +98,9 @@ final class MutationEvaluator {
     }
     if (!isIncrement && !row.hasStoredValues()) {
       return NEEDS_LOAD;
+    }
+    if (!isIncrement && row.sumValueBytes() > maxCopiedBytes) {
+      return new Result.ExceedsCopyLimit();
     }
     record.beginEntry(Namespace.ROW, mutation, Version.EVALUATED, cutoffs.nowMillis());
     Result.Applied result = isIncrement ? encodeIncrement() : encodeAppend();

@@ -22,6 +22,9 @@ public interface RangeStore {
     /** The mutation needs cells that are in runs: call {@link #startLoad}, and apply it again. */
     record NeedsLoad() implements Result {}
 
+    /** The append had no effect, because it needs a higher {@code maxCopiedBytes}. */
+    record ExceedsCopyLimit() implements Result {}
+
     /**
      * The mutation was applied, or its idempotency key shows that it was applied before.
      *
@@ -53,8 +56,10 @@ public interface RangeStore {
    * Applies a valid put, delete, increment or append, atomically. Only for {@link Result.Applied},
    * it may append a redo record to {@code redo}: at most about 16 MiB, and sufficient for {@link
    * #replay} to repeat the effect without reading a run.
+   *
+   * @param maxCopiedBytes the limit on the stored values that an append copies to that record
    */
-  Result apply(MutationView mutation, ByteBuf redo);
+  Result apply(MutationView mutation, ByteBuf redo, int maxCopiedBytes);
 
   /**
    * Starts to read what the current mutation of {@code batch} needs, and as much for its later

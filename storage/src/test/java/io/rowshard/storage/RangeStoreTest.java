@@ -8,7 +8,10 @@ import static io.rowshard.storage.TestMutation.put;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.MutationView;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +67,23 @@ class RangeStoreTest {
     assertThat(((Result.Rejected) fixture.apply(append("row", "c", "z"))).reason())
         .contains("10485761 bytes exceeds the limit of 10485760");
     assertThat(fixture.get("row").get("c")).hasSize(Limits.MAX_CELL_BYTES).endsWith("xy");
+  }
+
+  @Test
+  void appendAboveCopyLimitHasNoEffect() {
+    fixture.apply(put("row", "c", "abc"));
+    CompletableFuture<Void> flushed = fixture.store.flush(new byte[0]);
+    MutationView append = append("row", "c", "d").encode();
+    ByteBuf redo = Unpooled.buffer();
+
+    assertThat(fixture.store.apply(append, redo, 2)).isEqualTo(new Result.ExceedsCopyLimit());
+    assertThat(redo.readableBytes()).isZero();
+    assertThat(fixture.store.apply(append, redo, 3)).isInstanceOf(Result.Applied.class);
+    assertThat(fixture.store.apply(append, redo, 0))
+        .as("an append to a cell of the active memtable")
+        .isInstanceOf(Result.Applied.class);
+    fixture.simulation.await(flushed);
+    assertThat(fixture.get("row")).isEqualTo(Map.of("c", "abcdd"));
   }
 
   @Test

@@ -120,7 +120,8 @@ final class StorageBenchmark {
   }
 
   private void write(RangeStore store, MutationView mutation) {
-    if (!(store.apply(mutation, redo.clear()) instanceof RangeStore.Result.Applied)) {
+    if (!(store.apply(mutation, redo.clear(), Integer.MAX_VALUE)
+        instanceof RangeStore.Result.Applied)) {
       MutationView copy = new MutationView().wrap(mutation.getBuffer().copy(), 0);
       RangeStore.Load load = store.startLoad(TestMutation.createBatch(List.of(copy)));
       runtime

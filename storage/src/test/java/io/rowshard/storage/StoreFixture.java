@@ -118,7 +118,7 @@ final class StoreFixture {
 
   private Result tryApply(RangeStore target, MutationView mutation) {
     ByteBuf redo = Unpooled.buffer();
-    Result result = target.apply(mutation, redo);
+    Result result = target.apply(mutation, redo, Integer.MAX_VALUE);
     if (redo.isReadable()) {
       assertThat(result).isInstanceOf(Result.Applied.class);
       redoRecords.add(redo);

@@ -78,7 +78,8 @@ final class WideRowBenchmark {
     ByteBuf redo = Unpooled.buffer();
     long startNanos = readCpuNanos();
     for (MutationView mutation : mutations) {
-      if (fixture.store.apply(mutation, redo.clear()) instanceof RangeStore.Result.NeedsLoad) {
+      if (fixture.store.apply(mutation, redo.clear(), Integer.MAX_VALUE)
+          instanceof RangeStore.Result.NeedsLoad) {
         fixture.simulation.await(fixture.applyAsync(mutation));
       }
     }

@@ -2,8 +2,8 @@ package io.rowshard.server.write;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
-import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;

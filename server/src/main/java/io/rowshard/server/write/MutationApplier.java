@@ -33,7 +33,9 @@ public final class MutationApplier {
     END_OF_BATCH,
     END_OF_STEP,
     /** The current mutation needs cells that are in runs. */
-    NEEDS_LOAD
+    NEEDS_LOAD,
+    /** The current mutation has a large record, which {@link #admitsLargeRecord} forbids. */
+    NEEDS_LOG_CAPACITY
   }
 
   /** Admission is checked between steps, and an append of one byte may log a whole cell. */
@@ -47,6 +49,7 @@ public final class MutationApplier {
   private final Flusher flusher;
   private final WriteAdmission admission;
   private final ServerMetrics metrics;
+  private final LargeRecordWindow largeRecords;
   private final MutationView mutation = new MutationView();
 
   public MutationApplier(
@@ -62,6 +65,15 @@ public final class MutationApplier {
     this.flusher = flusher;
     this.admission = admission;
     this.metrics = metrics;
+    largeRecords = new LargeRecordWindow(loop, groups);
+  }
+
+  boolean admitsLargeRecord() {
+    return largeRecords.isOpen();
+  }
+
+  private int getMaxRecordBytes() {
+    return admitsLargeRecord() ? Integer.MAX_VALUE : LargeRecordWindow.MAX_SMALL_RECORD_BYTES;
   }
 
   /** Decides the current mutation of {@code batch}, and later ones until {@code deadlineNanos}. */
@@ -74,6 +86,9 @@ public final class MutationApplier {
     long highestSequence = sessions.getHighestSequence(call.getSessionId());
     do {
       long sequence = batch.peek(mutation).getSequence();
+      if (mutation.getLength() > getMaxRecordBytes()) {
+        return Stop.NEEDS_LOG_CAPACITY;
+      }
       // A violation depends only on the mutation, so every attempt finds it and it needs no record.
       String violation = mutation.findViolation();
       if (violation != null) {
@@ -92,8 +107,9 @@ public final class MutationApplier {
           call.refuseRemainder(batch, refusal);
           return Stop.END_OF_BATCH;
         }
-        if (!duplicate && !tryApply(call, range, acknowledgedBelow, now)) {
-          return Stop.NEEDS_LOAD;
+        Stop stop = duplicate ? null : tryApply(call, range, acknowledgedBelow, now);
+        if (stop != null) {
+          return stop;
         }
         if (mutation.getType() == MutationType.RESOLVE) {
           answerResolve(call, batch, sessions);
@@ -142,8 +158,8 @@ public final class MutationApplier {
     return null;
   }
 
-  /** Applies and logs the current mutation. Returns false if it first needs a run read. */
-  private boolean tryApply(
+  /** Applies and logs the current mutation and returns null, or returns what it needs first. */
+  private @Nullable Stop tryApply(
       WriteCall call, Range range, long acknowledgedBelow, RangeSessions.Now now) {
     long sequence = mutation.getSequence();
     long deadlineMillis = mutation.getDeadlineMillis();
@@ -153,7 +169,7 @@ public final class MutationApplier {
             group, range, call.getSessionId(), sequence, deadlineMillis, acknowledgedBelow);
     RetainedOutcome retained = null;
     if (mutation.getType() != MutationType.RESOLVE) {
-      RangeStore.Result result = range.getStore().apply(mutation, group);
+      RangeStore.Result result = range.getStore().apply(mutation, group, getMaxRecordBytes());
       if (result instanceof RangeStore.Result.Applied applied) {
         metrics.writeRows.increment();
         WriteOutcome outcome = applied.isDuplicate() ? WriteOutcome.DUPLICATE : WriteOutcome.SAVED;
@@ -171,7 +187,9 @@ public final class MutationApplier {
         call.addOutcome(sequence, WriteOutcome.REJECTED, retained.payload());
       } else {
         group.writerIndex(recordOffset);
-        return false;
+        return result instanceof RangeStore.Result.NeedsLoad
+            ? Stop.NEEDS_LOAD
+            : Stop.NEEDS_LOG_CAPACITY;
       }
     }
     MutationRecord.end(group, recordOffset, retained);
@@ -185,8 +203,9 @@ public final class MutationApplier {
         group.writerIndex() - recordOffset,
         RangeLogPosition.getRowMask(
             mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength()));
+    largeRecords.addRecord(group.writerIndex() - recordOffset);
     groups.finishRecord();
-    return true;
+    return null;
   }
 
   /** Reports the original's outcome. The session's highest sequence is now above the original's. */

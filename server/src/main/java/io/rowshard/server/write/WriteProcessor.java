@@ -92,6 +92,7 @@ public final class WriteProcessor {
     private ByteBuf requestCopy = Unpooled.EMPTY_BUFFER;
 
     private RangeStore.@Nullable Load load;
+    private boolean needsLogCapacity;
 
     /** The reason for a refusal while {@link #load} has not succeeded. */
     private @Nullable String loadProblem;
@@ -111,12 +112,17 @@ public final class WriteProcessor {
       if (refusal != null) {
         return refuseRemainder(refusal);
       }
-      if (admission.findBacklog(client) != null) {
+      if (admission.findBacklog(client) != null
+          || (needsLogCapacity && !applier.admitsLargeRecord())) {
         return Status.THROTTLED;
       }
-      return switch (applier.applyBatch(call, range, batch, acknowledgedBelow, deadlineNanos)) {
+      MutationApplier.Stop stop =
+          applier.applyBatch(call, range, batch, acknowledgedBelow, deadlineNanos);
+      needsLogCapacity = stop == MutationApplier.Stop.NEEDS_LOG_CAPACITY;
+      return switch (stop) {
         case END_OF_BATCH -> finish();
         case END_OF_STEP -> Status.RUNNABLE;
+        case NEEDS_LOG_CAPACITY -> Status.THROTTLED;
         // A load outlives the frame, so it starts only after the scheduler has retained the batch.
         case NEEDS_LOAD -> isRetained() ? startLoad() : Status.RUNNABLE;
       };

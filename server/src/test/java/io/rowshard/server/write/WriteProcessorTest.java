@@ -252,6 +252,21 @@ final class WriteProcessorTest {
   }
 
   @Test
+  void largeRecordWaitsForThePreviousOneButASmallOneDoesNot() {
+    store.copiedBytes = 9 << 20;
+    CompletableFuture<List<WriteOutcome>> largeReply = sendBatch(1, PUT, 2);
+    CompletableFuture<List<WriteOutcome>> smallReply = sendBatch(2, PUT, 1);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(store.appliedSequences).containsExactly(1L);
+    assertThat(otherStore.appliedSequences).containsExactly(1L);
+
+    assertThat(commitAndAwait(smallReply)).containsExactly(SAVED);
+    simulation.runFor(Duration.ofMillis(50));
+    assertThat(store.appliedSequences).as("during the pause after the commit").containsExactly(1L);
+    assertThat(commitAndAwait(largeReply)).containsExactly(SAVED, SAVED);
+  }
+
+  @Test
   void writesPauseOnlyAtTheHighestMetadataPressure() {
     writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES, 0, 2);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(OVERLOADED);

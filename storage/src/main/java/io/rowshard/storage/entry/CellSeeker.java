@@ -1,5 +1,6 @@
 package io.rowshard.storage.entry;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -11,12 +12,18 @@ import java.util.Arrays;
  * <p>A cell index is a hash table with linear probing. A slot is 0 if it is free. Otherwise its low
  * bits are a cell's offset, and the bits that no offset needs are from the hash of the cell's name,
  * so a search for a missing name rarely reads the version.
+ *
+ * <p>A hash table of millions of cells would take a cache miss for each, in one step of the event
+ * loop. The index of a very long version is therefore <em>sparse</em>: the ascending offsets of
+ * cells that are a scan window apart.
  */
 public final class CellSeeker {
   /** A scan copies this much at once, so a version up to this size needs one copy and no index. */
   private static final int SCAN_WINDOW_BYTES = 384;
 
   private static final int PROBE_WINDOW_BYTES = 48;
+  private static final int BUILD_WINDOW_BYTES = 16 << 10;
+  private static final int MAX_HASHED_VERSION_BYTES = 2 << 20;
 
   private final ByteBuilder window = new ByteBuilder();
   private final Slice cellName = new Slice();
@@ -26,6 +33,7 @@ public final class CellSeeker {
   private int versionFlags;
   private long versionTimestampMillis;
   private int[] cellIndex = IntArrays.EMPTY_ARRAY;
+  private int sampleIndex;
   private int windowOffset;
 
   // Of the current cell.
@@ -38,6 +46,9 @@ public final class CellSeeker {
   public static int[] buildCellIndex(SeekableVersion version) {
     CellSeeker cell = new CellSeeker();
     cell.setVersion(version);
+    if (cell.hasSparseIndex()) {
+      return cell.sampleOffsets();
+    }
     LongArrayList hashesAndOffsets = new LongArrayList();
     for (; cell.cellOffset < cell.versionLength; cell.skipCell()) {
       long hash = cell.readName(SCAN_WINDOW_BYTES).computeHash();
@@ -53,6 +64,22 @@ public final class CellSeeker {
       slots[slot] = (int) hashAndOffset;
     }
     return slots;
+  }
+
+  private boolean hasSparseIndex() {
+    return versionLength > MAX_HASHED_VERSION_BYTES;
+  }
+
+  private int[] sampleOffsets() {
+    IntArrayList offsets = new IntArrayList();
+    for (int nextSampleOffset = 0; cellOffset < versionLength; skipCell()) {
+      if (cellOffset >= nextSampleOffset) {
+        offsets.add(cellOffset);
+        nextSampleOffset = cellOffset + SCAN_WINDOW_BYTES;
+      }
+      readHeader(BUILD_WINDOW_BYTES);
+    }
+    return offsets.toIntArray();
   }
 
   static int getSlotCount(int cellCount) {
@@ -94,13 +121,38 @@ public final class CellSeeker {
     versionLength = version.getLength();
     offsetMask = 2L * Integer.highestOneBit(versionLength) - 1;
     cellIndex = IntArrays.EMPTY_ARRAY;
+    sampleIndex = 0;
     cellOffset = Version.HEADER_BYTES;
     window.clear();
   }
 
   /** Returns whether the version has a cell named {@code name}, which is then the current cell. */
   public boolean seek(Slice name) {
-    return cellIndex.length == 0 ? scanTo(name) : lookUp(name);
+    if (cellIndex.length == 0) {
+      return scanTo(name);
+    }
+    return hasSparseIndex() ? searchSamples(name) : lookUp(name);
+  }
+
+  /**
+   * Scans from the last sampled cell whose name is not above {@code name}. The first probe is the
+   * next sample, so a name that is near the previous one needs no binary search.
+   */
+  private boolean searchSamples(Slice name) {
+    int scannedOffset = cellOffset;
+    int lastIndex = cellIndex.length - 1;
+    for (int probeIndex = sampleIndex + 1;
+        sampleIndex < lastIndex;
+        probeIndex = (sampleIndex + lastIndex + 1) >>> 1) {
+      cellOffset = cellIndex[probeIndex];
+      if (name.compare(readName(PROBE_WINDOW_BYTES)) >= 0) {
+        sampleIndex = probeIndex;
+      } else {
+        lastIndex = probeIndex - 1;
+      }
+    }
+    cellOffset = Math.max(scannedOffset, cellIndex[sampleIndex]);
+    return scanTo(name);
   }
 
   private boolean scanTo(Slice name) {
@@ -127,15 +179,19 @@ public final class CellSeeker {
     return false;
   }
 
-  /** Reads the cell at {@link #cellOffset} up to its value. */
-  private Slice readName(int windowBytes) {
+  private void readHeader(int windowBytes) {
     int position = loadWindow(cellOffset, Version.CELL_HEADER_BYTES, windowBytes);
     flagsAndNameLength = Bytes.getUnsignedShort(window.getArray(), position);
     valueLength = Bytes.getInt(window.getArray(), position + Short.BYTES);
     valueOffset =
         cellOffset + Version.CELL_HEADER_BYTES + Version.getBytesBeforeValue(flagsAndNameLength);
+  }
+
+  /** Reads the cell at {@link #cellOffset} up to its value. */
+  private Slice readName(int windowBytes) {
+    readHeader(windowBytes);
     int nameLength = flagsAndNameLength & Version.NAME_LENGTH_MASK;
-    position = loadWindow(valueOffset - nameLength, nameLength, windowBytes);
+    int position = loadWindow(valueOffset - nameLength, nameLength, windowBytes);
     return cellName.wrap(window.getArray(), position, nameLength);
   }
 
