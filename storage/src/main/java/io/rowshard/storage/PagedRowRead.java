@@ -57,7 +57,7 @@ final class PagedRowRead {
   /** Every waiting read sees at least one check of the idle reads. */
   private static final long IDLE_CHECK_INTERVAL_NANOS = QUEUE_TIMEOUT_NANOS / 2;
 
-  private static final int MAX_WAITING_COUNT = 32;
+  private static final int MAX_WAITING_COUNT_PER_RANGE = 32;
 
   /** A page ends, even with no cell, once its input has this many times the size of a page. */
   private static final int MAX_EXAMINED_PAGE_COUNT = 16;
@@ -67,6 +67,7 @@ final class PagedRowRead {
 
   private final EventLoop loop;
   private final StorageMetrics metrics;
+  private final long rangeId;
   private final long id;
   private final int pageBytes;
   private final FragmentMerger merger;
@@ -88,12 +89,14 @@ final class PagedRowRead {
    */
   PagedRowRead(
       EngineContext engine,
+      long rangeId,
       long id,
       List<FragmentSource> versions,
       long cutoffMillis,
       Runnable onEnd) {
     loop = engine.loop();
     metrics = engine.metrics();
+    this.rangeId = rangeId;
     this.id = id;
     this.onEnd = onEnd;
     pageBytes = engine.config().rowPageBytes();
@@ -103,6 +106,7 @@ final class PagedRowRead {
     queue = total.versionBytes() <= pageBytes ? engine.singlePageReads() : engine.multiPageReads();
     reservation =
         queue.reserve(
+            rangeId,
             total.bufferBytes()
                 + (long) CELL_COPY_COUNT * total.maxDeferredBytes()
                 + 2 * Math.min(total.versionBytes(), pageBytes));
@@ -112,7 +116,8 @@ final class PagedRowRead {
   CompletableFuture<Page> start() {
     CompletableFuture<Page> firstPage = page;
     if (!reservation.awaitGrant().isDone()) {
-      long timeoutNanos = queue.getWaitingCount() > MAX_WAITING_COUNT ? 0 : QUEUE_TIMEOUT_NANOS;
+      long timeoutNanos =
+          queue.getWaitingCount(rangeId) > MAX_WAITING_COUNT_PER_RANGE ? 0 : QUEUE_TIMEOUT_NANOS;
       timer = loop.schedule(timeoutNanos, reservation::release);
     }
     loop.observe(reservation.awaitGrant(), unused -> mergeCells(), this::fail);

@@ -44,6 +44,7 @@ final class PagedRowReads {
     PagedRowRead read =
         new PagedRowRead(
             state.engine,
+            state.rangeId,
             id,
             versions,
             cutoffMillis,

@@ -224,6 +224,24 @@ class LargeRowTest {
   }
 
   @Test
+  void readersOfOneRangeDoNotDisplaceThoseOfAnother() {
+    putRandomValue("c", 1 << 20);
+    fixture.flush();
+    RangeStore other = fixture.simulation.await(fixture.open(2, "", "", fixture.store.getRuns()));
+    assertSameCells(fixture.get(ROW), expected); // Later reads find the indexes in the cache.
+    List<CompletableFuture<Map<String, String>>> reads =
+        Stream.generate(() -> fixture.getAsync(ROW)).limit(100).toList();
+
+    fixture
+        .simulation
+        .await(other.get(StoreFixture.createGetRequest(TestMutation.toBytes(ROW)).build(), CALLER))
+        .release();
+
+    assertThat(reads).as("the earlier reads of the busy range").anyMatch(read -> !read.isDone());
+    other.close();
+  }
+
+  @Test
   void compactsRowOfAnySize() {
     for (int index = 0; index < 10; index++) {
       fixture.apply(put(ROW, "c" + index, "x".repeat(Limits.MAX_CELL_BYTES)));

@@ -18,6 +18,10 @@ import java.util.Deque;
  * client. Flows take turns of one quantum. As in FQ-CoDel, <em>sparse</em> flows, which were idle
  * and whose last step was cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
  * request can be more expensive than it is accounted for.
+ *
+ * <p>A step that cannot be divided may <em>overrun</em> the slice. Another request needs several
+ * iterations of the loop, and would wait for an overrun in each. Ranges that overrun repeatedly
+ * therefore pause after each overrun for as long as it took.
  */
 public final class FairScheduler {
   /** Limits the background work that steps start. Call {@link #scheduleSlice} when it rises. */
@@ -26,6 +30,10 @@ public final class FairScheduler {
   }
 
   static final int QUANTA_PER_SLICE = 16;
+
+  /** A single overrun may be a pause of the process. */
+  private static final int MIN_PAUSED_OVERRUN_COUNT = 2;
+
   private static final long THROTTLE_NANOS = MILLISECONDS.toNanos(5);
 
   /** An estimate of the heap that a retained task takes, apart from its request. */
@@ -42,6 +50,9 @@ public final class FairScheduler {
 
   /** How much longer sparse flows have recently run than bulk ones. Neither kind can starve. */
   private long sparseLeadNanos;
+
+  /** Until then, no range with repeated overruns takes a step. */
+  private long overrunPauseEndNanos;
 
   private long usedSliceNanos;
   private boolean isSliceScheduled;
@@ -152,11 +163,19 @@ public final class FairScheduler {
 
   private Status runStep(Task task) {
     long startNanos = loop.getMonotonicNanos();
+    Flow range = task.rangeFlow;
+    if (range.overrunCount >= MIN_PAUSED_OVERRUN_COUNT && startNanos < overrunPauseEndNanos) {
+      return Status.THROTTLED;
+    }
     Status status = task.runStep(startNanos + quantumNanos);
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
     usedSliceNanos += elapsedNanos;
     if (status != Status.THROTTLED) {
       task.setCheap(elapsedNanos < quantumNanos);
+      range.overrunCount = elapsedNanos > sliceNanos ? range.overrunCount + 1 : 0;
+      if (range.overrunCount >= MIN_PAUSED_OVERRUN_COUNT) {
+        overrunPauseEndNanos = startNanos + elapsedNanos + Math.min(elapsedNanos, timeoutNanos / 2);
+      }
     }
     return status;
   }

@@ -12,4 +12,7 @@ public final class Flow {
 
   /** Whether the flow's last step took less than a quantum. A new flow has yet to show that. */
   boolean isCheap;
+
+  /** For a range, how many of its latest steps in succession each took longer than a slice. */
+  long overrunCount;
 }

@@ -48,6 +48,9 @@ public final class Flusher {
   /** The ranges to flush out of turn, with the callers that wait for that flush. */
   private final Map<Range, List<Runnable>> requests = new LinkedHashMap<>();
 
+  /** The closing ones among those ranges, apart, because a table's flush requests thousands. */
+  private final Set<Range> closingRanges = new LinkedHashSet<>();
+
   private final Map<Range, List<Runnable>> runningFlushes = new LinkedHashMap<>();
 
   /** The log offset up to which growth is covered by flushes. */
@@ -94,6 +97,9 @@ public final class Flusher {
   public void flush(Range range, Runnable onFlushed) {
     if (dirtyRanges.contains(range)) {
       requests.computeIfAbsent(range, unused -> new ArrayList<>()).add(onFlushed);
+      if (range.getState() == Range.State.CLOSING) {
+        closingRanges.add(range);
+      }
       poll();
     } else if (runningFlushes.containsKey(range)) {
       runningFlushes.get(range).add(onFlushed);
@@ -159,6 +165,7 @@ public final class Flusher {
   public void remove(Range range) {
     dirtyRanges.remove(range);
     requests.remove(range);
+    closingRanges.remove(range);
     runningFlushes.remove(range);
   }
 
@@ -178,9 +185,8 @@ public final class Flusher {
   private @Nullable Range selectRange() {
     // A closing range takes no writes until its flush ends, so it does not queue behind the others.
     boolean saturated = runningFlushes.size() >= MAX_CONCURRENT_FLUSHES;
-    for (Range range : requests.keySet()) {
-      if (!runningFlushes.containsKey(range)
-          && (!saturated || range.getState() == Range.State.CLOSING)) {
+    for (Range range : saturated ? closingRanges : requests.keySet()) {
+      if (!runningFlushes.containsKey(range)) {
         return range;
       }
     }
@@ -216,6 +222,7 @@ public final class Flusher {
     }
     long flushedLsn = position.getLastLsn();
     List<Runnable> waiters = Objects.requireNonNullElseGet(requests.remove(range), ArrayList::new);
+    closingRanges.remove(range);
     dirtyRanges.remove(range);
     runningFlushes.put(range, waiters);
     position.onFreeze(range.getStore().getActiveMaxRowBytes());

@@ -1,23 +1,26 @@
 package io.rowshard.storage.run;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Grants memory to reads in their order of arrival. A read that needs more than the capacity runs
- * alone. Confined to the event loop.
+ * Grants memory to the reads of each owner in their order of arrival, and to the owners in turn. A
+ * read that needs more than the capacity runs alone. Confined to the event loop.
  */
 public final class ReadQueue {
   /** One read's claim on memory. */
   public final class Reservation {
+    private final long ownerId;
     private final long byteCount;
     private final CompletableFuture<Void> grant = new CompletableFuture<>();
     private boolean isGranted;
 
-    private Reservation(long byteCount) {
+    private Reservation(long ownerId, long byteCount) {
+      this.ownerId = ownerId;
       this.byteCount = byteCount;
     }
 
@@ -31,7 +34,7 @@ public final class ReadQueue {
       if (isGranted) {
         isGranted = false;
         reservedBytes -= byteCount;
-      } else if (waiting.remove(this)) {
+      } else if (waiting.remove(ownerId, this)) {
         grant.completeExceptionally(
             new IOException(
                 "the server is overloaded: reads of large rows hold %d bytes, and %d more wait"
@@ -45,7 +48,11 @@ public final class ReadQueue {
 
   private final EventLoop loop;
   private final long capacityBytes;
-  private final Deque<Reservation> waiting = new ArrayDeque<>();
+
+  /** By owner, in the order of their turns. */
+  private final ListMultimap<Long, Reservation> waiting =
+      MultimapBuilder.linkedHashKeys().arrayListValues().build();
+
   private long reservedBytes;
 
   public ReadQueue(EventLoop loop, long capacityBytes) {
@@ -53,17 +60,25 @@ public final class ReadQueue {
     this.capacityBytes = capacityBytes;
   }
 
-  public Reservation reserve(long byteCount) {
-    Reservation reservation = new Reservation(byteCount);
-    waiting.add(reservation);
+  /** Queues a read in a queue that does not distinguish owners. */
+  Reservation reserve(long byteCount) {
+    return reserve(0, byteCount);
+  }
+
+  public Reservation reserve(long ownerId, long byteCount) {
+    Reservation reservation = new Reservation(ownerId, byteCount);
+    waiting.put(ownerId, reservation);
     grantMemory();
     return reservation;
   }
 
   private void grantMemory() {
-    while (!waiting.isEmpty()
-        && (reservedBytes == 0 || reservedBytes + waiting.element().byteCount <= capacityBytes)) {
-      Reservation next = waiting.remove();
+    while (!waiting.isEmpty()) {
+      Reservation next = waiting.values().iterator().next();
+      if (reservedBytes > 0 && reservedBytes + next.byteCount > capacityBytes) {
+        return;
+      }
+      waiting.putAll(next.ownerId, Iterables.skip(waiting.removeAll(next.ownerId), 1));
       next.isGranted = true;
       reservedBytes += next.byteCount;
       next.grant.complete(null);
@@ -72,5 +87,9 @@ public final class ReadQueue {
 
   public int getWaitingCount() {
     return waiting.size();
+  }
+
+  public int getWaitingCount(long ownerId) {
+    return waiting.get(ownerId).size();
   }
 }

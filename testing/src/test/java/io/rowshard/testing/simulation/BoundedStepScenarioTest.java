@@ -94,6 +94,27 @@ final class BoundedStepScenarioTest {
     assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = 1)
+  void flushOfThousandsOfRangesDoesNotStallTheirServers(long seed) {
+    Scenario scenario = createScenario(seed);
+    Simulation simulation = scenario.simulation;
+    List<byte[]> keys = WorkloadConfig.createSplitKeys(10_000);
+    simulation.await(scenario.getAdmin().createTable(OTHER_TABLE, keys));
+    keys.stream()
+        .map(key -> scenario.client.write(new Put(OTHER_TABLE, key).add("value", key)))
+        .toList()
+        .forEach(simulation::await);
+
+    simulation.await(scenario.getAdmin().flushTable(OTHER_TABLE));
+    scenario
+        .cluster
+        .getServers()
+        .forEach(s -> System.out.println("LONGEST " + s.getMachine().getLongestStep()));
+
+    scenario.cluster.verifyStepsAreBounded();
+  }
+
   private static Scenario createScenario(long seed) {
     Scenario scenario = new Scenario(seed, Collections.nCopies(5, ""), 1L << 30);
     assertThat(scenario.getOwner().getMachine().getLongestStep()).as("a metered step").isPositive();
