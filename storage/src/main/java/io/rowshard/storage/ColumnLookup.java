@@ -65,7 +65,7 @@ final class ColumnLookup {
 
   /** Starts a lookup, in which cells older than {@code cutoffMillis} are absent. */
   void start(MutationView mutation, long cutoffMillis) {
-    clear();
+    resetColumns();
     this.cutoffMillis = cutoffMillis;
     isAppend = mutation.getType() == MutationType.APPEND;
     Version.appendHeader(mutationCopy, 0, 0);
@@ -83,13 +83,20 @@ final class ColumnLookup {
 
   /** Drops the references to the last mutation and its cells, which may be large. */
   void clear() {
+    resetColumns();
+    if (columns.size() > MAX_RETAINED_COLUMNS) {
+      columns.clear();
+    }
+  }
+
+  /**
+   * Keeps the objects, which each garbage collection would copy if wide mutations replaced them.
+   */
+  private void resetColumns() {
     mutationCopy.clear().slice(0, view);
     operands.clear();
     for (; columnCount > 0; columnCount--) {
       columns.get(columnCount - 1).reset();
-    }
-    if (columns.size() > MAX_RETAINED_COLUMNS) {
-      columns.clear();
     }
   }
 

@@ -139,6 +139,22 @@ final class FairSchedulerTest {
   }
 
   @Test
+  void rangesThatOverrunRepeatedlyLeaveHalfOfTheTimeFree() {
+    long stepNanos = 5 * SLICE_NANOS;
+    scheduler.submit(new FakeTask(createClient(), new Flow(), 4, stepNanos));
+    scheduler.submit(new FakeTask(createClient(), new Flow(), 4, stepNanos));
+    simulation.runUntil(() -> steps.size() == 5);
+    long startNanos = loop.getMonotonicNanos();
+
+    FakeTask cheap = createCheapTask();
+    scheduler.submit(cheap);
+    simulation.runUntil(() -> steps.size() == 9);
+
+    assertThat(steps.indexOf(cheap)).isEqualTo(5);
+    assertThat(loop.getMonotonicNanos() - startNanos).isBetween(6 * stepNanos, 7 * stepNanos);
+  }
+
+  @Test
   void throttledTaskContinuesWhenCapacityReturns() {
     FakeTask task = createCheapTask();
     task.blockedStatus = Status.THROTTLED;

@@ -107,12 +107,9 @@ final class BoundedStepScenarioTest {
         .forEach(simulation::await);
 
     simulation.await(scenario.getAdmin().flushTable(OTHER_TABLE));
-    scenario
-        .cluster
-        .getServers()
-        .forEach(s -> System.out.println("LONGEST " + s.getMachine().getLongestStep()));
 
-    scenario.cluster.verifyStepsAreBounded();
+    // A step that is quadratic in a server's 2,000 ranges takes 20 ms, and a linear one 4 ms.
+    assertThat(scenario.getOwner().getMachine().getLongestStep()).isLessThan(Duration.ofMillis(10));
   }
 
   private static Scenario createScenario(long seed) {
