@@ -12,7 +12,6 @@ import io.rowshard.protocol.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +62,6 @@ final class WriteReply {
 
   WriteOutcome getOutcome(int index) {
     return outcomes[index];
-  }
-
-  /** Returns the reason if the server refused a write as overloaded, and otherwise null. */
-  @Nullable String findOverloadReason() {
-    int index = Arrays.asList(outcomes).indexOf(WriteOutcome.OVERLOADED);
-    return index < 0 ? null : WriteOutcome.OVERLOADED + " " + getMessage(index);
   }
 
   String getMessage(int index) {
