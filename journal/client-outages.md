@@ -27,8 +27,22 @@ These options were rejected by calculation against `BackpressureTest`, and not b
 | One timeout of 0.4 s | Cold servers take longer for a bulk load's first requests. |
 | A hard share for each server | With every server down, a busy server's rows would fail although the buffer is mostly empty. |
 
-So the timeout follows from the buffer's size, and the short minimum applies only when the buffer first fills. One gap remains: rows in
-flight cannot fail as `NOT_APPLIED`, so three silent servers can hold more than half of the buffer.
+So the timeout follows from the buffer's size, and the short minimum applies only when the buffer first fills.
+
+## Rows in flight to several silent servers
+
+A sent row cannot fail as `NOT_APPLIED`, and each server may have a quarter of the buffer in flight. In `BackpressureTest`, four silent
+servers held 94% of the buffer, and a healthy range got the rest. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Limit all rows in flight to half of the buffer | Silent servers exhaust the limit, and healthy rows are then buffered but never sent. Giving each server a fraction of what remains only slows that down, and halves a healthy bulk load's bytes in flight. |
+| Fail the excess as `UNKNOWN` | A pause of 0.5 s would make the application resolve increments that were about to be saved. |
+| Extend the buffer by the excess, without a bound | A partitioned client that writes in key order would leave up to 8 MiB with each server in turn. |
+| Extend it by at most half | Chosen. Servers that fail together hold at most the whole buffer, so the other ranges keep their half. |
+
+No policy covers every sequence of failures: each request to a healthy server may be the next to get no answer, so bounded memory, no early
+`UNKNOWN` and no blocking cannot all hold. The client gives up the last, at 1.5 times the buffer.
 
 ## Measurements
 

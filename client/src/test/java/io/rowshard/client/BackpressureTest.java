@@ -190,6 +190,33 @@ class BackpressureTest {
     assertThat(client.getMetrics().getUnhealthyServers()).containsExactly("server-0:7400");
   }
 
+  /** The first requests to the silent servers hold nearly the whole buffer. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void rowsSentToSeveralSilentServersLeaveHalfOfTheBufferToOthers(int silentCount) {
+    ClientCore client = test.connect(config);
+    measureLongestBlock(client, SERVER_COUNT);
+    test.await(client.flush());
+    IntStream.range(0, silentCount).forEach(index -> test.getProcess(index).pause());
+    var sentWrites =
+        IntStream.range(0, 220)
+            .mapToObj(i -> client.write(createPut(getRangeKey(i % silentCount), VALUE)))
+            .toList();
+    test.simulation.runFor(ofSeconds(1));
+
+    var healthyWrites =
+        IntStream.range(0, 110)
+            .mapToObj(i -> client.tryWrite(createPut(getRangeKey(silentCount), VALUE)))
+            .toList();
+
+    healthyWrites.forEach(test::await);
+    WriteException failure = test.awaitFailure(client.write(createPut("a", VALUE)));
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.BUFFER_FULL);
+    IntStream.range(0, silentCount).forEach(index -> test.getProcess(index).resume());
+    sentWrites.forEach(test::await);
+  }
+
   @Test
   void rangeInRecoveryBlocksABulkLoadForABoundedTime() {
     ClientCore client = test.connect(config);

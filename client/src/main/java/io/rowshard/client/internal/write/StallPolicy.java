@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.write;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
@@ -66,6 +67,7 @@ final class StallPolicy {
   }
 
   private final ClientContext context;
+  private final WriteBuffer buffer;
   private final WriteLedger ledger;
   private final boolean isEnabled;
   private final long stallTimeoutNanos;
@@ -78,8 +80,9 @@ final class StallPolicy {
   private long lastFullNanos = Long.MIN_VALUE;
   private long nextScanNanos;
 
-  StallPolicy(ClientContext context, WriteLedger ledger) {
+  StallPolicy(ClientContext context, WriteBuffer buffer, WriteLedger ledger) {
     this.context = context;
+    this.buffer = buffer;
     this.ledger = ledger;
     isEnabled = context.overflowPolicy() == OverflowPolicy.FAIL_STALLED;
     stallTimeoutNanos = context.getStallTimeoutNanos();
@@ -162,25 +165,37 @@ final class StallPolicy {
   }
 
   /**
-   * While stalled ranges hold over half of the buffer, fails the newest rows of the servers that
-   * hold more than an equal part of that half. A row with an unanswered attempt stays.
+   * While stalled ranges hold over half of the buffer, fails their newest rows, first those of the
+   * servers that hold more than an equal part of that half.
+   *
+   * <p>A row with an unanswered attempt cannot fail as {@code NOT_APPLIED}. If such rows alone
+   * exceed the half, the buffer is extended by the excess, so that other ranges keep their half.
+   * Servers that fail together hold at most the whole buffer, which bounds the extension.
    *
    * @return false if the work stopped after {@code maxRowCount} rows
    */
   boolean failExcessRows(int maxRowCount) {
     long limitBytes = context.bufferBytes() / 2;
-    if (stalledBytes <= limitBytes) {
-      return true;
+    if (stalledBytes > limitBytes) {
+      int rowCount = trimShares(limitBytes / shares.size(), maxRowCount);
+      rowCount += trimShares(0, maxRowCount - rowCount);
+      if (rowCount == maxRowCount) {
+        return false;
+      }
     }
-    long shareLimitBytes = limitBytes / shares.size();
+    buffer.setExtensionBytes(Longs.constrainToRange(stalledBytes - limitBytes, 0, limitBytes));
+    return true;
+  }
+
+  /** Returns the number of rows visited, at most {@code maxRowCount}. */
+  private int trimShares(long shareLimitBytes, int maxRowCount) {
     int rowCount = 0;
     for (Share share : List.copyOf(shares.values())) {
-      while (stalledBytes > limitBytes
+      while (stalledBytes > context.bufferBytes() / 2
           && share.sizeBytes > shareLimitBytes
-          && !share.writes.isEmpty()) {
-        if (rowCount++ == maxRowCount) {
-          return false;
-        }
+          && !share.writes.isEmpty()
+          && rowCount < maxRowCount) {
+        rowCount++;
         PendingWrite write = share.writes.removeLast();
         if (share.contains(write) && write.unansweredCount == 0 && write.resolveTarget == null) {
           ledger.fail(
@@ -194,6 +209,6 @@ final class StallPolicy {
         }
       }
     }
-    return true;
+    return rowCount;
   }
 }

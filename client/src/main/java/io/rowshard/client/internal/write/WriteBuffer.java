@@ -30,6 +30,9 @@ public final class WriteBuffer {
   private final AtomicLong usedBytes;
   private final Runnable stepTask;
 
+  /** Written only by the loop. */
+  private volatile long capacityBytes;
+
   // Guarded by this.
   private @Nullable PendingWrite head;
   private @Nullable PendingWrite tail;
@@ -46,6 +49,7 @@ public final class WriteBuffer {
     this.context = context;
     this.usedBytes = context.counters().bufferedBytes;
     this.stepTask = stepTask;
+    capacityBytes = context.bufferBytes();
   }
 
   public Admission add(PendingWrite write, boolean mayExceedCapacity) {
@@ -58,7 +62,7 @@ public final class WriteBuffer {
         return Admission.CLOSED;
       }
       long newUsedBytes = usedBytes.getPlain() + sizeBytes;
-      boolean isFull = newUsedBytes > context.bufferBytes();
+      boolean isFull = newUsedBytes > capacityBytes;
       wasFull |= isFull;
       if (isFull && !mayExceedCapacity && newUsedBytes > sizeBytes) {
         admission = Admission.FULL;
@@ -100,11 +104,11 @@ public final class WriteBuffer {
 
   /** Returns a future that completes, on the loop, when the buffer is within its capacity. */
   public CompletableFuture<Void> whenWritable() {
-    if (usedBytes.get() <= context.bufferBytes()) {
+    if (usedBytes.get() <= capacityBytes) {
       return WRITABLE;
     }
     synchronized (this) {
-      if (usedBytes.get() <= context.bufferBytes()) {
+      if (usedBytes.get() <= capacityBytes) {
         return WRITABLE;
       }
       if (writable == null) {
@@ -131,10 +135,18 @@ public final class WriteBuffer {
     return wasFull;
   }
 
+  /** Sets the capacity beyond the configured one. The next {@link #release} unblocks writers. */
+  void setExtensionBytes(long extensionBytes) {
+    long newCapacityBytes = context.bufferBytes() + extensionBytes;
+    if (capacityBytes != newCapacityBytes) {
+      capacityBytes = newCapacityBytes;
+    }
+  }
+
   void release(long sizeBytes) {
     CompletableFuture<Void> unblocked = null;
     synchronized (this) {
-      wasFull = usedBytes.addAndGet(-sizeBytes) > context.bufferBytes();
+      wasFull = usedBytes.addAndGet(-sizeBytes) > capacityBytes;
       if (!wasFull) {
         unblocked = writable;
         writable = null;

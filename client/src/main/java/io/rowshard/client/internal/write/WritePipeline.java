@@ -49,7 +49,7 @@ public final class WritePipeline {
     locator = cluster.locator();
     buffer = new WriteBuffer(context, stepTask);
     ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
-    stalls = new StallPolicy(context, ledger);
+    stalls = new StallPolicy(context, buffer, ledger);
     sender = new WriteSender(context, cluster, monitor, ledger, stalls, this::requestStep);
     router = new WriteRouter(context, cluster, ledger, stalls, sender, this::requestStep);
     timer = new StepTimer(context.loop(), this::requestStep);

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StallPolicyTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.FAIL_STALLED);
-  private final StallPolicy policy = new StallPolicy(fixture.context, fixture.ledger);
+  private final WriteBuffer buffer = new WriteBuffer(fixture.context, () -> {});
+  private final StallPolicy policy = new StallPolicy(fixture.context, buffer, fixture.ledger);
   private final ServerQueue server = fixture.createServer();
 
   @Test
@@ -60,6 +61,27 @@ class StallPolicyTest {
     policy.failExcessRows(1_000);
 
     assertThat(countRows(range)).isEqualTo(inFlightCount).isBetween(20L, 29L);
+  }
+
+  /** Each server gets a request of 20 rows, and has 10 unsent rows. */
+  @ParameterizedTest
+  @CsvSource({"2, 100", "3, 110", "5, 150", "8, 150"})
+  void sentRowsBeyondHalfOfTheBufferExtendItByAtMostHalf(int serverCount, int expectedRowCount) {
+    for (int i = 0; i < serverCount; i++) {
+      RangeQueue range = fixture.createRange(fixture.createServer(), 20);
+      fixture.startCall(range.server);
+      fixture.addRows(range, 10);
+      policy.markStalled(range);
+    }
+    policy.markStalled(fixture.createRange(server, 5)); // Within its share, but never sent.
+
+    policy.failExcessRows(1_000);
+
+    int rowCount = 0;
+    while (buffer.add(WriteFixture.createWrite(), false) == WriteBuffer.Admission.ACCEPTED) {
+      rowCount++;
+    }
+    assertThat(rowCount).isEqualTo(expectedRowCount);
   }
 
   @Test
