@@ -41,12 +41,12 @@ final class StatusReportTest {
             .setRespondingMachineCount(4);
     clocks
         .addSkewsBuilder()
-        .setAddress("node3:7400")
-        .setMachine("node3")
+        .setAddress("store-c:7400")
+        .setMachine("store-c")
         .setSkewMillis(-10_799_998);
 
     assertThat(StatusReport.create(ClusterStatus.newBuilder().setClocks(clocks).build()).problems())
-        .contains("the clock of node3:7400 on machine node3 is 3h behind")
+        .contains("the clock of store-c:7400 on machine store-c is 3h behind")
         .anyMatch(
             problem ->
                 problem.startsWith("no majority of the 7 machines agrees on the time (4 respond)"));
