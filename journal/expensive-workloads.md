@@ -1,0 +1,61 @@
+# Expensive workloads
+
+## Problem
+
+An expensive workload may harm only itself: no eviction, crash or wrong answer, and another table's p99 within 100 ms beyond the linger.
+Five workloads were chosen by reading admission for steps, queues and memory without a bound.
+
+Each figure is one run of `bin/rowshard-check stress` on a shared machine with 32 cores, whose one disk served all nodes. The load average
+was about 100 before and 20 to 65 after, so the table overstates the gains. `IDLE` had a p99 of 15 ms at the higher load.
+
+| Scenario | Probe p99 before, ms | After, ms | Iterations before | After |
+|---|---|---|---|---|
+| `SHORT_LIVED_CLIENTS` | 1,325, and a server crashed | 166 | 88 | 89 |
+| `WIDE_PUTS` | 1,300 | 174 | 99 | 180 |
+| `LARGE_CELL_APPENDS` | 1,082 | 317 | 514 | 1,695 |
+| `LARGE_ROW_READS` | 267 | 97 | 1,679 | 2,641 |
+| `TABLE_CHURN` | 152 | 155 | 6 | 9 |
+
+Causes were found with stack samples of the event loop, and the CPU time of each of its tasks.
+
+## Outcomes that nobody acknowledged
+
+Only a client's next batch for a range acknowledged its outcomes there. 88 closed clients left 176 MiB in one range. Each flush copied them
+into a growing buffer and then into an array, and the heap ran out.
+
+- One range's outcomes are now bounded, and its checkpoint is allocated once. Alone, that would refuse the range's increments for 10 minutes.
+- Clients therefore send `Acknowledge` after every 256 KiB of outcomes, and when they close. Naming the ranges would need a table of up to
+  60,000 entries in each client, so the server visits all its ranges, in steps. An idle timer would double the requests of sparse writers.
+- The acknowledgement is logged, in the existing record format. A recovery would otherwise restore outcomes of closed clients.
+
+## Steps of one mutation
+
+- A hash table of 1.6 million cells took most of the samples of `WIDE_PUTS`. Versions above 2 MiB now get a sparse index, which needs only
+  a sequential pass over the headers. Its samples fell from about 950 for 106 puts to about 125 for 159.
+- Validation compares eight bytes of a name at once: from 278 samples to 190, for the same puts. Validating in several steps was rejected,
+  because under overload the task's timeout could end every attempt before its last step.
+- An increment of 65,536 columns takes about 21 ms. A probe needs several iterations of the loop, and can meet such a step in each.
+  With a pause after repeated overruns, the p99 went from 591 to 348 ms and the iterations from 120 to 88, both with the sampler.
+
+## The log is a FIFO queue
+
+The log pool measures a client's demand by its request bytes, but an append of four bytes logs a 9 MiB cell. Several such records could be
+ahead of each probe. With `LargeRecordWindow` the p99 went from 1,032 to 413 ms, with the sampler. A pause of three times the commit
+latency gained nothing measurable: 325 ms for the appends and 224 ms for the puts, at a load average of about 70.
+
+## Large rows and many ranges
+
+- The queue for the memory of large-row reads was FIFO, with 32 entries for the server, so one range's readers had another's refused.
+  Ranges now take turns.
+- While eight flushes ran, `Flusher` searched all requested ranges for a closing one, on each request. For 2,000 ranges the longest
+  simulated step fell from 20 to 4 ms. `TABLE_CHURN` has too few ranges to show that.
+
+A wrong guess: probe latencies of 0.7 to 2 s in `LARGE_ROW_READS` looked like a stalled server. The benchmark's own JVM took up to 450 ms
+to reach a safepoint while its heap grew. With a pre-touched heap and the same servers, the p99 fell from 1,334 to 125 ms.
+
+## What remains
+
+- A mutation is one step and one log record, so other requests wait for up to 16 MB to be validated, replicated and synced.
+- The first append after each flush rewrites its whole cell. The machine wrote about 20 GB during one run of `LARGE_CELL_APPENDS`, and flushes
+  share the disk with the log. Storing suffixes in runs would remove that traffic, but changes the run format.
+- Clients that crash with large outcomes can still stop one range's increments until those expire.
