@@ -151,7 +151,7 @@ What went wrong on the way:
 - The first check of re-creation forbade every `TABLE_NOT_FOUND` after the creation had returned. That was wrong for a write whose attempt at a cut-off
   former owner is unanswered: its client cannot know that the drop came first. Such a write may now be `UNKNOWN` during faults, and a
   re-creation in the healed cluster must still save it. That check needs a new client: in 1 of 2,000 seeds, an old one still had a connection
-  from before a power loss.
+  from before a power loss. In 1 of 30,000, the owner was evicted between the drop and the write, which also makes `UNKNOWN` right.
 - Any `AssertionError` used to count as the detection of a bug. Requiring a kind showed that no run checksum and replaying flushed records cause
   unreadable ranges, not wrong answers, and that a missing file ID floor trips the coordinator's own check first.
 

@@ -187,7 +187,7 @@ public final class ClusterSimulation {
             List.of(
                 new OverflowWorkload(context),
                 new MixedRowWorkload(context),
-                new RecreationWorkload(context),
+                new RecreationWorkload(context, cluster.getMetadata()::getLogClosureCount),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));
     tableWorkloads.forEach(each -> simulation.await(each.createTable()));

@@ -55,6 +55,7 @@ final class CommittedMetadata {
   private final Multiset<Long> dataLogIds = HashMultiset.create();
   private final Multiset<Replica> references = HashMultiset.create();
   private final Set<Replica> deletedReplicas = new HashSet<>();
+  private long logClosureCount;
   private Consumer<RangeRecord> transitionListener = range -> {};
 
   /** Sets the listener for each assignment and each open of a range. */
@@ -165,6 +166,9 @@ final class CommittedMetadata {
 
   private void applyLog(long id, @Nullable LogRecord log) {
     LogRecord previous = log == null ? logs.remove(id) : logs.put(id, log);
+    if (previous != null && !previous.getClosed() && (log == null || log.getClosed())) {
+      logClosureCount++;
+    }
     if (previous != null) {
       listReplicas(previous).forEach(references::remove);
     }
@@ -237,6 +241,10 @@ final class CommittedMetadata {
         "a file has the replicas %s, expected 3",
         replicas);
     return replicas;
+  }
+
+  long getLogClosureCount() {
+    return logClosureCount;
   }
 
   long countSealedSegments() {

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,13 +31,15 @@ public final class RecreationWorkload implements TableWorkload {
   private static final int ROW_COUNT = 4;
 
   private final WorkloadContext context;
+  private final LongSupplier logClosureCount;
   private final List<byte[]> rowKeys;
   private int nameCount;
   private Table table;
-  private boolean expectsAnswers;
+  private BooleanSupplier expectsAnswers = () -> false;
 
-  public RecreationWorkload(WorkloadContext context) {
+  public RecreationWorkload(WorkloadContext context, LongSupplier logClosureCount) {
     this.context = context;
+    this.logClosureCount = logClosureCount;
     this.rowKeys = Stream.generate(context::chooseRowKey).limit(ROW_COUNT).toList();
     this.table = new Table();
   }
@@ -71,6 +75,7 @@ public final class RecreationWorkload implements TableWorkload {
       return false;
     }
     Table current = table;
+    long initialClosureCount = logClosureCount.getAsLong();
     if (!context.callForEachRow(rowKeys, key -> current.issueWrite(client, key))
         || !context.callForEachRow(rowKeys, key -> current.issueRead(client, key))) {
       return false;
@@ -78,9 +83,10 @@ public final class RecreationWorkload implements TableWorkload {
     // The client's connections all work, so its stale routes will be refused, not ignored.
     current.drop(/* createsAgain= */ true);
     context.simulation().runUntil(() -> table.state == State.CREATED);
-    expectsAnswers = true;
+    // Only an eviction still leaves a write unanswered, since a fenced owner cannot vouch for it.
+    expectsAnswers = () -> logClosureCount.getAsLong() == initialClosureCount;
     boolean isSaved = context.callForEachRow(rowKeys, key -> table.issueWrite(client, key));
-    expectsAnswers = false;
+    expectsAnswers = () -> false;
     return isSaved;
   }
 
@@ -209,7 +215,9 @@ public final class RecreationWorkload implements TableWorkload {
               && request.minGeneration == latestGeneration;
       // A client cannot tell whether an unanswered attempt reached the dropped generation in time.
       boolean mayBeUnanswered =
-          !expectsAnswers && failure instanceof WriteException && !request.isNotApplied;
+          !expectsAnswers.getAsBoolean()
+              && failure instanceof WriteException
+              && !request.isNotApplied;
       context.checkPromise(
           !existedThroughout || mayBeUnanswered || failure.getCode() != ErrorCode.TABLE_NOT_FOUND,
           Kind.CHANGE_NOT_ENFORCED,
