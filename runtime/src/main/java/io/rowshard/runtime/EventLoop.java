@@ -75,7 +75,8 @@ public interface EventLoop extends Executor {
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage catches everything.
   default <T> void observe(
       CompletableFuture<T> future, Consumer<? super T> onSuccess, Consumer<IOException> onFailure) {
-    future.whenComplete(
+    // Unlike whenComplete, handle wraps no failure in a CompletionException with a stack trace.
+    future.handle(
         (value, failure) -> {
           try {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -89,6 +90,7 @@ public interface EventLoop extends Executor {
           } catch (Throwable unexpected) {
             abort(unexpected);
           }
+          return null;
         });
   }
 

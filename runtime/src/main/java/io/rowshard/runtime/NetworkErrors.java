@@ -10,6 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts Netty's exceptions to those that {@link Connection.Handler#onClose} specifies. */
 final class NetworkErrors {
+  /** Has no stack trace, because refusals are routine during an outage. */
+  private static final class RefusedException extends ConnectException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException() {
+      super("Connection refused");
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
   private NetworkErrors() {}
 
   /**
@@ -20,7 +34,7 @@ final class NetworkErrors {
     String message = Strings.nullToEmpty(failure.getMessage());
     boolean refused = message.contains("refused") || message.contains("(-111)");
     return failure instanceof ConnectException && refused
-        ? new ConnectException("Connection refused")
+        ? new RefusedException()
         : new IOException("cannot connect: " + message, failure);
   }
 
