@@ -82,6 +82,17 @@ class OutageTest {
   }
 
   @Test
+  void stoppedClusterIsPolledAtASteadyRateFromTheStart() {
+    writeAndCountRequests(500, 1);
+    IntStream.range(0, SERVER_COUNT).forEach(index -> test.getProcess(index).kill());
+    long startCount = metrics.getLocationRequestCount();
+
+    writeAndCountRequests(500, 15);
+
+    assertThat(metrics.getLocationRequestCount() - startCount).isBetween(10L, 16L);
+  }
+
+  @Test
   void resetConnectionIsReplacedAtOnce() {
     test.getServer(0).replyDelay = ofMillis(10);
     var write = client.write(createIncrement("a"));

@@ -319,7 +319,10 @@ public final class Locator {
     channels.avoidServer(failed.channel.getAddress());
     isClusterDown =
         RpcException.getCode(failure) == Code.REFUSED && !channels.hasResponsiveServer();
-    nextFetchNanos = failureRetries.recordFailure(failure, nowNanos);
+    nextFetchNanos =
+        isClusterDown && cache.getVersion() > 0 && !channels.mayReachAnyServer()
+            ? nowNanos + chooseRestartPollNanos()
+            : failureRetries.recordFailure(failure, nowNanos);
     // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
     if (RpcException.getCode(failure) == Code.PERMISSION_DENIED
         || failure.getCause() instanceof SSLHandshakeException) {
@@ -328,6 +331,15 @@ public final class Locator {
       waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
     }
     timer.runBy(getFetchDueNanos());
+  }
+
+  /**
+   * A restart takes seconds, so a backoff's first attempts would be wasted. For the same mean
+   * delay, a nearly constant interval also needs fewer attempts than full jitter.
+   */
+  private long chooseRestartPollNanos() {
+    long minNanos = Math.min(SECONDS.toNanos(1), context.deliveryTimeoutNanos() / 6);
+    return minNanos + context.loop().getRandom().nextLong(minNanos / 2 + 1);
   }
 
   private void endFetch(MapFetch ended) {

@@ -81,6 +81,12 @@ public final class ServerChannels {
     return chooseResponsive(cache.getLiveServers(), null) != null;
   }
 
+  /** Returns whether a connection is open, or a bootstrap server has not failed recently. */
+  boolean mayReachAnyServer() {
+    return channels.values().stream().anyMatch(RpcChannel::isOpen)
+        || chooseResponsive(bootstrapServers, null) != null;
+  }
+
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {
     long nowNanos = loop.getMonotonicNanos();
     List<Address> candidates =
