@@ -93,6 +93,23 @@ class OutageTest {
   }
 
   @Test
+  void writesWithCloseDeadlinesExpireTogether() {
+    test.getProcess(0).kill();
+    for (int i = 0; i < 1_000; i++) {
+      var unused = client.write(createIncrement("a"));
+      test.simulation.runFor(Duration.ofNanos(100_000));
+    }
+
+    int batchCount = 0;
+    for (; metrics.getBufferedBytes() > 0; batchCount++) {
+      long bufferedBytes = metrics.getBufferedBytes();
+      test.simulation.runUntil(() -> metrics.getBufferedBytes() < bufferedBytes);
+    }
+
+    assertThat(batchCount).isBetween(20, 30);
+  }
+
+  @Test
   void resetConnectionIsReplacedAtOnce() {
     test.getServer(0).replyDelay = ofMillis(10);
     var write = client.write(createIncrement("a"));

@@ -1,5 +1,6 @@
 package io.rowshard.client.internal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +19,7 @@ public record ClientContext(
     MetricCounters counters) {
   private static final long STALL_BYTES_PER_SECOND = 1 << 20;
   private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_DEADLINE_STEP_NANOS = MILLISECONDS.toNanos(4);
 
   public long getNowNanos() {
     return loop.getMonotonicNanos();
@@ -48,7 +50,18 @@ public record ClientContext(
    * Rounds up a time at which to look for late replies, so that these timers share wake-ups too.
    */
   public long alignTimeout(long nanos) {
-    long stepNanos = Math.min(tuning.lateNanos(), deliveryTimeoutNanos) / 16;
+    return roundUp(nanos, Math.min(tuning.lateNanos(), deliveryTimeoutNanos) / 16);
+  }
+
+  /**
+   * Rounds up the time at which to fail a write. In a long outage, each write would otherwise wake
+   * both the loop and a callback thread.
+   */
+  public long alignDeadline(long nanos) {
+    return roundUp(nanos, Math.min(deliveryTimeoutNanos / 1000, MAX_DEADLINE_STEP_NANOS));
+  }
+
+  private static long roundUp(long nanos, long stepNanos) {
     return roundDown(nanos + stepNanos, stepNanos);
   }
 

@@ -147,7 +147,7 @@ public final class WritePipeline {
     ledger.finishFlushes();
     PendingWrite oldest = ledger.getOldest();
     if (oldest != null) {
-      timer.runBy(getDeadlineNanos(oldest));
+      timer.runBy(context.alignDeadline(getDeadlineNanos(oldest)));
     }
     // Rows that cannot be sent start no linger, but their successors need not each wake the loop
     // either.
