@@ -164,7 +164,7 @@ public final class MonitoredServer {
   long checkState(Locator locator, long nowNanos) {
     long lateNanos = context.tuning().lateNanos();
     long oldestRequestNanos = getOldestRequestNanos();
-    isWatched = hasWork();
+    isWatched = Iterables.any(queues, RequestQueue::hasWork);
     if (!isWatched) {
       handleEvent(Event.NO_WORK);
     } else if (silentCheckCount >= CHECKS_BEFORE_SILENT) {
@@ -235,10 +235,6 @@ public final class MonitoredServer {
       }
       queues.forEach(RequestQueue::handleStateChange);
     }
-  }
-
-  private boolean hasWork() {
-    return Iterables.any(queues, RequestQueue::hasWork);
   }
 
   private long getOldestRequestNanos() {

@@ -19,7 +19,6 @@ import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -132,7 +131,7 @@ public final class RowReader {
     if (pagedRow == null) {
       return CompletableFuture.completedFuture(response.page);
     }
-    byte[] nextKey = Arrays.copyOf(pagedRow.getKey(), pagedRow.getKey().length + 1);
+    byte[] nextKey = RowKeys.getSuccessor(pagedRow.getKey());
     return readRemainingPages(table, pagedRow, deadlineNanos)
         .thenApply(row -> createPage(row.stream().toList(), nextKey, endKey));
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The client's connections, one per server, and the choice of a server when any will do. */
@@ -53,11 +54,7 @@ public final class ServerChannels {
       address = chooseResponsive(bootstrapServers, excluded);
     }
     if (address == null) {
-      int index = loop.getRandom().nextInt(liveServers.size() + bootstrapServers.size());
-      address =
-          index < liveServers.size()
-              ? liveServers.get(index)
-              : bootstrapServers.get(index - liveServers.size());
+      address = chooseRandom(Stream.concat(liveServers.stream(), bootstrapServers.stream()).toList());
     }
     return getChannel(address);
   }
@@ -94,9 +91,11 @@ public final class ServerChannels {
             .filter(address -> avoidedUntilNanos.getOrDefault(address, 0L) <= nowNanos)
             .filter(address -> !address.equals(excluded))
             .toList();
-    return candidates.isEmpty()
-        ? null
-        : candidates.get(loop.getRandom().nextInt(candidates.size()));
+    return candidates.isEmpty() ? null : chooseRandom(candidates);
+  }
+
+  private Address chooseRandom(List<Address> servers) {
+    return servers.get(loop.getRandom().nextInt(servers.size()));
   }
 
   public void disconnectAll() {

@@ -57,7 +57,9 @@ final class WriteCall {
 
   /** Adds the oldest writes of {@code queue}: at least one, and more up to {@code limitBytes}. */
   void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
-    addRange(queue);
+    ranges.add(queue);
+    queue.sentCount = 0;
+    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
     long rangeLimitBytes =
         queue.isRefusing ? Math.min(limitBytes, sizeBytes + MAX_REFUSED_PREFIX_BYTES) : limitBytes;
     long predecessorMillis = 0;
@@ -74,7 +76,11 @@ final class WriteCall {
         retriedCount++;
       }
       predecessorMillis = write.deadlineMillis;
-      addWrite(queue, write);
+      writes.add(write);
+      queue.sentCount++;
+      sizeBytes += write.getEncoding().length;
+      write.attemptCount++;
+      write.unansweredCount++;
       write = write.nextInRange;
     }
     if (write != null) {
@@ -84,21 +90,6 @@ final class WriteCall {
     if (retriedCount > 0) {
       context.counters().retriedRowCount.addAndGet(retriedCount);
     }
-  }
-
-  private void addRange(RangeQueue queue) {
-    ranges.add(queue);
-    queue.sentCount = 0;
-    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
-  }
-
-  /** Adds the next write of the range that was added last. */
-  private void addWrite(RangeQueue queue, PendingWrite write) {
-    writes.add(write);
-    queue.sentCount++;
-    sizeBytes += write.getEncoding().length;
-    write.attemptCount++;
-    write.unansweredCount++;
   }
 
   private static final class Encoder implements Codec<WriteCall> {
