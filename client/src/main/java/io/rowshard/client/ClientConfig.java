@@ -102,7 +102,10 @@ public final class ClientConfig {
       return this;
     }
 
-    /** Sets the memory for rows that have no outcome yet. Default: 32 MiB. */
+    /**
+     * Sets the memory for rows that have no outcome yet. Rows that were sent to stalled ranges may
+     * extend it by half. Default: 32 MiB.
+     */
     public Builder bufferBytes(long bufferBytes) {
       this.bufferBytes = bufferBytes;
       return this;

@@ -54,7 +54,8 @@ public final class ServerChannels {
       address = chooseResponsive(bootstrapServers, excluded);
     }
     if (address == null) {
-      address = chooseRandom(Stream.concat(liveServers.stream(), bootstrapServers.stream()).toList());
+      address =
+          chooseRandom(Stream.concat(liveServers.stream(), bootstrapServers.stream()).toList());
     }
     return getChannel(address);
   }
