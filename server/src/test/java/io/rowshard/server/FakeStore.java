@@ -26,6 +26,7 @@ public final class FakeStore implements RangeStore {
   public double compactionPressure;
   public int copiedBytes;
   public int openLoadCount;
+  public int startedLoadCount;
   public int replayCount;
   public boolean isClosed;
 
@@ -48,6 +49,7 @@ public final class FakeStore implements RangeStore {
   @Override
   public Load startLoad(WriteBatch batch) {
     openLoadCount++;
+    startedLoadCount++;
     return new Load() {
       @Override
       public CompletableFuture<Void> getCompletion() {

@@ -12,7 +12,7 @@ import io.rowshard.server.admission.FairScheduler;
 import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
-import io.rowshard.storage.RangeStore;
+import io.rowshard.server.write.SuspendedLoads.OpenLoad;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ public final class WriteProcessor {
   private final GroupCommitter groups;
   private final WriteAdmission admission;
   private final MutationApplier applier;
+  private final SuspendedLoads suspendedLoads;
   private final MutationView mutation = new MutationView();
 
   public WriteProcessor(
@@ -45,6 +46,7 @@ public final class WriteProcessor {
     this.admission = admission;
     this.applier = applier;
     scheduler = calls.admission().getWriteScheduler();
+    suspendedLoads = new SuspendedLoads(calls.loop());
   }
 
   public void handleRequest(ByteBuf request, Responder<ByteBuf> responder) {
@@ -91,7 +93,12 @@ public final class WriteProcessor {
     /** The retained mutations. On the heap, each garbage collection would copy them. */
     private ByteBuf requestCopy = Unpooled.EMPTY_BUFFER;
 
-    private RangeStore.@Nullable Load load;
+    /** The size of the batch's copy on the heap, or zero if it has none. */
+    private int detachedBytes;
+
+    /** The latest load, which may be that of an earlier attempt. */
+    private @Nullable OpenLoad load;
+
     private boolean needsLogCapacity;
 
     /** The reason for a refusal while {@link #load} has not succeeded. */
@@ -103,6 +110,7 @@ public final class WriteProcessor {
       this.range = range;
       this.batch = batch;
       this.acknowledgedBelow = acknowledgedBelow;
+      load = suspendedLoads.takeLoad(client, range);
     }
 
     @Override
@@ -124,25 +132,21 @@ public final class WriteProcessor {
         case END_OF_STEP -> Status.RUNNABLE;
         case NEEDS_LOG_CAPACITY -> Status.THROTTLED;
         // A load outlives the frame, so it starts only after the scheduler has retained the batch.
-        case NEEDS_LOAD -> isRetained() ? startLoad() : Status.RUNNABLE;
+        case NEEDS_LOAD -> isRetained() ? awaitLoad() : Status.RUNNABLE;
       };
     }
 
-    private Status startLoad() {
+    private Status awaitLoad() {
       calls.metrics().parkedBatches.increment();
-      if (load == null) {
-        // The store's read-ahead may still use the batch after this task has ended.
-        batch.detach();
-        requestCopy.release();
-        requestCopy = Unpooled.EMPTY_BUFFER;
+      if (load == null || load.handle().getCompletion().isDone()) {
+        closeLoad();
+        load = startLoad();
       }
-      closeLoad();
-      load = range.getStore().startLoad(batch);
       loadProblem = "a run read is slow";
       calls
           .loop()
           .observe(
-              load.getCompletion(),
+              load.handle().getCompletion(),
               loaded -> {
                 loadProblem = null;
                 scheduler.resume(this);
@@ -154,15 +158,28 @@ public final class WriteProcessor {
       return Status.PARKED;
     }
 
+    private OpenLoad startLoad() {
+      if (detachedBytes == 0) {
+        // The store's read-ahead may still use the batch after this task has ended.
+        detachedBytes = batch.getRemainingBytes();
+        batch.detach();
+        requestCopy.release();
+        requestCopy = Unpooled.EMPTY_BUFFER;
+      }
+      return new OpenLoad(range.getStore().startLoad(batch), detachedBytes);
+    }
+
     private void closeLoad() {
       if (load != null) {
-        load.close();
+        load.handle().close();
       }
     }
 
     @Override
     protected int getRequestBytes() {
-      return batch.getRemainingBytes() + Long.BYTES * batch.getUnknownSequences().length;
+      return batch.getRemainingBytes()
+          + Long.BYTES * batch.getUnknownSequences().length
+          + (load == null ? 0 : load.batchBytes());
     }
 
     @Override
@@ -173,6 +190,10 @@ public final class WriteProcessor {
 
     @Override
     protected void refuse() {
+      if (load != null && !load.handle().getCompletion().isCompletedExceptionally()) {
+        suspendedLoads.suspendLoad(client, range, load);
+        load = null;
+      }
       refuseRemainder(
           loadProblem != null
               ? Refusal.retryAfter(LOAD_RETRY_MILLIS, loadProblem)

@@ -115,6 +115,11 @@ final class WriteProcessorTest {
   /** Sends the sequences from 1 to {@code mutationCount} of one session, on a new connection. */
   private CompletableFuture<List<WriteOutcome>> sendBatch(
       long rangeId, MutationType type, int mutationCount) {
+    return sendBatch(createChannel(), rangeId, type, mutationCount);
+  }
+
+  private CompletableFuture<List<WriteOutcome>> sendBatch(
+      RpcChannel channel, long rangeId, MutationType type, int mutationCount) {
     ByteBuf cells =
         CellCursor.writeHeader(Unpooled.buffer(), 1, Long.BYTES).writeZero(1 + Long.BYTES);
     ByteBuf request = Unpooled.buffer();
@@ -125,9 +130,13 @@ final class WriteProcessorTest {
           request, type, sequence, 30_000, new byte[1], new byte[0], cells.readableBytes());
       request.writeBytes(cells.duplicate());
     }
-    return new RpcChannel(client, client.getNetwork(), address)
+    return channel
         .call(Methods.WRITE, request, SECONDS.toNanos(10))
         .thenApply(WriteProcessorTest::readOutcomes);
+  }
+
+  private RpcChannel createChannel() {
+    return new RpcChannel(client, client.getNetwork(), address);
   }
 
   private static List<WriteOutcome> readOutcomes(ByteBuf response) {
@@ -201,7 +210,7 @@ final class WriteProcessorTest {
   }
 
   @Test
-  void slowLoadDelaysNoOtherRangeAndIsClosedAtTheTimeout() {
+  void slowLoadDelaysNoOtherRangeAndIsClosedWithoutARetry() {
     CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, INCREMENT, 2);
     simulation.runUntil(() -> store.openLoadCount == 1);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
@@ -209,8 +218,23 @@ final class WriteProcessorTest {
     assertThat(commitAndAwait(reply)).containsExactly(RETRY, RETRY);
 
     store.load.complete(null);
-    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofNanos(SuspendedLoads.TIMEOUT_NANOS));
     assertThat(store.appliedSequences).isEmpty();
+  }
+
+  @Test
+  void retriesContinueTheLoadOfARefusedBatch() {
+    RpcChannel channel = createChannel();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(commitAndAwait(sendBatch(channel, 1, INCREMENT, 2))).containsExactly(RETRY, RETRY);
+      assertThat(store.openLoadCount).isOne();
+      assertThat(budget.requests().getUsedBytes()).as("the load's batch").isPositive();
+    }
+
+    store.load.complete(null);
+    store.onApply = () -> assertThat(store.openLoadCount).isOne();
+    assertThat(commitAndAwait(sendBatch(channel, 1, INCREMENT, 2))).containsExactly(SAVED, SAVED);
+    assertThat(store.startedLoadCount).isOne();
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.rowshard.server.write;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.range.Range;
+import io.rowshard.storage.RangeStore;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the load of a refused batch open for the batch's retry. Otherwise a server whose loads take
+ * longer than the write timeout would discard what they read, and save less the slower it is. See
+ * journal/cold-counters.md. Confined to the event loop.
+ */
+final class SuspendedLoads {
+  /** Exceeds the longest retry hint plus the write timeout of a request that precedes the retry. */
+  static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** An open load, and the size of the copy of the batch that it holds. */
+  record OpenLoad(RangeStore.Load handle, int batchBytes) {}
+
+  private record Key(ClientAccount client, Range range) {}
+
+  private record Suspension(OpenLoad load, EventLoop.Timer timeout) {}
+
+  private final EventLoop loop;
+  private final Map<Key, Suspension> suspensions = new HashMap<>();
+
+  SuspendedLoads(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Takes ownership of {@code load}, and closes it at once if the client has no request memory. */
+  void suspendLoad(ClientAccount client, Range range, OpenLoad load) {
+    closeLoad(client, range);
+    if (client.tryReserveRequest(load.batchBytes)) {
+      EventLoop.Timer timeout = loop.schedule(TIMEOUT_NANOS, () -> closeLoad(client, range));
+      suspensions.put(new Key(client, range), new Suspension(load, timeout));
+    } else {
+      load.handle.close();
+    }
+  }
+
+  /** Passes ownership of the client's suspended load of {@code range}, if any, to the caller. */
+  @Nullable OpenLoad takeLoad(ClientAccount client, Range range) {
+    Suspension suspension =
+        suspensions.isEmpty() ? null : suspensions.remove(new Key(client, range));
+    if (suspension == null) {
+      return null;
+    }
+    suspension.timeout.cancel();
+    client.releaseRequest(suspension.load.batchBytes);
+    return suspension.load;
+  }
+
+  private void closeLoad(ClientAccount client, Range range) {
+    OpenLoad load = takeLoad(client, range);
+    if (load != null) {
+      load.handle.close();
+    }
+  }
+}
