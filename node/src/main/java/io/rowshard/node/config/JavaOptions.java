@@ -30,7 +30,8 @@ final class JavaOptions {
       options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
     }
     options.add("-XX:+ExitOnOutOfMemoryError");
-    options.add("-XX:+PerfDisableSharedMem"); // A busy disk would stall safepoints on that file.
+    // A busy disk would stall safepoints on the counters' file, and their sampler wakes every 50 ms.
+    options.add("-XX:-UsePerfData");
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("-Dsun.misc.unsafe.memory.access=allow");
     options.add("-Djdk.nio.maxCachedBufferSize=1048576");
