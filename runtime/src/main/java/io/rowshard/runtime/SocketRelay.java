@@ -31,6 +31,9 @@ final class SocketRelay {
   /** Above this many undelivered bytes, polling pauses and TCP pushes back on the senders. */
   private static final long MAX_INBOUND_BYTES = 16 << 20;
 
+  /** The time of a send grows with its size, so a backlog of larger frames is sent in slices. */
+  private static final int MAX_SMALL_SEND_BYTES = 64 << 10;
+
   private static final int FRAME_OVERHEAD_BYTES = 256;
   private static final long FULL_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
@@ -42,12 +45,14 @@ final class SocketRelay {
   // Confined to the relay's thread.
   private final DeliveryBatcher deliveries;
   private final KeepAliveSender keepAlives;
+  private final SlicedExecutor largeSends;
   private double deferrableShare;
   private long nextPollNanos;
 
   SocketRelay(String threadName, EventLoop owner) {
     relayLoop = new NettyEventLoop(threadName, owner::abort);
     keepAlives = new KeepAliveSender(relayLoop);
+    largeSends = new SlicedExecutor(relayLoop);
     toOwner = new TaskBatcher(relayLoop, owner);
     toRelay = new TaskBatcher(owner, relayLoop);
     deliveries = new DeliveryBatcher(relayLoop, toOwner::add);
@@ -147,6 +152,9 @@ final class SocketRelay {
     /** The part of {@link #sentBytes} that has reached the socket. Written by the relay alone. */
     private volatile long forwardedBytes;
 
+    /** This connection's tasks in {@link #largeSends}. Confined to the relay's thread. */
+    private int queuedTaskCount;
+
     private @Nullable Handler handler;
     private boolean closed;
 
@@ -176,10 +184,28 @@ final class SocketRelay {
     public void send(ByteBuf frame) {
       sentBytes += frame.readableBytes();
       long endOffset = sentBytes;
-      toRelay.add(
+      submitToRelay(
+          frame.readableBytes() > MAX_SMALL_SEND_BYTES,
           () -> {
             socket.send(frame);
             forwardedBytes = endOffset;
+          });
+    }
+
+    /** The tasks of one connection keep their order, and overtake the large sends of others. */
+    private void submitToRelay(boolean isLargeSend, Runnable task) {
+      toRelay.add(
+          () -> {
+            if (!isLargeSend && queuedTaskCount == 0) {
+              task.run();
+              return;
+            }
+            queuedTaskCount++;
+            largeSends.execute(
+                () -> {
+                  queuedTaskCount--;
+                  task.run();
+                });
           });
     }
 
@@ -197,7 +223,8 @@ final class SocketRelay {
     @Override
     public void close() {
       closed = true;
-      toRelay.add(
+      submitToRelay(
+          /* isLargeSend= */ false,
           () -> {
             keepAlives.removeReceiver(socket);
             socket.close();

@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.ReadQueue;
@@ -12,6 +13,7 @@ import io.rowshard.storage.run.ReadQueue;
  * @param workspace only for use on the event loop
  * @param singlePageReads the memory for reads of large rows that fit in one response
  * @param multiPageReads the memory for reads of larger rows
+ * @param pageCompletions completes the pages of large rows, which copies each into its response
  */
 record EngineContext(
     StorageConfig config,
@@ -23,4 +25,5 @@ record EngineContext(
     Memtable.Workspace workspace,
     ReadLimiter reads,
     ReadQueue singlePageReads,
-    ReadQueue multiPageReads) {}
+    ReadQueue multiPageReads,
+    SlicedExecutor pageCompletions) {}

@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.memtable.ChunkPool;
@@ -48,7 +49,8 @@ final class LsmStorageEngine implements StorageEngine {
             new Memtable.Workspace(),
             new ReadLimiter(),
             new ReadQueue(loop, config.pagedReadBytes() / 4),
-            new ReadQueue(loop, config.pagedReadBytes()));
+            new ReadQueue(loop, config.pagedReadBytes()),
+            new SlicedExecutor(loop));
     cache = new RunCache(config.cacheBytes());
     unindexedReads = new ReadQueue(loop, 0);
     evaluator = new MutationEvaluator(context.workspace());

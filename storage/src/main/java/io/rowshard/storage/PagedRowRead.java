@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.ColumnPage;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
 import io.rowshard.storage.entry.FragmentSource;
@@ -66,6 +67,7 @@ final class PagedRowRead {
   private static final int CELL_COPY_COUNT = 3;
 
   private final EventLoop loop;
+  private final SlicedExecutor pageCompletions;
   private final StorageMetrics metrics;
   private final long rangeId;
   private final long id;
@@ -95,6 +97,7 @@ final class PagedRowRead {
       long cutoffMillis,
       Runnable onEnd) {
     loop = engine.loop();
+    pageCompletions = engine.pageCompletions();
     metrics = engine.metrics();
     this.rangeId = rangeId;
     this.id = id;
@@ -145,7 +148,7 @@ final class PagedRowRead {
           if (status == Status.NEEDS_FETCH) {
             loop.observe(merger.fetch(), byteCount -> mergeCells(), this::fail);
           } else {
-            completePage(status == Status.EXHAUSTED);
+            pageCompletions.execute(() -> completePage(status == Status.EXHAUSTED));
           }
         },
         this::fail);

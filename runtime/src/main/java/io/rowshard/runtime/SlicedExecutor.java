@@ -1,0 +1,49 @@
+package io.rowshard.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs expensive tasks in submission order, for about one time slice in each iteration of a loop.
+ * Other work of the loop thus waits for one such task, and not for their whole backlog. The caller
+ * bounds that backlog. Confined to the loop.
+ */
+public final class SlicedExecutor implements Executor {
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private boolean isSliceScheduled;
+
+  public SlicedExecutor(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    scheduleSlice();
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled && !tasks.isEmpty()) {
+      isSliceScheduled = true;
+      loop.execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long deadlineNanos = loop.getMonotonicNanos() + SLICE_NANOS;
+    try {
+      do {
+        tasks.remove().run();
+      } while (!tasks.isEmpty() && loop.getMonotonicNanos() < deadlineNanos);
+    } finally {
+      isSliceScheduled = false;
+      scheduleSlice();
+    }
+  }
+}
