@@ -30,7 +30,8 @@ final class JavaOptions {
       options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
     }
     options.add("-XX:+ExitOnOutOfMemoryError");
-    // A busy disk would stall safepoints on the counters' file, and their sampler wakes every 50 ms.
+    // A busy disk would stall safepoints on the counters' file, and their sampler wakes every 50
+    // ms.
     options.add("-XX:-UsePerfData");
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("-Dsun.misc.unsafe.memory.access=allow");
