@@ -85,7 +85,25 @@ took 6.4, 5.0 and 4.0 µs per row before, and 4.7, 4.8 and 4.7 µs after.
 - **A lower rate while every range answers `RETRY`.** A simulated client at 10 rows/s sends 309 requests in 20 s instead of 176; the old one sent 234.
   Each new range's first attempt comes on top of the retries. Holding those back would delay the healthy ranges of the same server, so only `OVERLOADED` does it.
 
+## Profiles
+
+These are from `perf`, on the shared machine at a load average of 60 to 80. Use `-XX:-MethodFlushing`: an outage deoptimizes the write path, and
+the JIT's symbol map otherwise names the wrong methods.
+
+- **Fleet, down.** About half of the CPU goes to refused connections, at roughly 150 µs each. Stack traces took 80 to 156 ms/s.
+- **Fleet, recovery.** The clients reconnect, move the buffered rows to their new owners and deliver the backlog, at up to twice the usual CPU.
+  The recovery figure depends on how much of that precedes the last range's opening.
+- **60,000 ranges.** Waiting costs 55 ms/s, against the usual 155. Failing 6,000 writes per second raises that to 340, with 100 in callbacks.
+  Retries of unopened ranges and map updates raise it to about 600.
+
+| Change | Effect |
+|---|---|
+| Poll a stopped cluster every 1 to 1.5 s, instead of backing off from 20 ms to 2 s with full jitter | 7,027, 7,211 and 7,055 attempts/s before; 5,112 and 5,222 after. By calculation, the mean wait for the next poll stays at 0.65 s. |
+| No stack trace for a refusal, or for a failure in `EventLoop.observe` | Not measured apart. Netty still captures its own. |
+| Both | The fleet's CPU while down, relative to usual: 1.04, 1.06 and 0.93 before; 0.98 and 0.96 after. That is within the noise. |
+| Round the expiry timer up by at most 4 ms | While writes expire, system calls took 123 ms/s before and 90 after, of 342 and 318; one run each. The guess that wake-ups were most of that cost was wrong. |
+
 ## What remains
 
-With 60,000 ranges, recovery still costs more CPU than usual. It was not profiled. A batch without rows, which only asks whether its range
-is open, would remove the resent bytes.
+With 60,000 ranges, recovery still costs three to four times the usual CPU. Much of a retry's cost is per range, not per byte, so a batch without
+rows would remove only a part. A server that reports which ranges have opened would remove the retries, and that needs a protocol change.
