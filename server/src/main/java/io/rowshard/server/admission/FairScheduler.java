@@ -16,7 +16,7 @@ import java.util.Deque;
  * <p>Each task is in two flows, its client's and its range's, and runs in the turn of either. Many
  * clients of one range therefore cannot delay another range, nor one client of many ranges another
  * client. Flows take turns of one quantum. As in FQ-CoDel, <em>sparse</em> flows, which were idle
- * and whose last step was cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
+ * and whose steps were cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
  * request can be more expensive than it is accounted for.
  *
  * <p>A step that cannot be divided may <em>overrun</em> the slice. Another request needs several
@@ -171,7 +171,7 @@ public final class FairScheduler {
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
     usedSliceNanos += elapsedNanos;
     if (status != Status.THROTTLED) {
-      task.setCheap(elapsedNanos < quantumNanos);
+      task.recordStep(elapsedNanos >= quantumNanos);
       range.overrunCount = elapsedNanos > sliceNanos ? range.overrunCount + 1 : 0;
       if (range.overrunCount >= MIN_PAUSED_OVERRUN_COUNT) {
         overrunPauseEndNanos = startNanos + elapsedNanos + Math.min(elapsedNanos, timeoutNanos / 2);

@@ -10,9 +10,17 @@ public final class Flow {
   /** Whether the flow is in one of the scheduler's queues, or has its turn. */
   boolean isQueued;
 
-  /** Whether the flow's last step took less than a quantum. A new flow has yet to show that. */
+  /** Whether the flow's steps take less than a quantum. A new flow has yet to show that. */
   boolean isCheap;
+
+  private boolean wasLastStepSlow;
 
   /** For a range, how many of its latest steps in succession each took longer than a slice. */
   long overrunCount;
+
+  /** A single slow step may be a pause of the process, so a cheap flow stays cheap after it. */
+  void recordStep(boolean isSlow) {
+    isCheap = !isSlow || (isCheap && !wasLastStepSlow);
+    wasLastStepSlow = isSlow;
+  }
 }

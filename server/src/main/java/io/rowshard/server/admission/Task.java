@@ -47,12 +47,13 @@ public abstract class Task {
 
   /** Reports expensive work that a step has left to background threads. */
   protected final void markExpensive() {
-    setCheap(false);
+    clientFlow.isCheap = false;
+    rangeFlow.isCheap = false;
   }
 
-  final void setCheap(boolean isCheap) {
-    clientFlow.isCheap = isCheap;
-    rangeFlow.isCheap = isCheap;
+  final void recordStep(boolean isSlow) {
+    clientFlow.recordStep(isSlow);
+    rangeFlow.recordStep(isSlow);
   }
 
   /** Returns whether the task has outlived its submission and has not ended. */

@@ -128,6 +128,18 @@ final class FairSchedulerTest {
   }
 
   @Test
+  void clientLosesItsPriorityOnlyAfterTwoSlowSteps() {
+    Flow range = new Flow();
+    for (int index = 0; index < 300; index++) {
+      scheduler.submit(new FakeTask(createClient(), range, 10, QUANTUM_NANOS));
+    }
+    ClientAccount client = createClient();
+    assertThat(countStepsBefore(new FakeTask(client, range, 1, QUANTUM_NANOS))).isZero();
+    assertThat(countStepsBefore(new FakeTask(client, range, 1, QUANTUM_NANOS))).isZero();
+    assertThat(countStepsBefore(new FakeTask(client, range, 1, QUANTUM_NANOS))).isPositive();
+  }
+
+  @Test
   void sparseFlowsDoNotStarveABulkFlow() {
     FakeTask bulk = new FakeTask(createClient(), new Flow(), 20, QUANTUM_NANOS);
     scheduler.submit(bulk);
