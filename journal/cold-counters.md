@@ -39,8 +39,24 @@ round. Smaller rounds shorten that task but share fewer blocks, so the work is d
 Young collections took 11 to 15% of the wall time, in pauses of 10 to 50 ms, and a write needs three servers. The replay read 3.6 GB of compressed blocks in
 358,000 reads and 1,100 rounds. Reused buffers lowered the collections from seven to four per second.
 
+## Repeated work under overload
+
+The number of rounds rose from 1,100 to 1,500 as the machine got busier, and allowing larger rounds did not lower it. The server refuses a batch
+after 500 ms, which closed its load and discarded the read-ahead. The slower the server, the more of its reads were useless.
+
+`SuspendedLoads` now keeps the load open for 2 s, charged to the client's request memory, and the retry takes it over. Keeping finished rounds in the
+storage engine was rejected by argument: it does not know when a round has been used, and a waiting load would still lose its position in the queue.
+The cost is that a client that never retries holds a round's memory for those 2 s.
+
+`taskset -c 28-31 bin/rowshard-check stress BILLING_REPLAY --servers 3`, alternating, on a shared machine with a load average of 50 to 95. Those
+four cores cannot finish the replay within the delivery timeout. The second version also has the four commits up to `f065a8e`.
+
+| | Load closed at a refusal | Load kept |
+|---|---|---|
+| Saved, of 1.2 million | 383,739; 313,334; 259,785 | 683,517; 857,701; 848,578 |
+| Run KB read per saved increment; 3.0 without overload | 11.4, 12.4, 13.8 | 3.3, 3.7, 3.3 |
+| CPU seconds of the nodes | 115, 119, 122 | 113, 112, 111 |
+
 ## What remains
 
-The target of 100 ms for the other table was met in only one run, and no run had a quiet machine. The number of rounds rises from 1,100 to 1,500 as the
-machine gets busier, and allowing larger rounds did not lower it. The suspect, not yet confirmed, is that the server refuses a batch that has waited too
-long, which closes its load and discards the read-ahead. Keeping a finished round for the retry, until its memory is needed, would remove that work.
+The target of 100 ms for the other table was met in only one of the runs above, and none had a quiet machine.

@@ -38,6 +38,25 @@ Only the chosen ones were built. The others were rejected by argument.
 | With the first two corrections | 20 ms, and 24 ms in a repeat | 675 ms, and 265 ms |
 | With remembered sizes | 27 ms | 98 ms |
 
+## Stalls behind large responses
+
+On a quiet machine, the small get of `UNREAD_RESPONSES` had a p99 of 8.5 ms and a maximum of 537 ms. Garbage collection was a wrong guess: the
+longest safepoint took 29 ms in a run whose maximum was 384 ms. `perf` with timestamps showed the first two causes, and the third was found by reading.
+
+- A relay thread was saturated for 230 ms, while the kernel allocated new pages for socket buffers. It sent in FIFO order, so a small response waited
+  behind up to half of the response pool. The probe's maximum in that run was 236 ms. Large frames now go through a `SlicedExecutor`.
+- The event loop was up to 80% busy during the first bursts. It copies each finished page into its response outside the scheduler, so that is sliced too.
+- One step above a quantum, as after a preemption, queued the small client behind 300 bulk flows. That now takes two consecutive steps.
+
+With `--servers 3`, on a shared machine. The first two rows alternated, at a load average of 60 to 95. The last ran afterwards, at 30 to 65, which favors it.
+The two uses of slices were not measured separately.
+
+| Version | Small get, maximum in ms | Probe write, maximum in ms |
+|---|---|---|
+| Before | 344, 123, 238 | 575, 58, 69 |
+| Sliced sends and pages | 183, 187, 125 | 106, 81, 40 |
+| Also two slow steps | 56, 113, 31 | 55, 117, 37 |
+
 ## Cost
 
 Rows per server CPU second of `bin/rowshard bench` on three servers, against the parent commit. Each pair ran at the same time on that shared machine.

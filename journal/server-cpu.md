@@ -67,3 +67,35 @@ client's CPU. No thread was saturated at any rate. Six servers on 12 cores, one 
 
 The earlier miss at 160,000 rows/s did not recur. At 220,000, the servers use 78% of their cores, and the relays take 4.3 of
 those 9.3. The remaining latency is probably run-queue delay, as a commit needs seven threads in three processes. That was not traced.
+
+## The cost of admission, the handshake and the cluster time
+
+**The fleet shape on three servers saves about 5% fewer rows per CPU second than at `07e0e70`, and this is not fixed.** Each pair ran at the same time on a
+shared machine, with `bench --clients 2000 --ramp 5 --warm-up 25 --duration 60 --verify none`.
+
+| Version | `07e0e70` | New | Difference |
+|---|---|---|---|
+| Unchanged | 13,961 | 13,169 | -5.7% |
+| `-XX:-UsePerfData`, and expiry steps of 4 s | 14,184 | 13,539 | -4.5% |
+| `-XX:-UsePerfData`, and expiry steps added to other transactions | 13,126 | 12,451 | -5.1% |
+
+| Threads of all nodes in the first pair, from `schedstat` | `07e0e70`, ms/s | New, ms/s |
+|---|---|---|
+| Servers' event loops | 483 | 523 |
+| Relays | 482 | 489 |
+| Servers' compilers | 194 | 210 |
+| Flushes, compactions and replica writes | 117 | 123 |
+| Log writes | 98 | 99 |
+| Coordinators | 46 | 68 |
+
+The event loop's difference was 34 to 43 ms/s in every pair, and has no large part. In `perf` it is spread over the path of a request: `VerifiedConnection`,
+`RpcServer.Peer`, interface calls and the scheduler. Cache misses on the added objects of an idle connection are the suspect. The check of unknown fields does
+not show, because write requests are not protobuf.
+
+| Change | Gain by itself | Outcome |
+|---|---|---|
+| `-XX:-UsePerfData`, which stops a sampler that wakes every 50 ms | 5 to 8 ms/s, or 0.5% | Kept. |
+| Expiry steps of 4 s unless a table has a time to live or a short key retention | About 15 ms/s, or 1% | Not kept: keys would expire later than the documented 1 s. |
+| Expiry steps added to other transactions | About 2 ms/s, within the noise | Not kept. |
+
+The coordinators' loops took 7 ms/s more even with the long steps. That is probably the tick, which now counts clock votes and builds the replica status.
