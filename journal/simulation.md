@@ -134,7 +134,7 @@ With the faults put back into the fixed product:
 | `LOCAL_CLOCK_TIMESTAMPS` | `WRONG_CLOCK` | 4 of 40 |
 | `MISSING_REPLICAS_NOT_REPORTED` | `EMPTY_DISK` | 14 of 20 |
 
-After those fixes, the wider seeds and the scenarios on several seeds found five more faults:
+After those fixes, the wider seeds and the scenarios on several seeds found six more faults:
 
 | Found by | Fault | Fix |
 |---|---|---|
@@ -142,6 +142,7 @@ After those fixes, the wider seeds and the scenarios on several seeds found five
 | 1 of the first 500 seeds | With little memory, an idle server admitted one 1 ms read every 60 ms, because it refused the others with a retry hint. A burst of 25 never finished in 1.2 s. | A read waits for memory. |
 | 1 of the first 2,200 seeds with only disk, clock and pause faults | After a table was dropped, an idle server kept its log segments, because it released them only after a commit. One had a corrupt replica, so `waitUntilReplicated` never returned. | Each tick releases the log. |
 | The 43rd seed after a change of the coordinator | Fencing a log without segments deleted its record inside a loop over all logs, and the coordinator aborted. | The loop runs over a copy. |
+| 1 of about 35,000 seeds | A reader with a delivery timeout of 1 s never left a paused owner. Its reads timed out before they counted as late, and all at once, so the server had no work when its health was checked. | A read that gets no answer watches the map. |
 | The third seed of a scenario | The timeout for opening a range equaled the length of one failed attempt, so heartbeat jitter decided whether the range moved 5 s later. | The timeout is 4 s. |
 
 What went wrong on the way:

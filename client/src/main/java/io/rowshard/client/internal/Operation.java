@@ -139,7 +139,9 @@ public final class Operation<T> {
     }
     Code code = RpcException.getCode(failure);
     scheduleAttempt(retries.recordFailure(failure, startNanos));
-    if (rangeId != null && (code == Code.WRONG_OWNER || retries.isOwnerSuspect())) {
+    // The health monitor forgets a lost connection while all its reads wait for their retries.
+    boolean isOwnerBusy = code == Code.OVERLOADED || code == Code.UNAVAILABLE;
+    if (rangeId != null && (!isOwnerBusy || retries.isOwnerSuspect())) {
       locator.watchMap(startNanos);
     }
   }
