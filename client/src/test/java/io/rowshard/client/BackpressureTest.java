@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Comparators;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
@@ -318,10 +318,12 @@ class BackpressureTest {
     return Duration.ofNanos(Collections.max(latencies.stream().map(single::await).toList()));
   }
 
-  /** A prompt reply, such as one to a small request, does not prove that the cluster is idle. */
+  /**
+   * A low-latency reply, such as one to a small request, does not prove that the cluster is idle.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void bulkLoadSeesNoErrorFromAMixOfPromptAndLateReplies(long seed) {
+  void bulkLoadSeesNoErrorFromAMixOfLowAndHighLatencyReplies(long seed) {
     ClientSimulation busy = new ClientSimulation(seed, SERVER_COUNT);
     RandomGenerator random = busy.simulation.getRandom();
     for (FakeServer server : busy.cluster.servers) {

@@ -10,7 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.internal.ClientCore;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ class FailoverTest {
   }
 
   @Test
-  void retriesToAnOpeningRangeAreSpreadOutAndPrompt() {
+  void retriesToAnOpeningRangeAreSpreadOutWithLowLatency() {
     ClientSimulation test = new ClientSimulation(2);
     FakeServer server = test.getServer(0);
     List<ClientCore> clients =

@@ -7,7 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.internal.ClientCore;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -13,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rowshard.client.FakeCluster.Answer;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;

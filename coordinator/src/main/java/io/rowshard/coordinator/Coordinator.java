@@ -8,7 +8,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataLoader;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.MetricsSnapshot;
+import io.rowshard.protocol.cluster.MetricsSnapshot;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.rpc.ClusterNetwork;

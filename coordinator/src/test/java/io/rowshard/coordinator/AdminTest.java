@@ -11,7 +11,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.HeartbeatRequest;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
@@ -225,7 +225,7 @@ class AdminTest {
 
     cluster.runCommand(AdminRequests.declareLost(cluster.servers.get(0).getAddress()));
     cluster.simulation.await(drop);
-    assertThat(cluster.readRecords(MetadataKeys.LOG, LogRecord.parser())).hasSize(4);
+    assertThat(cluster.readRecords(MetadataKeys.LOG, LogInfo.parser())).hasSize(4);
   }
 
   @Test

@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.InMemoryMetadata.Mode;
 import io.rowshard.coordinator.metadata.MetadataKeys;
-import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.proto.RegisterRequest;
@@ -191,9 +191,9 @@ class CommitTest {
     }
     cluster.runForSeconds(1);
     assertThat(cluster.findGarbage(segmentId)).containsExactly(segmentId);
-    assertThat(cluster.readRecords(MetadataKeys.LOG, LogRecord.parser()))
+    assertThat(cluster.readRecords(MetadataKeys.LOG, LogInfo.parser()))
         .hasSize(4)
-        .noneMatch(LogRecord::getClosed);
+        .noneMatch(LogInfo::getClosed);
   }
 
   @Test

@@ -14,11 +14,11 @@ import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
-import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LogManifest;
-import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -161,7 +161,7 @@ class MetadataFormatTest {
     assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
     assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
     assertEncoding(
-        LogRecord.class,
+        LogInfo.class,
         "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true",
         "5204080110025801");
     assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");

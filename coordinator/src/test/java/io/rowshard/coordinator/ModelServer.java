@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.CommitRequest;

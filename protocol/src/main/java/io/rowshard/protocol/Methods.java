@@ -1,6 +1,7 @@
 package io.rowshard.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;

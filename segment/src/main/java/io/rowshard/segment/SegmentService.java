@@ -1,7 +1,7 @@
 package io.rowshard.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.ReplicaReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +43,7 @@ public interface SegmentService {
    * @return for each filter, buffers of whole {@link LogRecords} in log order. They are immutable,
    *     may be read from any thread, and need no release.
    */
-  CompletableFuture<List<List<ByteBuf>>> recover(LogRecord closedLog, List<ReplayFilter> filters);
+  CompletableFuture<List<List<ByteBuf>>> recover(LogInfo closedLog, List<ReplayFilter> filters);
 
   /** Reports that a server's entry in the cluster map has changed. */
   void onServersChanged();

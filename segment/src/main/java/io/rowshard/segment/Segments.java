@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.Empty;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -124,7 +124,7 @@ public final class Segments implements SegmentService {
 
   @Override
   public CompletableFuture<List<List<ByteBuf>>> recover(
-      LogRecord closedLog, List<ReplayFilter> filters) {
+      LogInfo closedLog, List<ReplayFilter> filters) {
     return new LogRecovery(closedLog, filters)
         .start(context, peers)
         .whenComplete(

@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.SegmentInfo;

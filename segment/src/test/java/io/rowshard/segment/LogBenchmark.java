@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
@@ -173,8 +173,8 @@ public final class LogBenchmark {
     }
     sleepUninterruptibly(Duration.ofSeconds(3));
     owner.runtime.close();
-    LogRecord log =
-        LogRecord.newBuilder().setServerId(1).setClosed(true).setManifest(owner.manifest).build();
+    LogInfo log =
+        LogInfo.newBuilder().setServerId(1).setClosed(true).setManifest(owner.manifest).build();
     // The first round runs code that the JIT compiler has not seen, as a real recovery does.
     for (int round = 0; round < 3; round++) {
       long startNanos = System.nanoTime();
@@ -192,7 +192,7 @@ public final class LogBenchmark {
     }
   }
 
-  private CompletableFuture<Long> recoverShare(BenchmarkServer server, LogRecord log) {
+  private CompletableFuture<Long> recoverShare(BenchmarkServer server, LogInfo log) {
     List<ReplayFilter> filters =
         IntStream.range(0, BenchmarkServer.RANGE_COUNT)
             .filter(rangeId -> rangeId % (servers.size() - 1) == server.serverId - 2)

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcServer;

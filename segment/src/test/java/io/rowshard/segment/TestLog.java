@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LogManifest;
-import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
@@ -157,9 +157,9 @@ final class TestLog implements ReplicatedLog.Listener {
   }
 
   /** Closes the log in metadata, without telling its owner. */
-  LogRecord close() {
+  LogInfo close() {
     closed = true;
-    return LogRecord.newBuilder()
+    return LogInfo.newBuilder()
         .setLogId(logId)
         .setServerId(owner.serverId)
         .setClosed(true)

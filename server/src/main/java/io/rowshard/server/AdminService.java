@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.MetricsSnapshot;
+import io.rowshard.protocol.cluster.MetricsSnapshot;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Empty;

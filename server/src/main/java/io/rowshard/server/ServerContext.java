@@ -1,7 +1,7 @@
 package io.rowshard.server;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.Admission;

@@ -2,9 +2,9 @@ package io.rowshard.server;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;

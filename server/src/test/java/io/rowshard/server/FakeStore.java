@@ -3,8 +3,8 @@ package io.rowshard.server;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;

@@ -2,8 +2,8 @@ package io.rowshard.storage;
 
 import static com.google.common.primitives.Bytes.concat;
 
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.CellSeeker;

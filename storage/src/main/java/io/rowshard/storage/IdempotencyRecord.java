@@ -2,7 +2,7 @@ package io.rowshard.storage;
 
 import com.google.protobuf.TextFormat;
 import io.netty.buffer.ByteBufUtil;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.RangeStore.Result;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryKey.Namespace;

@@ -1,9 +1,9 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;

@@ -2,7 +2,7 @@ package io.rowshard.storage;
 
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.ScanPage;
+import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;

@@ -1,6 +1,6 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.ColumnPage;
+import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.EntryKey;

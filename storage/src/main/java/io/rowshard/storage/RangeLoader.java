@@ -1,7 +1,7 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.storage.run.CellRequest;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.rowshard.storage;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
@@ -75,16 +75,17 @@ public interface RangeStore {
   CompletableFuture<Void> replay(List<ByteBuf> redoRecords);
 
   /**
-   * Returns a {@link io.rowshard.protocol.ColumnPage}, which the caller releases. If the request
-   * continues an open read of {@code caller}, the page belongs to that read's snapshot. Otherwise
-   * it is the first page of the row as it is during this call. Later mutations are never included.
+   * Returns a {@link io.rowshard.protocol.client.ColumnPage}, which the caller releases. If the
+   * request continues an open read of {@code caller}, the page belongs to that read's snapshot.
+   * Otherwise it is the first page of the row as it is during this call. Later mutations are never
+   * included.
    */
   CompletableFuture<ByteBuf> get(GetRequest request, PeerIdentity caller);
 
   /**
-   * Returns a {@link io.rowshard.protocol.ScanPage} of the request's keys, cut at the range's end,
-   * as they are during this call. The caller releases the buffer. The page may end with the first
-   * page of a large row, which {@code caller} continues with {@link #get}.
+   * Returns a {@link io.rowshard.protocol.client.ScanPage} of the request's keys, cut at the
+   * range's end, as they are during this call. The caller releases the buffer. The page may end
+   * with the first page of a large row, which {@code caller} continues with {@link #get}.
    */
   CompletableFuture<ByteBuf> scan(ScanRequest request, PeerIdentity caller);
 

@@ -2,8 +2,8 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -1,7 +1,7 @@
 package io.rowshard.storage;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;

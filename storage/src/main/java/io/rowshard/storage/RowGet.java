@@ -2,7 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.rowshard.protocol.ColumnPage;
+import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.Cutoffs;

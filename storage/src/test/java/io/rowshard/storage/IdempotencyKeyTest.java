@@ -7,7 +7,7 @@ import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.List;

@@ -7,9 +7,9 @@ import static io.rowshard.storage.TestMutation.put;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rowshard.protocol.ColumnPage;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.client.ColumnPage;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.runtime.PeerIdentity;

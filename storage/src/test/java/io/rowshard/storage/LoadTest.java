@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.WriteBatch;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;

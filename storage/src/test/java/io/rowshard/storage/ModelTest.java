@@ -6,8 +6,8 @@ import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.storage.StoreFixture.Page;
 import java.time.Duration;
 import java.util.Map;

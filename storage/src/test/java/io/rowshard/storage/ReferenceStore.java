@@ -3,7 +3,7 @@ package io.rowshard.storage;
 import static io.rowshard.storage.TestMutation.decodeLong;
 import static io.rowshard.storage.TestMutation.encodeLong;
 
-import io.rowshard.protocol.MutationType;
+import io.rowshard.protocol.client.MutationType;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;

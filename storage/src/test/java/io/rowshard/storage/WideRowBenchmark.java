@@ -6,8 +6,8 @@ import static io.rowshard.storage.TestMutation.increment;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;

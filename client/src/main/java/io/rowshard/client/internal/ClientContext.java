@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.OverflowPolicy;
-import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.runtime.EventLoop;
 
 /** What every state machine of one client shares. */

@@ -79,7 +79,8 @@ final class Prober {
             loop.schedule(
                 PING_RETRY_DELAY_NANOS, () -> pingServer(server, attemptNumber + 1, probe));
           } else {
-            probe.addEvidence(code == Code.REFUSED ? Liveness.DEAD : Liveness.UNREACHABLE);
+            probe.addEvidence(
+                code == Code.CONNECTION_REFUSED ? Liveness.DEAD : Liveness.UNREACHABLE);
           }
         });
   }

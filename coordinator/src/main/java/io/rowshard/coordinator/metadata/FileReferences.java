@@ -1,7 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
 import com.google.common.collect.Lists;
-import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeManifest;

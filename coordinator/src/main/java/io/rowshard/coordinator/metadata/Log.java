@@ -1,6 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -8,7 +8,7 @@ import java.util.Set;
 public final class Log {
   public final int id;
   public final Server server;
-  public LogRecord record;
+  public LogInfo record;
 
   /** The ranges assigned to this log, oldest assignment first. */
   public final Set<Range> ranges = new LinkedHashSet<>();
@@ -29,7 +29,7 @@ public final class Log {
 
   public int mapTransferCount;
 
-  Log(Server server, LogRecord record) {
+  Log(Server server, LogInfo record) {
     this.id = record.getLogId();
     this.server = server;
     this.record = record;

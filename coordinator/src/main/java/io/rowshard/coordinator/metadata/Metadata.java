@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
-import io.rowshard.protocol.ClusterMap;
-import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.RangeManifest;
@@ -90,7 +90,7 @@ public final class Metadata {
       servers.get(registration.getServerId()).registration = registration;
     }
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.LOG)) {
-      indexLog(MetadataCodec.decode(LogRecord.parser(), value));
+      indexLog(MetadataCodec.decode(LogInfo.parser(), value));
     }
     for (ByteString value : MetadataCodec.selectValues(entries, MetadataKeys.TABLE)) {
       indexTable(MetadataCodec.decode(TableRecord.parser(), value));
@@ -196,7 +196,7 @@ public final class Metadata {
             .setLogId(logId)
             .build();
     writeEntry(MetadataKeys.REGISTRATION + server.id, server.registration.toByteString());
-    return putLog(LogRecord.newBuilder().setLogId(logId).setServerId(server.id).build());
+    return putLog(LogInfo.newBuilder().setLogId(logId).setServerId(server.id).build());
   }
 
   /** Closes a log. The caller assigns all its ranges elsewhere before it returns to the loop. */
@@ -207,12 +207,12 @@ public final class Metadata {
     deleteIfUnused(log);
   }
 
-  public Log putLog(LogRecord record) {
+  public Log putLog(LogInfo record) {
     writeEntry(MetadataKeys.LOG + record.getLogId(), record.toByteString());
     return indexLog(record);
   }
 
-  private Log indexLog(LogRecord record) {
+  private Log indexLog(LogInfo record) {
     Log log = logs.get(record.getLogId());
     List<FileInfo> oldFiles = List.of();
     if (log == null) {

@@ -5,7 +5,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.proto.BlockedRecovery;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +51,7 @@ final class BlockedRecoveries {
     return List.copyOf(recoveries.values());
   }
 
-  private static boolean precedesOperatorCommand(BlockedRecovery report, LogRecord log) {
+  private static boolean precedesOperatorCommand(BlockedRecovery report, LogInfo log) {
     return report.getMissingReplicasCount() == 0
         ? log.getLossAccepted()
         : !Collections.disjoint(report.getMissingReplicasList(), log.getLostReplicasList());

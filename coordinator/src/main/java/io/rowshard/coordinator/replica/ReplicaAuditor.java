@@ -10,7 +10,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.replica.ReplicaDefects.Defect;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.FileInfo;

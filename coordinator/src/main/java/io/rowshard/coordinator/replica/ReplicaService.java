@@ -7,7 +7,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
-import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LossReport;

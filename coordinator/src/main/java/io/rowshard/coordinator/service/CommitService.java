@@ -10,13 +10,13 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.placement.Assigner;
-import io.rowshard.protocol.FileIds;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.rpc.Responder;
@@ -134,7 +134,7 @@ public final class CommitService {
   }
 
   private void applyCommit(Log log, CommitRequest request) {
-    LogRecord.Builder record =
+    LogInfo.Builder record =
         log.record.toBuilder()
             .setCommitSequence(request.getSequence())
             .setFileIdFloor(Math.max(log.record.getFileIdFloor(), request.getFileIdFloor()));

@@ -58,7 +58,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
   }
 
   /**
-   * Returns the log since the last snapshot, less an allowance in proportion to that snapshot.
+   * Returns the log since the last snapshot, less a margin in proportion to that snapshot.
    * ZooKeeper compares this with a fixed limit to start the next one. Disk use and restart time are
    * therefore in proportion to the metadata, in a cluster of any size.
    */

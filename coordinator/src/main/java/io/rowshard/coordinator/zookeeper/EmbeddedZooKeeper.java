@@ -56,7 +56,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           // A vote is evaluated again only when a notification arrives, so they stay frequent.
           Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
           Map.entry("zookeeper.cnxTimeout", "1000"),
-          // A snapshot follows at most this much log beyond the allowance of DurableSnapLog.
+          // A snapshot follows at most this much log beyond the margin of DurableSnapLog.
           Map.entry("zookeeper.snapSizeLimitInKb", "2048"),
           // Preallocation ignores unsynced transactions, and can write a zero into one of them.
           Map.entry("zookeeper.preAllocSize", "0"),

@@ -1,6 +1,6 @@
 package io.rowshard.node.http;
 
-import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.BlockedRecovery;
 import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.ReplicaStatus;

@@ -46,7 +46,7 @@ public final class Responder<R> {
     Code code = RpcException.getCode(failure);
     fail(
         switch (code) {
-          case TIMEOUT, DISCONNECTED, UNREACHABLE, REFUSED -> Code.UNAVAILABLE;
+          case TIMEOUT, DISCONNECTED, UNREACHABLE, CONNECTION_REFUSED -> Code.UNAVAILABLE;
           default -> code;
         },
         String.valueOf(failure.getMessage()));

@@ -37,7 +37,7 @@ public final class RpcChannel {
   private long responseCount;
   private long keepAliveCount;
 
-  // One timer serves all calls and is left to expire, so a prompt response costs no timer
+  // One timer serves all calls and is left to expire, so a timely response costs no timer
   // operation.
   private EventLoop.@Nullable Timer timer;
   private long timerDeadlineNanos;
@@ -114,13 +114,13 @@ public final class RpcChannel {
   private void disconnect(IOException cause) {
     Code code;
     if (cause instanceof HandshakeException) {
-      code = Code.REFUSED;
+      code = Code.CONNECTION_REFUSED;
     } else if (open) {
       code = Code.DISCONNECTED;
     } else if (cause instanceof SSLException) {
       code = Code.PERMISSION_DENIED;
     } else {
-      code = cause instanceof ConnectException ? Code.REFUSED : Code.UNREACHABLE;
+      code = cause instanceof ConnectException ? Code.CONNECTION_REFUSED : Code.UNREACHABLE;
     }
     if (connection != null) {
       connection.close();

@@ -17,7 +17,7 @@ public final class RpcException extends IOException {
     /** The connection never opened, so the request was not sent. */
     UNREACHABLE(3),
     /** No process of this cluster and protocol listens on the port, so the request did not run. */
-    REFUSED(4),
+    CONNECTION_REFUSED(4),
     /** The request can never succeed. */
     INVALID_ARGUMENT(5),
     PERMISSION_DENIED(6),

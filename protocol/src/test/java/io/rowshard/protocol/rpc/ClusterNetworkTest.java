@@ -8,9 +8,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteRequest;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Empty;
@@ -45,7 +45,7 @@ final class ClusterNetworkTest {
     simulation.await(callAdmin(first));
 
     RpcException failure = awaitFailure(callAdmin(second));
-    assertThat(failure.getCode()).isEqualTo(Code.REFUSED);
+    assertThat(failure.getCode()).isEqualTo(Code.CONNECTION_REFUSED);
     assertThat(failure).hasMessageContainingAll("another cluster", "cluster_id=a", "cluster_id=b");
     assertThat(servedCount).isEqualTo(1);
   }
@@ -65,7 +65,7 @@ final class ClusterNetworkTest {
     simulation.getNetwork().setFrameFilter(null);
     simulation.getNetwork().releaseHeldFrames(host.getMachine());
 
-    assertThat(awaitFailure(later).getCode()).isEqualTo(Code.REFUSED);
+    assertThat(awaitFailure(later).getCode()).isEqualTo(Code.CONNECTION_REFUSED);
     assertThat(earlier).isCompletedExceptionally();
     assertThat(servedCount).as("only the request from before the join").isEqualTo(1);
   }
@@ -78,7 +78,7 @@ final class ClusterNetworkTest {
     simulation.await(callAdmin(channel));
 
     server.joinCluster("b");
-    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.REFUSED);
+    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.CONNECTION_REFUSED);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(servedCount).isEqualTo(1);
   }
@@ -98,7 +98,7 @@ final class ClusterNetworkTest {
     assertThat(simulation.await(callAdmin(openLaterRelease(version)))).isNotNull();
 
     RpcException failure = awaitFailure(callAdmin(openLaterRelease(version + 1)));
-    assertThat(failure.getCode()).isEqualTo(Code.REFUSED);
+    assertThat(failure.getCode()).isEqualTo(Code.CONNECTION_REFUSED);
     assertThat(failure).hasMessageContaining("protocol versions " + (version + 1));
   }
 

@@ -81,7 +81,8 @@ final class RpcTest {
   @Test
   void distinguishesRefusedFromUnreachable() {
     server.kill();
-    assertThat(awaitFailure(channel.call(ECHO, MESSAGE, TIMEOUT_NANOS))).isEqualTo(Code.REFUSED);
+    assertThat(awaitFailure(channel.call(ECHO, MESSAGE, TIMEOUT_NANOS)))
+        .isEqualTo(Code.CONNECTION_REFUSED);
     simulation.getNetwork().isolate(serverMachine);
     assertThat(awaitFailure(channel.call(ECHO, MESSAGE, TIMEOUT_NANOS)))
         .isEqualTo(Code.UNREACHABLE);

@@ -3,7 +3,7 @@ package io.rowshard.segment.peer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCountUtil;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;

@@ -2,8 +2,8 @@ package io.rowshard.segment.peer;
 
 import static java.util.Comparator.comparingInt;
 
-import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;

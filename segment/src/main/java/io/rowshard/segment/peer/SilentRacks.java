@@ -2,7 +2,7 @@ package io.rowshard.segment.peer;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.LinkedHashSet;
 import java.util.List;

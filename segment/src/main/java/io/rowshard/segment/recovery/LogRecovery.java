@@ -5,7 +5,7 @@ import static java.util.Comparator.comparingLong;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.EventLoop.Pool;
@@ -35,12 +35,12 @@ public final class LogRecovery {
     void visit(long rangeId, ByteBuf source, int offset, int length);
   }
 
-  private final LogRecord log;
+  private final LogInfo log;
   private final Selection selection;
   private final Long2ObjectMap<List<ByteBuf>> recordsByRangeId =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  public LogRecovery(LogRecord log, List<ReplayFilter> filters) {
+  public LogRecovery(LogInfo log, List<ReplayFilter> filters) {
     checkArgument(log.getClosed(), "logId=%s is not closed", log.getLogId());
     this.log = log;
     for (ReplayFilter filter : filters) {

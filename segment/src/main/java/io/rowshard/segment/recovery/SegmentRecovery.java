@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FenceResponse.State;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.protocol.proto.ReplicaId;
@@ -44,7 +44,7 @@ final class SegmentRecovery {
   private static final int HEDGE_FACTOR = 12;
 
   /** What one server needs from a log: matching records above {@code baseLsn}. */
-  record Selection(LogRecord log, long baseLsn, List<RecordFilter> filters) {}
+  record Selection(LogInfo log, long baseLsn, List<RecordFilter> filters) {}
 
   /**
    * The selected records of the groups {@code firstLsn} to {@code lastLsn}, in order. The receiver

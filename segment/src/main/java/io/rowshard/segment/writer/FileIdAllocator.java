@@ -1,6 +1,6 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.cluster.FileIds;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
 /** Issues one log's file IDs, and knows the lowest that garbage collection must still spare. */

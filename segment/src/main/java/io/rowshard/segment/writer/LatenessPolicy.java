@@ -19,8 +19,8 @@ final class LatenessPolicy {
   private static final int PEER_LATENCY_FACTOR = 4;
   private static final int PEAK_LATENCY_FACTOR = 2;
 
-  /** Recent peaks raise the allowance to at most this multiple of its base. */
-  private static final int MAX_ALLOWANCE_FACTOR = 5;
+  /** Recent peaks raise the timeout to at most this multiple of its base. */
+  private static final int MAX_TIMEOUT_FACTOR = 5;
 
   private static final long PEAK_HALF_LIFE_NANOS = SECONDS.toNanos(15);
 
@@ -39,7 +39,7 @@ final class LatenessPolicy {
 
   LatenessPolicy(long baseNanos) {
     this.baseNanos = baseNanos;
-    this.maxPeakNanos = baseNanos * MAX_ALLOWANCE_FACTOR / PEAK_LATENCY_FACTOR;
+    this.maxPeakNanos = baseNanos * MAX_TIMEOUT_FACTOR / PEAK_LATENCY_FACTOR;
   }
 
   long getBaseNanos() {
@@ -63,21 +63,21 @@ final class LatenessPolicy {
     if (call.getAcknowledgedCount() == 0) {
       return baseNanos;
     }
-    long allowanceNanos = baseNanos;
+    long timeoutNanos = baseNanos;
     IntList pendingServerIds = call.getPendingServerIds();
     for (Int2ObjectMap.Entry<Peak> entry : peaksByServerId.int2ObjectEntrySet()) {
       if (!pendingServerIds.contains(entry.getIntKey())) {
         long peakNanos = entry.getValue().getDecayedNanos(nowNanos);
-        allowanceNanos = Math.max(allowanceNanos, peakNanos * PEAK_LATENCY_FACTOR);
+        timeoutNanos = Math.max(timeoutNanos, peakNanos * PEAK_LATENCY_FACTOR);
       }
     }
-    allowanceNanos += getTransferNanos(call);
+    timeoutNanos += getTransferNanos(call);
     if (call.getAcknowledgedCount() == 1) {
       // The only answer is usually the local one, and says nothing about the network.
-      allowanceNanos *= PEER_LATENCY_FACTOR;
+      timeoutNanos *= PEER_LATENCY_FACTOR;
     }
-    allowanceNanos = Math.max(allowanceNanos, call.getLatencyNanos() * PEER_LATENCY_FACTOR);
-    return Math.max(0, call.getSentNanos() + allowanceNanos - nowNanos);
+    timeoutNanos = Math.max(timeoutNanos, call.getLatencyNanos() * PEER_LATENCY_FACTOR);
+    return Math.max(0, call.getSentNanos() + timeoutNanos - nowNanos);
   }
 
   private static long getTransferNanos(ReplicatedCall call) {

@@ -337,8 +337,8 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private void sealSegments() {
     for (int i = unsealedSegments.size() - 1; i >= 0; i--) {
       OpenSegment segment = unsealedSegments.get(i);
-      boolean awaited = !segment.isAbandoned() && segment.hasBarrierInFlight();
-      if (segment != current && !awaited && segment.getLastLsn() <= committedLsn) {
+      boolean isBarrierPending = !segment.isAbandoned() && segment.hasBarrierInFlight();
+      if (segment != current && !isBarrierPending && segment.getLastLsn() <= committedLsn) {
         unsealedSegments.remove(i);
         catalog.sealSegment(segment.getFileId(), segment.getFirstLsn(), segment.getDurableLsn());
       }

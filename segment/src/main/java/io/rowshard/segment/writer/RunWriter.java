@@ -5,7 +5,7 @@ import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.Replicas;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;

@@ -43,8 +43,8 @@ final class SparePool {
   private static final int MAX_DEMAND_COUNT = 12;
 
   /**
-   * The allowance for spares that exclude a current replica or a rack, or that wait for a suspicion
-   * to expire.
+   * The limit for spares that exclude a current replica or a rack, or that wait for a suspicion to
+   * expire.
    */
   private static final int MAX_SURPLUS_COUNT = 7;
 

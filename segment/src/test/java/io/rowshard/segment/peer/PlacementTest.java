@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;

@@ -2,7 +2,7 @@ package io.rowshard.server.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.rowshard.protocol.TimeEstimate;
+import io.rowshard.protocol.cluster.TimeEstimate;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;

@@ -4,8 +4,8 @@ import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LogManifest;
-import io.rowshard.protocol.proto.LogRecord;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -212,7 +212,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
           if (dataLogId == 0) {
             newRanges.forEach(opener::open);
           } else {
-            LogRecord closedLog = findClosedLog(list, dataLogId);
+            LogInfo closedLog = findClosedLog(list, dataLogId);
             opener.recover(newRanges, closedLog, estimateReplayBytes(closedLog));
           }
         });
@@ -234,7 +234,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
   }
 
   /** A restarted server gets its own ranges back. Those of a dead one spread over the others. */
-  private long estimateReplayBytes(LogRecord closedLog) {
+  private long estimateReplayBytes(LogInfo closedLog) {
     long ownerCount =
         closedLog.getServerId() == serverId
             ? 1
@@ -244,7 +244,7 @@ public final class RangeHost implements ReplicatedLog.Listener, MetadataCommitte
         / Longs.constrainToRange(ownerCount, 1, Limits.MAX_RECOVERY_SERVER_COUNT);
   }
 
-  private static LogRecord findClosedLog(AssignmentList list, int logId) {
+  private static LogInfo findClosedLog(AssignmentList list, int logId) {
     return list.getClosedLogsList().stream()
         .filter(log -> log.getLogId() == logId && log.getClosed())
         .findFirst()

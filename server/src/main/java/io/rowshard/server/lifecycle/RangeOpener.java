@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.server.ServerMetrics;
@@ -99,7 +99,7 @@ final class RangeOpener {
   /**
    * Opens ranges that together have about {@code estimatedBytes} of records in {@code closedLog}.
    */
-  void recover(List<Range> ranges, LogRecord closedLog, long estimatedBytes) {
+  void recover(List<Range> ranges, LogInfo closedLog, long estimatedBytes) {
     ranges.forEach(
         range -> new Recovery(range, closedLog, estimatedBytes / ranges.size()).readLog());
   }
@@ -144,7 +144,7 @@ final class RangeOpener {
    */
   private final class Recovery {
     private final Range range;
-    private final @Nullable LogRecord closedLog;
+    private final @Nullable LogInfo closedLog;
     private final long estimatedBytes;
     private State state = State.BACKING_OFF;
     private ReplayQueue.@Nullable Request request;
@@ -156,7 +156,7 @@ final class RangeOpener {
     private boolean hasLogReadFailed;
     private int failureCount;
 
-    Recovery(Range range, @Nullable LogRecord closedLog, long estimatedBytes) {
+    Recovery(Range range, @Nullable LogInfo closedLog, long estimatedBytes) {
       this.range = range;
       this.closedLog = closedLog;
       this.estimatedBytes = estimatedBytes;

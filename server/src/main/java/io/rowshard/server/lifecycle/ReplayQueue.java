@@ -3,7 +3,7 @@ package io.rowshard.server.lifecycle;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService.ReplayFilter;
@@ -28,7 +28,7 @@ final class ReplayQueue {
   /** See {@link SegmentService#recover}. */
   interface LogReader {
     CompletableFuture<List<List<ByteBuf>>> readRecords(
-        LogRecord closedLog, List<ReplayFilter> filters);
+        LogInfo closedLog, List<ReplayFilter> filters);
   }
 
   private final EventLoop loop;
@@ -50,7 +50,7 @@ final class ReplayQueue {
    */
   Request add(
       RangeRecord range,
-      LogRecord closedLog,
+      LogInfo closedLog,
       long estimatedBytes,
       Consumer<List<ByteBuf>> onRecords,
       Consumer<IOException> onFailure) {
@@ -109,7 +109,7 @@ final class ReplayQueue {
   }
 
   private void readLog(List<Request> batch) {
-    LogRecord closedLog = batch.get(0).closedLog;
+    LogInfo closedLog = batch.get(0).closedLog;
     long startNanos = loop.getMonotonicNanos();
     loop.observe(
         reader.readRecords(closedLog, batch.stream().map(ReplayQueue::createFilter).toList()),
@@ -136,7 +136,7 @@ final class ReplayQueue {
   /** One range's position in the queue, and then the memory of its records. */
   final class Request {
     private final RangeRecord range;
-    private final LogRecord closedLog;
+    private final LogInfo closedLog;
     private final Consumer<List<ByteBuf>> onRecords;
     private final Consumer<IOException> onFailure;
     private long sizeBytes;
@@ -144,7 +144,7 @@ final class ReplayQueue {
 
     private Request(
         RangeRecord range,
-        LogRecord closedLog,
+        LogInfo closedLog,
         long sizeBytes,
         Consumer<List<ByteBuf>> onRecords,
         Consumer<IOException> onFailure) {

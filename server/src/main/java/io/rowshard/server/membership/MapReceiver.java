@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.rowshard.protocol.ClusterMap;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;

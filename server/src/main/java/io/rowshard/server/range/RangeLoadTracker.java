@@ -1,7 +1,7 @@
 package io.rowshard.server.range;
 
 import io.netty.buffer.ByteBufUtil;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.rowshard.server.read;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.ScanPage;
+import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.WriteBatch;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;

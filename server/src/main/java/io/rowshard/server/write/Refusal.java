@@ -1,6 +1,6 @@
 package io.rowshard.server.write;
 
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 
 /**
  * The reason that an attempt had no effect.

@@ -2,8 +2,8 @@ package io.rowshard.server.write;
 
 import com.google.common.primitives.Ints;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.Admission;

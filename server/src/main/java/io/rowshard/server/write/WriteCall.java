@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.ClusterMap;
-import io.rowshard.protocol.MutationView;
-import io.rowshard.protocol.Redirect;
-import io.rowshard.protocol.WriteBatch;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.Redirect;
+import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;

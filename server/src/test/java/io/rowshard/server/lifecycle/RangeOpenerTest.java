@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.ClusterMap;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.segment.LogRecords;
 import io.rowshard.segment.SegmentService;
@@ -58,7 +58,7 @@ final class RangeOpenerTest {
           new ServerMetrics(new SimpleMeterRegistry()));
 
   private CompletableFuture<List<List<ByteBuf>>> readRecords(
-      LogRecord unused, List<SegmentService.ReplayFilter> filters) {
+      LogInfo unused, List<SegmentService.ReplayFilter> filters) {
     reads.add(
         new LogRead(
             filters.stream().map(SegmentService.ReplayFilter::rangeId).toList(),
@@ -84,7 +84,7 @@ final class RangeOpenerTest {
     List<Range> ranges =
         LongStream.rangeClosed(1, rangeCount).mapToObj(RangeOpenerTest::createRange).toList();
     opener.recover(
-        ranges, LogRecord.newBuilder().setLogId(9).build(), (long) REDO_BYTES * rangeCount);
+        ranges, LogInfo.newBuilder().setLogId(9).build(), (long) REDO_BYTES * rangeCount);
     runTasks();
     return ranges;
   }
@@ -155,7 +155,7 @@ final class RangeOpenerTest {
   void manySmallRangesAreReplayedAFewAtATime() {
     List<Range> ranges =
         LongStream.rangeClosed(1, 500).mapToObj(RangeOpenerTest::createRange).toList();
-    opener.recover(ranges, LogRecord.getDefaultInstance(), ranges.size());
+    opener.recover(ranges, LogInfo.getDefaultInstance(), ranges.size());
     runTasks();
     completeRead();
     assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);

@@ -7,7 +7,7 @@ import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.server.write.MutationRecord;
 import java.io.IOException;
 import java.util.HashMap;

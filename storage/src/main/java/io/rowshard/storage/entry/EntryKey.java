@@ -1,6 +1,6 @@
 package io.rowshard.storage.entry;
 
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

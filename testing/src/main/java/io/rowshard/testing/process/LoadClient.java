@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class LoadClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoadClient.class);
 
-  /** Allows for a starved test process. The simulation checks deadlines without this allowance. */
-  private static final Duration SCHEDULING_ALLOWANCE = Duration.ofSeconds(20);
+  /** Allows for a starved test process. The simulation checks deadlines without this margin. */
+  private static final Duration SCHEDULING_MARGIN = Duration.ofSeconds(20);
 
   private static final int MAX_PENDING_REQUESTS = 5_000;
 
@@ -27,7 +27,7 @@ final class LoadClient implements AutoCloseable {
 
   LoadClient(ClientConfig config, Workload workload, HistoryRecorder recorder) {
     client = RowshardClient.connect(config);
-    Duration outcomeTimeout = config.getDeliveryTimeout().plus(SCHEDULING_ALLOWANCE);
+    Duration outcomeTimeout = config.getDeliveryTimeout().plus(SCHEDULING_MARGIN);
     session = new WorkloadClient(new ClientStore(client), workload, recorder, outcomeTimeout);
   }
 

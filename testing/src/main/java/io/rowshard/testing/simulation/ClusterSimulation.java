@@ -279,7 +279,9 @@ public final class ClusterSimulation {
         RECOVERY_TIMEOUT);
   }
 
-  /** Prompt resolves must decide every write. Those near the end of retention need only be true. */
+  /**
+   * Immediate resolves must decide every write. Those near the end of retention need only be true.
+   */
   private void resolveUnknownWrites() {
     Function<SimulatedClient, CompletableFuture<Boolean>> resolve =
         client -> client.getWorkloadClient().resolveUnknownWrites();

@@ -12,9 +12,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
-import io.rowshard.protocol.FileIds;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogRecord;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -50,7 +50,7 @@ final class CommittedMetadata {
 
   private final Map<Long, String> hostsByServerId = new HashMap<>();
   private final Map<Long, String> tableNames = new HashMap<>();
-  private final Map<Long, LogRecord> logs = new HashMap<>();
+  private final Map<Long, LogInfo> logs = new HashMap<>();
   private final Map<Long, RangeRecord> ranges = new TreeMap<>();
   private final Multiset<Long> dataLogIds = HashMultiset.create();
   private final Multiset<Replica> references = HashMultiset.create();
@@ -72,7 +72,7 @@ final class CommittedMetadata {
   }
 
   @Nullable String findOwnerHost(RangeRecord range) {
-    LogRecord log = logs.get((long) range.getOwnerLogId());
+    LogInfo log = logs.get((long) range.getOwnerLogId());
     return log == null || log.getClosed() ? null : getHost(log.getServerId());
   }
 
@@ -91,7 +91,7 @@ final class CommittedMetadata {
 
   /** Returns whether a file is referenced, or its creator can still commit a reference to it. */
   boolean mayReference(long fileId) {
-    LogRecord creator = logs.get((long) FileIds.getLogId(fileId));
+    LogInfo creator = logs.get((long) FileIds.getLogId(fileId));
     return (creator != null && !creator.getClosed() && fileId >= creator.getFileIdFloor())
         || hostsByServerId.values().stream()
             .anyMatch(host -> references.contains(new Replica(fileId, host)));
@@ -129,7 +129,7 @@ final class CommittedMetadata {
             changedRanges.add(range);
           }
         });
-    forEachRecord(writes, MetadataKeys.LOG, LogRecord.parser(), this::applyLog);
+    forEachRecord(writes, MetadataKeys.LOG, LogInfo.parser(), this::applyLog);
     changedRanges.forEach(this::verifyDataLog);
     transitions.forEach(transitionListener);
   }
@@ -164,8 +164,8 @@ final class CommittedMetadata {
         || range.getDataEpoch() != previous.getDataEpoch();
   }
 
-  private void applyLog(long id, @Nullable LogRecord log) {
-    LogRecord previous = log == null ? logs.remove(id) : logs.put(id, log);
+  private void applyLog(long id, @Nullable LogInfo log) {
+    LogInfo previous = log == null ? logs.remove(id) : logs.put(id, log);
     if (previous != null && !previous.getClosed() && (log == null || log.getClosed())) {
       logClosureCount++;
     }
@@ -192,7 +192,7 @@ final class CommittedMetadata {
 
   private void verifyDataLog(RangeRecord range) {
     if (range.getDataLogId() != 0) {
-      LogRecord log = logs.get((long) range.getDataLogId());
+      LogInfo log = logs.get((long) range.getDataLogId());
       checkInvariant(
           log != null && (log.getClosed() || range.getDataLogId() == range.getOwnerLogId()),
           Kind.INVALID_METADATA,
@@ -222,7 +222,7 @@ final class CommittedMetadata {
     return replicas;
   }
 
-  private List<Replica> listReplicas(LogRecord log) {
+  private List<Replica> listReplicas(LogInfo log) {
     List<Replica> replicas = new ArrayList<>();
     for (SegmentInfo segment : log.getManifest().getSegmentsList()) {
       List<Integer> serverIds =

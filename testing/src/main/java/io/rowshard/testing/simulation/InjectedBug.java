@@ -118,7 +118,7 @@ enum InjectedBug {
               "$_ = readingsByMachine.keySet();");
       case LOCAL_CLOCK_TIMESTAMPS ->
           replaceUses(
-              "protocol.TimeEstimate",
+              "protocol.cluster.TimeEstimate",
               "getMillis",
               "offsetMillis",
               "$_ = Math.max($proceed(), loop.getWallClockMillis() - getMonotonicMillis());");

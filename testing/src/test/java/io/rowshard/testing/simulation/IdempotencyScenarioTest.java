@@ -1,8 +1,8 @@
 package io.rowshard.testing.simulation;
 
-import static io.rowshard.protocol.WriteOutcome.DUPLICATE;
-import static io.rowshard.protocol.WriteOutcome.REJECTED;
-import static io.rowshard.protocol.WriteOutcome.SAVED;
+import static io.rowshard.protocol.client.WriteOutcome.DUPLICATE;
+import static io.rowshard.protocol.client.WriteOutcome.REJECTED;
+import static io.rowshard.protocol.client.WriteOutcome.SAVED;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.toBytes;

@@ -10,7 +10,7 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.WriteOutcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.rowshard.testing.simulation;
 
-import static io.rowshard.protocol.WriteOutcome.DENIED;
-import static io.rowshard.protocol.WriteOutcome.RETRY;
-import static io.rowshard.protocol.WriteOutcome.SAVED;
+import static io.rowshard.protocol.client.WriteOutcome.DENIED;
+import static io.rowshard.protocol.client.WriteOutcome.RETRY;
+import static io.rowshard.protocol.client.WriteOutcome.SAVED;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;

@@ -19,7 +19,7 @@ import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;

@@ -104,7 +104,7 @@ public final class MonitoredServer {
   public void recordFailure(IOException failure) {
     if (!getChannel().isOpen() && RetrySchedule.getPermanentCode(failure) == null) {
       lastFailure = failure.getMessage();
-      boolean isPortClosed = RpcException.getCode(failure) == Code.REFUSED;
+      boolean isPortClosed = RpcException.getCode(failure) == Code.CONNECTION_REFUSED;
       if (!state.needsProbe()) {
         probes.recordProgress();
         nextProbeNanos = isPortClosed ? probes.recordFailure(failure, context.getNowNanos()) : 0;

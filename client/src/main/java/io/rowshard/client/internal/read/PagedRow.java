@@ -3,7 +3,7 @@ package io.rowshard.client.internal.read;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.Row;
-import io.rowshard.protocol.ColumnPage;
+import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.proto.GetRequest;
 import java.util.Optional;
 

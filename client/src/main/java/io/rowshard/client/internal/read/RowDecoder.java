@@ -10,8 +10,8 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
-import io.rowshard.protocol.CellCursor;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.MutationView;
 import java.util.ArrayList;
 import java.util.List;
 

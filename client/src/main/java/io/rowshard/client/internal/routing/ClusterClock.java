@@ -3,7 +3,7 @@ package io.rowshard.client.internal.routing;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.TimeEstimate;
+import io.rowshard.protocol.cluster.TimeEstimate;
 import io.rowshard.runtime.EventLoop;
 
 /** Assigns deadlines in the cluster time that servers report. The local wall clock is not used. */

@@ -1,6 +1,6 @@
 package io.rowshard.client.internal.routing;
 
-import io.rowshard.protocol.ClusterMap;
+import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.ServerInfo;

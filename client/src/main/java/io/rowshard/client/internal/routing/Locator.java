@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
 import io.rowshard.client.internal.StepTimer;
-import io.rowshard.protocol.Redirect;
+import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -318,7 +318,7 @@ public final class Locator {
     lastFailure = String.valueOf(failure.getMessage());
     channels.avoidServer(failed.channel.getAddress());
     isClusterDown =
-        RpcException.getCode(failure) == Code.REFUSED && !channels.hasResponsiveServer();
+        RpcException.getCode(failure) == Code.CONNECTION_REFUSED && !channels.hasResponsiveServer();
     nextFetchNanos =
         isClusterDown && cache.getVersion() > 0 && !channels.mayReachAnyServer()
             ? nowNanos + chooseRestartPollNanos()

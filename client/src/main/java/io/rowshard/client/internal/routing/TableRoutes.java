@@ -1,7 +1,7 @@
 package io.rowshard.client.internal.routing;
 
 import com.google.protobuf.ByteString;
-import io.rowshard.protocol.Redirect;
+import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.RangeRoute;
 import java.util.ArrayList;
 import java.util.Arrays;

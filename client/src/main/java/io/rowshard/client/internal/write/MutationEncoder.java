@@ -11,10 +11,10 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowKeys;
-import io.rowshard.protocol.CellCursor;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.MutationType;
-import io.rowshard.protocol.MutationView;
+import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 

@@ -8,8 +8,8 @@ import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.Locator;
-import io.rowshard.protocol.Redirect;
-import io.rowshard.protocol.WriteOutcome;
+import io.rowshard.protocol.client.Redirect;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
@@ -81,7 +81,7 @@ final class OutcomeProcessor {
 
   void applyFailure(WriteCall call, IOException failure, long nowNanos) {
     Code code = RpcException.getCode(failure);
-    if (code == Code.REFUSED
+    if (code == Code.CONNECTION_REFUSED
         || code == Code.UNREACHABLE
         || code == Code.PERMISSION_DENIED
         || code == Code.UNSUPPORTED) {

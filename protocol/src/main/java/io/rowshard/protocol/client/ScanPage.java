@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.client;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;

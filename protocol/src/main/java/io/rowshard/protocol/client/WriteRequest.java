@@ -1,6 +1,7 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.client;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.rpc.Codec;
 import java.io.IOException;
 
@@ -24,7 +25,7 @@ public final class WriteRequest {
   public static final int BATCH_HEADER_BYTES = 20;
 
   /** Encodes a body unchanged, and checks its framing when decoding. */
-  static final Codec<ByteBuf> CODEC =
+  public static final Codec<ByteBuf> CODEC =
       new Codec<>() {
         @Override
         public int estimateSize(ByteBuf value) {

@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 import com.google.protobuf.MessageLite;
 import io.rowshard.protocol.proto.MapUpdate;

@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 /** A file ID holds the ID of the log that created the file above a counter of that log. */
 public final class FileIds {

@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.SegmentReplica;

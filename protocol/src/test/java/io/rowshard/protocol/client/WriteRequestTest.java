@@ -1,10 +1,11 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Methods;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

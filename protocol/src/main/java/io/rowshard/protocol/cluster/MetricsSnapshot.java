@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;

@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

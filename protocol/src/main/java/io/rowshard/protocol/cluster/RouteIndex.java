@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.cluster;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -135,7 +135,7 @@ final class RouteIndex {
    * Returns a sorted index of the current routes of the tables that {@code tableFilter} accepts. It
    * has {@code minFreeRowCount} free rows, and enough more to amortize the copy.
    */
-  RouteIndex copy(int minFreeRowCount, IntPredicate tableFilter) {
+  public RouteIndex copy(int minFreeRowCount, IntPredicate tableFilter) {
     int[] rows =
         IntStream.range(0, rowCount)
             .filter(row -> !isReplaced(row) && tableFilter.test(tableIds[row]))

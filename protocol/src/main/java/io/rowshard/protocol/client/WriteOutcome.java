@@ -1,4 +1,4 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.client;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;

@@ -1,9 +1,11 @@
-package io.rowshard.protocol;
+package io.rowshard.protocol.client;
 
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Keys;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.rpc.RpcException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
