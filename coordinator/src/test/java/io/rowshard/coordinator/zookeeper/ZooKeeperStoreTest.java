@@ -93,6 +93,9 @@ class ZooKeeperStoreTest {
     GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);
     assertThat(first.follower.getSocket().getSoTimeout()).isEqualTo(750);
 
+    // A paused process answers no vote either. Otherwise the first follower to time out would learn
+    // that the second still follows the leader, and rejoin it.
+    ensemble.getPeer(leaderIndex).getElectionAlg().shutdown();
     // The leader's thread takes this monitor before each round of pings.
     Object leader = ensemble.getPeer(leaderIndex).leader;
     synchronized (leader) {
