@@ -87,7 +87,7 @@ class ZooKeeperStoreTest {
   }
 
   @Test
-  void followersReplaceALeaderThatSendsNoPing() throws Exception {
+  void followersReplaceALeaderThatSendsNoPingOrVote() throws Exception {
     int leaderIndex = ensemble.waitForLeader();
     GuardedQuorumPeer first = ensemble.getPeer((leaderIndex + 1) % 3);
     GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);

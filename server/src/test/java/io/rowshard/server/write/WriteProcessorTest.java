@@ -218,7 +218,7 @@ final class WriteProcessorTest {
     assertThat(commitAndAwait(reply)).containsExactly(RETRY, RETRY);
 
     store.load.complete(null);
-    simulation.runFor(Duration.ofNanos(SuspendedLoads.TIMEOUT_NANOS));
+    simulation.runFor(Duration.ofSeconds(2));
     assertThat(store.appliedSequences).isEmpty();
   }
 
