@@ -107,3 +107,19 @@ also let 48 recoveries or flushes compute at once, and slow deletes could still 
 Only the latency differs beyond the noise, and this load did not reproduce the stalls of several seconds.
 
 With separate pools at `d18b8cf`, two consecutive default bulk loads of 8 s on six servers had longest stalls of 503 and 508 ms, at a load average of 95 to 144.
+
+## The stalls remain on a dedicated machine
+
+`bench --shape bulk --verify sampled` ran on new clusters of six servers with one virtual disk, alternately within each series.
+
+| Series | Version | Longest stall, ms | Evictions | Failed writes |
+|---|---|---|---|---|
+| Each run after the deletion of a fleet run's files | 07e0e70 | 5,286; 2,667; 6,461 | 1; 0; 0 | 0; 1,063; 5,352 |
+| | `ab09649` | 5,661; 6,326; 4,363 | 2; 2; 1, all for a stalled log | 0 |
+| Bulk runs only | `ab09649`, 48 replica threads | 751; 909; 1,512 | 0 | 0 |
+| | The same with 8 | 966; 1,033; 1,276 | 0 | 0 |
+
+Four earlier runs with separate pools gave 1,303, 1,162, 888 and 4,842 ms. The guess that 48 threads saturate the disk and cause the evictions was not confirmed: the pool's size
+makes no visible difference. In the second series an outside process synced 4 KiB every 50 ms. Its slowest sync took 0.85 s in the run with the longest stall, and at most 0.33 s in the others. So the disk is the
+suspect, and background I/O that yields to the log is the next thing to try. An eviction cannot help when servers share the disk. The new code had more of them in the first series, and saved
+31,000 to 54,000 rows per CPU second against 43,000 to 59,000. Whether the simpler health policy contributes is not known.

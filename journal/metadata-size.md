@@ -23,3 +23,13 @@ versions and does not depend on the log. `UntrustedDiskTest.oldDiskCatchesUpAfte
 the old disk still forms no quorum with a lagging member, and that the batch survives on those two alone once they have caught up.
 
 The new trigger has not run at 300 servers.
+
+## The heap
+
+With 256 MiB, 180,000 ranges stopped two coordinators, and would again at each restart. Measuring the live heap would depend on the collector's timing and
+could not be simulated, so `MetadataBudget` estimates it from the records. A flush cannot be refused, so a range is admitted at the size of 12 runs, and servers
+refuse writes only if manifests outgrow that. On real processes with 256 MiB, 36,000 empty ranges took 43 MB of the active coordinator's heap and 27 MB of a
+standby's, and 9,000 more were refused. The estimate for runs comes from earlier measurements and was not checked again at the limit.
+
+Dropped tables stayed in the map so that any cache could learn of the drop. Expiring those entries by age would leave an idle client with a table that is gone. Instead one entry
+lists the tables that remain up to an ID, which stays true forever and replaces any number of drops.

@@ -99,3 +99,14 @@ not show, because write requests are not protobuf.
 | Expiry steps added to other transactions | About 2 ms/s, within the noise | Not kept. |
 
 The coordinators' loops took 7 ms/s more even with the long steps. That is probably the tick, which now counts clock votes and builds the replica status.
+
+## Admission, cluster time and replica checks, on a dedicated machine
+
+Rows per CPU second of `bench --duration 40` on six servers, alternately:
+
+| New commit | 07e0e70 | New |
+|---|---|---|
+| `dd53fd7` | 14,917; 15,505; 14,617 | 13,621; 15,501; 14,573 |
+| `ab09649`, on a contended host | 12,492; 11,435; 16,340 | 12,069; 13,654; 16,572 |
+
+Both series are too noisy to confirm or refute the loss of about 5% that simultaneous runs showed.
