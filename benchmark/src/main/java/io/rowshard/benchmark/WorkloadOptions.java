@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.benchmark.OptionRanges.requireRange;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import io.rowshard.benchmark.backend.ClientSettings;
 import io.rowshard.benchmark.workload.Phases;
 import io.rowshard.benchmark.workload.RowContents;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
 /** The options that determine the load. A null field takes its value from the shape. */
 final class WorkloadOptions {
   private static final Pattern WATCH = Pattern.compile("([^@]+)(?:@(\\d{1,9})-(\\d{1,9}))?");
+  private static final Splitter COMMA = Splitter.on(',');
   private static final int SHARED_ROWS_PER_SERVER = 1_000;
   private static final int MAX_SECONDS = 86_400;
 
@@ -182,10 +184,10 @@ final class WorkloadOptions {
 
   @Option(
       names = "--watch",
-      paramLabel = "HOST:PORT[@FROM-TO]",
+      paramLabel = "HOST:PORT,...[@FROM-TO]",
       description =
-          "Reports this server's ranges separately between two seconds of the run (default: the measured phase)."
-              + " With --verify sampled, also reads back all those puts. Repeatable.")
+          "Reports these servers' ranges separately between two seconds of the run (default: the measured phase)."
+              + " With --verify sampled, also reads back those puts, or one in N for N servers. Repeatable.")
   private List<String> watches = new ArrayList<>();
 
   Workload toWorkload(int runId, Tables tables) {
@@ -311,11 +313,12 @@ final class WorkloadOptions {
     checkArgument(
         matcher.matches(), "--watch must be HOST:PORT or HOST:PORT@FROM-TO; got '%s'", text);
     if (matcher.group(2) == null) {
-      return new Watch(text, phases.getMeasurementStartSecond(), phases.getEndSecond());
+      return new Watch(
+          COMMA.splitToList(text), phases.getMeasurementStartSecond(), phases.getEndSecond());
     }
     Watch watch =
         new Watch(
-            matcher.group(1),
+            COMMA.splitToList(matcher.group(1)),
             Integer.parseInt(matcher.group(2)),
             Integer.parseInt(matcher.group(3)));
     checkArgument(

@@ -122,6 +122,23 @@ final class BenchCommandTest {
   }
 
   @Test
+  void watchesSeveralServersAsOneGroup() throws IOException {
+    Summary summary =
+        runToSummary(
+            new InMemoryStore(Behavior.CORRECT, ""),
+            "--clients 3 --rate 3000 --ramp 0 --warm-up 0 --duration 1 --gets-per-write 0.1 --verify sampled --sample-fraction 0 --watch "
+                + InMemoryStore.FIRST_SERVER
+                + ","
+                + InMemoryStore.SECOND_SERVER);
+    Summary.WatchSummary watch = summary.watches().get(0);
+    assertThat(watch.watched().latency().count()).isEqualTo(summary.savedCount());
+    assertThat(watch.watched().longestGetMillis()).isPositive();
+    assertThat(watch.others().longestGetMillis()).isZero();
+    assertThat(summary.verification().putCount())
+        .isBetween(summary.savedCount() / 3, summary.savedCount() * 2 / 3);
+  }
+
+  @Test
   void repeatsAFailedReadBack() throws IOException {
     Summary summary =
         runToSummary(

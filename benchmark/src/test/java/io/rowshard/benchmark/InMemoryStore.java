@@ -117,7 +117,7 @@ final class InMemoryStore implements Backend, BackendClient {
 
   @Override
   public synchronized RequestCounts getRequestCounts() {
-    return new RequestCounts(writeCount, 0);
+    return new RequestCounts(writeCount, 0, 0);
   }
 
   @Override

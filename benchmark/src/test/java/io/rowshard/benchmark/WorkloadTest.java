@@ -106,12 +106,13 @@ final class WorkloadTest {
     SplittableRandom random = new SplittableRandom(1);
     Measurements measurements = new Measurements();
     for (int second = 0; second < 600; second++) {
-      measurements.addCounters(second, new ClientCounters(31_250, 2_500, 70_000, 23_000, 60));
+      measurements.addCounters(
+          second, new ClientCounters(31_250, 2_500, 70_000, 23_000, 37_000_000, 60));
       for (int write = 0; write < 5_000; write++) {
         long nanos = (long) (10e6 * Math.exp(random.nextGaussian()));
         measurements
             .getWrites(second >= 300 && write < 100 ? 1 + second / 60 : 0, second)
-            .recordSaved(nanos, nanos);
+            .recordSaved(write % 20 == 0 ? WriteKind.INCREMENT : WriteKind.PUT, nanos, nanos);
       }
     }
     Verification verification = new Findings().toVerification();

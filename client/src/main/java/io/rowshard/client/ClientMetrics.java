@@ -19,6 +19,9 @@ public interface ClientMetrics {
   /** Returns the number of rows in all write requests, retries included. */
   long getSentRowCount();
 
+  /** Returns the bytes of all write requests, retries included. */
+  long getSentBytes();
+
   /** Returns the number of rows in write requests that were not the row's first attempt. */
   long getRetriedRowCount();
 

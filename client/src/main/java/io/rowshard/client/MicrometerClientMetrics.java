@@ -29,6 +29,7 @@ public final class MicrometerClientMetrics implements MeterBinder {
     addCounter(registry, "probe.requests", ClientMetrics::getProbeRequestCount);
     addCounter(registry, "read.requests", ClientMetrics::getReadRequestCount);
     addCounter(registry, "rows.sent", ClientMetrics::getSentRowCount);
+    addCounter(registry, "sent.bytes", ClientMetrics::getSentBytes);
     addCounter(registry, "rows.retried", ClientMetrics::getRetriedRowCount);
     addCounter(registry, "rows.saved", ClientMetrics::getSavedRowCount);
     addCounter(registry, "rows.not.applied", ClientMetrics::getNotAppliedRowCount);

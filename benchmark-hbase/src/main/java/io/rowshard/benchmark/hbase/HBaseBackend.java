@@ -193,7 +193,7 @@ final class HBaseBackend implements Backend {
   /** Counts first attempts of write requests. The HBase client does not expose the others. */
   @Override
   public RequestCounts getRequestCounts() {
-    return new RequestCounts(writeRequestCount.sum(), 0);
+    return new RequestCounts(writeRequestCount.sum(), 0, 0);
   }
 
   @Override

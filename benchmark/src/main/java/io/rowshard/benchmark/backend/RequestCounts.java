@@ -1,4 +1,4 @@
 package io.rowshard.benchmark.backend;
 
 /** Cumulative requests sent by clients, including retries. */
-public record RequestCounts(long writeRequestCount, long locationRequestCount) {}
+public record RequestCounts(long writeRequestCount, long sentBytes, long locationRequestCount) {}

@@ -91,12 +91,14 @@ public final class RowshardBackend implements Backend {
   @Override
   public RequestCounts getRequestCounts() {
     long writeCount = 0;
+    long sentBytes = 0;
     long locationCount = 0;
     for (RowshardClient client : clients) {
       writeCount += client.getMetrics().getWriteRequestCount();
+      sentBytes += client.getMetrics().getSentBytes();
       locationCount += client.getMetrics().getLocationRequestCount();
     }
-    return new RequestCounts(writeCount, locationCount);
+    return new RequestCounts(writeCount, sentBytes, locationCount);
   }
 
   @Override

@@ -85,7 +85,8 @@ public final class LoadGenerator {
   public Measurements run(RunClock clock) {
     Recorder recorder = new Recorder(workload, clock);
     ExecutorService background = Threads.createPool("monitor", 2, 1);
-    try (ReadIssuer reads = new ReadIssuer(workload, recorder, verifiers.answers())) {
+    try (ReadIssuer reads =
+        new ReadIssuer(workload, recorder, verifiers.answers(), watchedRanges, clock)) {
       WriteIssuer writes =
           new WriteIssuer(workload, clock, verifiers, recorder, reads, watchedRanges);
       CompletableFuture<Void> sampler =
@@ -184,6 +185,7 @@ public final class LoadGenerator {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()),
         allocatedBytesByThread.values().stream().mapToLong(Long::longValue).sum() / 1_024,
         requests.writeRequestCount(),
+        requests.sentBytes(),
         requests.locationRequestCount());
   }
 }

@@ -30,6 +30,8 @@ final class ReadIssuer implements AutoCloseable {
   private final Workload workload;
   private final Recorder recorder;
   private final AnswerChecker checker;
+  private final WatchedRanges watchedRanges;
+  private final RunClock clock;
   private final Writes writes;
   private final String putTable;
   private final String counterTable;
@@ -43,7 +45,14 @@ final class ReadIssuer implements AutoCloseable {
   private final AtomicReferenceArray<@Nullable CompletedPut> savedPuts =
       new AtomicReferenceArray<>(1 << SAVED_PUT_SLOT_BITS);
 
-  ReadIssuer(Workload workload, Recorder recorder, AnswerChecker checker) {
+  ReadIssuer(
+      Workload workload,
+      Recorder recorder,
+      AnswerChecker checker,
+      WatchedRanges watchedRanges,
+      RunClock clock) {
+    this.watchedRanges = watchedRanges;
+    this.clock = clock;
     this.workload = workload;
     this.recorder = recorder;
     this.checker = checker;
@@ -61,8 +70,14 @@ final class ReadIssuer implements AutoCloseable {
   void issueReads(BackendClient client, SplittableRandom random, long scheduledNanos) {
     if (random.nextDouble() < workload.traffic().getsPerWrite()) {
       CompletedPut put = random.nextDouble() < COUNTER_GET_FRACTION ? null : chooseTarget();
+      WriteKind kind = put == null ? WriteKind.INCREMENT : WriteKind.PUT;
+      long rowId = put == null ? writes.getRowId(kind, random.nextLong()) : put.writeId();
+      int group =
+          watchedRanges.getGroup(
+              kind, writes.getPosition(kind, rowId), clock.toSecond(scheduledNanos));
+      CompletableFuture<?> get = put == null ? getCounter(client, rowId) : getPut(client, put);
       trackRead(
-          put == null ? getCounter(client, random.nextLong()) : getPut(client, put),
+          get.whenComplete((ignored, failure) -> recorder.recordGet(group, scheduledNanos)),
           Measurements::getGetLatency,
           scheduledNanos);
     }
@@ -89,8 +104,7 @@ final class ReadIssuer implements AutoCloseable {
         .thenAccept(row -> checker.checkSavedPut(put, row));
   }
 
-  private CompletableFuture<?> getCounter(BackendClient client, long randomBits) {
-    long counter = writes.getRowId(WriteKind.INCREMENT, randomBits);
+  private CompletableFuture<?> getCounter(BackendClient client, long counter) {
     long minimum = checker.getCounterFloor(counter);
     return client
         .get(counterTable, writes.getKey(WriteKind.INCREMENT, counter))

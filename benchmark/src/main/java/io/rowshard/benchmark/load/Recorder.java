@@ -60,14 +60,14 @@ final class Recorder {
     WriteStatistics writes = measurements.getWrites(group, second);
     if (failure == null) {
       savedNanos[range] = nowNanos;
-      writes.recordSaved(latencyNanos, stallNanos);
-      recentWrites.recordSaved(latencyNanos, stallNanos);
+      writes.recordSaved(kind, latencyNanos, stallNanos);
+      recentWrites.recordSaved(kind, latencyNanos, stallNanos);
       if (phases.isMeasured(second)) {
         measurements.getWriteLatency().recordNanos(latencyNanos);
       }
     } else {
-      writes.recordError(stallNanos);
-      recentWrites.recordError(stallNanos);
+      writes.recordError(kind, stallNanos);
+      recentWrites.recordError(kind, stallNanos);
       measurements.recordErrorMessage(failure);
     }
     completedCount++;
@@ -84,6 +84,13 @@ final class Recorder {
     }
   }
 
+  /** Records the end of a get, also of one that failed. */
+  synchronized void recordGet(int group, long scheduledNanos) {
+    measurements
+        .getWrites(group, clock.toSecond(scheduledNanos))
+        .recordGet(System.nanoTime() - scheduledNanos);
+  }
+
   synchronized void recordUnissued(long count) {
     measurements.addUnissued(count);
   }
@@ -93,7 +100,7 @@ final class Recorder {
     WriteStatistics writes = recentWrites;
     recentWrites = new WriteStatistics();
     measurements.addCounters(
-        second, resources.plus(new ClientCounters(writes.getLatency().getCount(), 0, 0, 0, 0)));
+        second, resources.plus(new ClientCounters(writes.getLatency().getCount(), 0, 0, 0, 0, 0)));
     return writes;
   }
 

@@ -25,7 +25,7 @@ final class WatchedRanges {
   private final Tables tables;
   private final Backend backend;
 
-  /** For each watch, the key positions that its server owns in each table. */
+  /** For each watch, the key positions that its servers own in each table. */
   private final AtomicReferenceArray<Map<WriteKind, RangeSet<Long>>> ownedPositions;
 
   WatchedRanges(Workload workload, Backend backend) {
@@ -37,20 +37,20 @@ final class WatchedRanges {
       checkArgument(
           refreshOwnership(index),
           "--watch names server=%s, which owns no range",
-          watches.get(index).serverAddress());
+          watches.get(index).formatServers());
     }
   }
 
-  /** Looks up the ranges of a watch's server, and keeps the previous ones if it now owns none. */
+  /** Looks up the ranges of a watch's servers, and keeps the previous ones if they own none. */
   boolean refreshOwnership(int watchIndex) {
-    String serverAddress = watches.get(watchIndex).serverAddress();
+    List<String> serverAddresses = watches.get(watchIndex).serverAddresses();
     Map<WriteKind, RangeSet<Long>> owned = new EnumMap<>(WriteKind.class);
     for (WriteKind kind : WriteKind.values()) {
       RangeSet<Long> positions = TreeRangeSet.create();
       long end = RowKeys.POSITION_COUNT;
       for (Backend.RangeOwner range : Lists.reverse(backend.listRanges(tables.getName(kind)))) {
         long start = RowKeys.getPosition(range.startKey());
-        if (serverAddress.equals(range.serverAddress())) {
+        if (range.serverAddress() != null && serverAddresses.contains(range.serverAddress())) {
           positions.add(Range.closedOpen(start, end));
         }
         end = start;
@@ -72,6 +72,10 @@ final class WatchedRanges {
             index ->
                 watches.get(index).containsSecond(second)
                     && ownedPositions.get(index).containsKey(WriteKind.PUT));
+  }
+
+  boolean isReadBack(int group, long writeId) {
+    return group != 0 && watches.get(group - 1).isReadBack(writeId);
   }
 
   int getGroup(WriteKind kind, long position, int second) {

@@ -189,10 +189,13 @@ final class WriteIssuer {
         if (outcome == Outcome.SAVED && writeId % READ_TARGET_INTERVAL == 0) {
           reads.offerTarget(new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
         }
-        if (sampling && (group != 0 || writes.isSampled(writeId))) {
+        boolean isReadBack = watchedRanges.isReadBack(group, writeId);
+        if (sampling && (isReadBack || writes.isSampled(writeId))) {
           verifiers
               .delayedPuts()
-              .enqueue(group, new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
+              .enqueue(
+                  isReadBack ? group : 0,
+                  new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
         }
       }
       recorder.recordWrite(kind, position, group, scheduledNanos, nowNanos, cause);

@@ -9,8 +9,13 @@ public record ClientCounters(
     long cpuMillis,
     long allocatedKibibytes,
     long writeRequestCount,
+    long sentBytes,
     long locationRequestCount) {
-  public static final ClientCounters ZERO = new ClientCounters(0, 0, 0, 0, 0);
+  public static final ClientCounters ZERO = new ClientCounters(0, 0, 0, 0, 0, 0);
+
+  public double getSentBytesPerRow() {
+    return Summary.divide(sentBytes, savedCount);
+  }
 
   public ClientCounters plus(ClientCounters other) {
     return plusScaled(other, 1);
@@ -26,6 +31,7 @@ public record ClientCounters(
         cpuMillis + factor * other.cpuMillis,
         allocatedKibibytes + factor * other.allocatedKibibytes,
         writeRequestCount + factor * other.writeRequestCount,
+        sentBytes + factor * other.sentBytes,
         locationRequestCount + factor * other.locationRequestCount);
   }
 }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param result the input of {@code bench merge}
  */
 public record Report(int formatVersion, Summary summary, List<Second> timeline, RunResult result) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * One second of the run. {@code savedCount} is by time of completion; the groups hold the writes
@@ -24,6 +24,7 @@ public record Report(int formatVersion, Summary summary, List<Second> timeline, 
       String phase,
       long savedCount,
       long writeRequestCount,
+      long sentBytes,
       long locationRequestCount,
       double clientCores,
       double serverCores,
@@ -57,6 +58,7 @@ public record Report(int formatVersion, Summary summary, List<Second> timeline, 
         result.workload().phases().getPhaseName(second),
         counters.savedCount(),
         counters.writeRequestCount(),
+        counters.sentBytes(),
         counters.locationRequestCount(),
         counters.cpuMillis() / 1e3,
         usage == null ? 0 : usage.cpuMillisBySecond().get(second) / 1e3,

@@ -50,8 +50,9 @@ public final class ReportPrinter {
     printLine("scan latency", "%s", formatLatency(summary.scanLatency()));
     printLine(
         "requests",
-        "%.2f rows per write request; %.2f location requests per client",
+        "%.2f rows per write request; %,.0f bytes sent per saved row; %.2f location requests per client",
         summary.rowsPerRequest(),
+        summary.sentBytesPerRow(),
         summary.locationRequestsPerClient());
     printLine(
         "client per row",
@@ -116,10 +117,11 @@ public final class ReportPrinter {
     Double share = summary.busiestLocationShare();
     printLine(
         "watch",
-        "%s, seconds %d-%d: %.2f location requests per client%s",
-        watch.serverAddress(),
+        "%s, seconds %d-%d: %,.0f bytes sent per saved row; %.2f location requests per client%s",
+        watch.formatServers(),
         watch.fromSecond(),
         watch.toSecond(),
+        summary.sentBytesPerRow(),
         summary.locationRequestsPerClient(),
         share == null
             ? ""
@@ -136,8 +138,10 @@ public final class ReportPrinter {
     }
     printLine(
         label,
-        "longest stall %,.0f ms, p99 %,.1f ms, max %,.0f ms, %,d saved, %,d errors",
-        group.longestStallMillis(),
+        "longest stall of puts %,.0f ms, of counters %,.0f ms, slowest get %,.0f ms; p99 %,.1f ms, max %,.0f ms, %,d saved, %,d errors",
+        group.longestPutStallMillis(),
+        group.longestCounterStallMillis(),
+        group.longestGetMillis(),
         group.latency().p99Millis(),
         group.latency().maxMillis(),
         group.latency().count(),

@@ -28,6 +28,7 @@ public record Summary(
     Latency getLatency,
     Latency scanLatency,
     double rowsPerRequest,
+    double sentBytesPerRow,
     double locationRequestsPerClient,
     double clientCpuMicrosPerRow,
     double clientAllocatedBytesPerRow,
@@ -74,11 +75,20 @@ public record Summary(
       int restartCount) {}
 
   /** Outcomes of the writes to one group of ranges. */
-  public record Group(long errorCount, double longestStallMillis, Latency latency) {
+  public record Group(
+      long errorCount,
+      double longestStallMillis,
+      double longestPutStallMillis,
+      double longestCounterStallMillis,
+      double longestGetMillis,
+      Latency latency) {
     static Group from(WriteStatistics writes) {
       return new Group(
           writes.getErrorCount(),
           writes.getLongestStallMillis(),
+          writes.getLongestPutStallMillis(),
+          writes.getLongestCounterStallMillis(),
+          writes.getLongestGetMillis(),
           Latency.from(writes.getLatency()));
     }
   }
@@ -90,6 +100,7 @@ public record Summary(
       Group others,
       @Nullable Group smallBuffersWatched,
       @Nullable Group smallBuffersOthers,
+      double sentBytesPerRow,
       double locationRequestsPerClient,
       @Nullable Double busiestLocationShare) {}
 
@@ -114,6 +125,7 @@ public record Summary(
         Latency.from(measurements.getGetLatency()),
         Latency.from(measurements.getScanLatency()),
         divide(measured.savedCount(), measured.writeRequestCount()),
+        measured.getSentBytesPerRow(),
         divide(measured.locationRequestCount(), result.getClientCount()),
         divide(measured.cpuMillis() * 1_000, measured.savedCount()),
         divide(measured.allocatedKibibytes() * 1_024, measured.savedCount()),
@@ -176,15 +188,15 @@ public record Summary(
     Measurements measurements = result.measurements();
     Measurements smallBuffers = result.smallBufferMeasurements();
     ServerUsage usage = result.serverUsage();
+    ClientCounters counters = measurements.sumCounters(watch.fromSecond(), watch.toSecond());
     return new WatchSummary(
         watch,
         summarizeGroup(measurements, index + 1, watch),
         summarizeGroup(measurements, 0, watch),
         hasSmallBuffers(result) ? summarizeGroup(smallBuffers, index + 1, watch) : null,
         hasSmallBuffers(result) ? summarizeGroup(smallBuffers, 0, watch) : null,
-        divide(
-            measurements.sumCounters(watch.fromSecond(), watch.toSecond()).locationRequestCount(),
-            result.getClientCount()),
+        counters.getSentBytesPerRow(),
+        divide(counters.locationRequestCount(), result.getClientCount()),
         usage == null ? null : usage.busiestLocationShares().get(index));
   }
 

@@ -1,30 +1,48 @@
 package io.rowshard.benchmark.report;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.rowshard.benchmark.workload.WriteKind;
 
 /**
- * Outcomes of the writes that were scheduled in one second for one group of ranges. Mergeable, and
- * not thread-safe.
+ * Outcomes of the writes that were scheduled in one second for one group of ranges, and its slowest
+ * get. Mergeable, and not thread-safe.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public final class WriteStatistics {
   private long errorCount;
-  private long longestStallMicros;
+  private long longestPutStallMicros;
+  private long longestCounterStallMicros;
+  private long longestGetMicros;
   private LatencyHistogram latency = LatencyHistogram.createCompact();
 
-  public void recordSaved(long latencyNanos, long stallNanos) {
+  public void recordSaved(WriteKind kind, long latencyNanos, long stallNanos) {
     latency.recordNanos(latencyNanos);
-    longestStallMicros = Math.max(longestStallMicros, stallNanos / 1_000);
+    recordStall(kind, stallNanos);
   }
 
-  public void recordError(long stallNanos) {
+  public void recordError(WriteKind kind, long stallNanos) {
     errorCount++;
-    longestStallMicros = Math.max(longestStallMicros, stallNanos / 1_000);
+    recordStall(kind, stallNanos);
+  }
+
+  public void recordGet(long latencyNanos) {
+    longestGetMicros = Math.max(longestGetMicros, latencyNanos / 1_000);
+  }
+
+  private void recordStall(WriteKind kind, long stallNanos) {
+    if (kind == WriteKind.PUT) {
+      longestPutStallMicros = Math.max(longestPutStallMicros, stallNanos / 1_000);
+    } else {
+      longestCounterStallMicros = Math.max(longestCounterStallMicros, stallNanos / 1_000);
+    }
   }
 
   public void add(WriteStatistics other) {
     errorCount += other.errorCount;
-    longestStallMicros = Math.max(longestStallMicros, other.longestStallMicros);
+    longestPutStallMicros = Math.max(longestPutStallMicros, other.longestPutStallMicros);
+    longestCounterStallMicros =
+        Math.max(longestCounterStallMicros, other.longestCounterStallMicros);
+    longestGetMicros = Math.max(longestGetMicros, other.longestGetMicros);
     latency.add(other.latency);
   }
 
@@ -33,7 +51,20 @@ public final class WriteStatistics {
   }
 
   public double getLongestStallMillis() {
-    return longestStallMicros / 1e3;
+    return Math.max(getLongestPutStallMillis(), getLongestCounterStallMillis());
+  }
+
+  public double getLongestPutStallMillis() {
+    return longestPutStallMicros / 1e3;
+  }
+
+  /** Covers increments and appends. */
+  public double getLongestCounterStallMillis() {
+    return longestCounterStallMicros / 1e3;
+  }
+
+  public double getLongestGetMillis() {
+    return longestGetMicros / 1e3;
   }
 
   /** Returns the latencies of saved writes beyond the linger. */

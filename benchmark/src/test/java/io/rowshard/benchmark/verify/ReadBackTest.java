@@ -25,7 +25,7 @@ final class ReadBackTest {
   @CsvSource({"1, 0, 20, 1833", "120, 0, 20, 1833", "120, 120, 20, 1833", "120, 120, 70, 3667"})
   void ratesOfAllPartsAddUpToTheLowestThatPrecedesExpiry(
       int partCount, int timeToLiveSeconds, int windowSeconds, double expectedRate) {
-    Watch watch = new Watch("server:1", 100, 100 + windowSeconds);
+    Watch watch = new Watch(List.of("server:1"), 100, 100 + windowSeconds);
     Workload workload =
         new Workload(
             1,

@@ -12,6 +12,7 @@ public final class MetricCounters implements ClientMetrics {
   public final AtomicLong probeRequestCount = new AtomicLong();
   public final AtomicLong readRequestCount = new AtomicLong();
   public final AtomicLong sentRowCount = new AtomicLong();
+  public final AtomicLong sentBytes = new AtomicLong();
   public final AtomicLong retriedRowCount = new AtomicLong();
   public final AtomicLong savedRowCount = new AtomicLong();
   public final AtomicLong notAppliedRowCount = new AtomicLong();
@@ -47,6 +48,11 @@ public final class MetricCounters implements ClientMetrics {
   @Override
   public long getSentRowCount() {
     return sentRowCount.get();
+  }
+
+  @Override
+  public long getSentBytes() {
+    return sentBytes.get();
   }
 
   @Override

@@ -170,6 +170,7 @@ final class WriteSender {
     monitor.recordRequest(nowNanos);
     context.counters().writeRequestCount.incrementAndGet();
     context.counters().sentRowCount.addAndGet(call.writes.size());
+    context.counters().sentBytes.addAndGet(call.sizeBytes);
     loop.observe(
         server
             .health
