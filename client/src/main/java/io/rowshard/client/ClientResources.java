@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.SupervisedLoop;
 import io.rowshard.runtime.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +29,28 @@ public final class ClientResources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientResources.class);
 
   /** One I/O thread, and the dispatcher of its clients' callbacks. */
-  record IoThread(NettyRuntime runtime, CallbackDispatcher dispatcher) {}
+  static final class IoThread {
+    final NettyRuntime runtime;
+    final SupervisedLoop loop;
+    final CallbackDispatcher dispatcher;
 
-  private final ExecutorService callbackThreads =
-      Executors.newCachedThreadPool(
-          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("rowshard-callback-%d").build());
+    private IoThread(String name, Executor callbackThreads) {
+      runtime = NettyRuntime.create(name, this::handleAbort);
+      loop = new SupervisedLoop(runtime.getEventLoop());
+      dispatcher = new CallbackDispatcher(runtime.getEventLoop(), callbackThreads);
+      loop.addRestartListener(
+          cause -> LOG.error("Reconnecting; pending writes are sent again", cause));
+      loop.addRestartListener(cause -> dispatcher.resumeDelivery());
+    }
+
+    private void handleAbort(Throwable cause) {
+      if (loop != null) { // The thread starts before the constructor returns.
+        loop.abort(cause);
+      }
+    }
+  }
+
+  private final ThreadPoolExecutor callbackThreads;
   private final List<IoThread> ioThreads = new ArrayList<>();
 
   // Guarded by this.
@@ -39,13 +59,26 @@ public final class ClientResources implements AutoCloseable {
   private boolean isClosed;
 
   private ClientResources(int ioThreadCount) {
-    for (int i = 0; i < ioThreadCount; i++) {
-      NettyRuntime runtime =
-          NettyRuntime.create(
-              "rowshard-client-" + i,
-              cause -> LOG.error("Unexpected exception in a client", cause));
-      ioThreads.add(
-          new IoThread(runtime, new CallbackDispatcher(runtime.getEventLoop(), callbackThreads)));
+    // With a permanent thread for each dispatcher, only a blocked callback needs a new one.
+    callbackThreads =
+        new ThreadPoolExecutor(
+            ioThreadCount,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            new ThreadFactoryBuilder()
+                .setDaemon(true)
+                .setNameFormat("rowshard-callback-%d")
+                .build());
+    try {
+      callbackThreads.prestartAllCoreThreads();
+      for (int i = 0; i < ioThreadCount; i++) {
+        ioThreads.add(new IoThread("rowshard-client-" + i, callbackThreads));
+      }
+    } catch (OutOfMemoryError e) {
+      close();
+      throw e;
     }
   }
 
@@ -84,7 +117,7 @@ public final class ClientResources implements AutoCloseable {
         .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
         .forEach(CompletableFuture::join);
-    ioThreads.forEach(thread -> thread.runtime().close());
+    ioThreads.forEach(thread -> thread.runtime.close());
     callbackThreads.shutdown();
   }
 }

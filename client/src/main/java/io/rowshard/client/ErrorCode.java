@@ -15,7 +15,7 @@ public enum ErrorCode {
   /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
   INVALID_ARGUMENT,
   PERMISSION_DENIED,
-  /** A row does not fit in the client's heap, or too many callbacks are blocked. */
+  /** The client's process lacked memory or threads, or too many callbacks are blocked. */
   RESOURCE_EXHAUSTED,
   /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
   REFUSED,

@@ -6,7 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
-import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.client.internal.SupervisedLoop;
+import io.rowshard.client.internal.SupervisedNetwork;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,8 @@ public final class RowshardClient implements AutoCloseable {
   private final CallbackDispatcher dispatcher;
   private final ClientCore core;
   private final Admin admin;
+  private final SupervisedLoop loop;
+  private final Consumer<Throwable> restartListener;
 
   private RowshardClient(
       ClientConfig config, ClientResources resources, @Nullable TlsCredentials credentials)
@@ -46,20 +50,18 @@ public final class RowshardClient implements AutoCloseable {
     this.config = config;
     this.resources = resources;
     ClientResources.IoThread thread = resources.chooseThread();
-    NettyRuntime runtime = thread.runtime();
-    dispatcher = thread.dispatcher();
-    Network network = runtime.createNetwork(credentials);
+    loop = thread.loop;
+    dispatcher = thread.dispatcher;
+    Network network = new SupervisedNetwork(loop, thread.runtime.createNetwork(credentials));
     core =
-        runtime.call(
+        thread.runtime.call(
             () ->
                 new ClientCore(
-                    config,
-                    ClientTuning.defaults(),
-                    runtime.getEventLoop(),
-                    network,
-                    thread.dispatcher()));
+                    config, ClientTuning.defaults(), thread.loop, network, thread.dispatcher));
+    restartListener = core::restart;
     admin = new BlockingAdmin(core.getAdmin());
     resources.addClient(core);
+    loop.addRestartListener(restartListener);
   }
 
   /** Creates a client with default settings for {@code "host:port,host:port"}: any servers. */
@@ -101,9 +103,13 @@ public final class RowshardClient implements AutoCloseable {
       return core.tryWrite(mutation);
     }
     CompletableFuture<WriteResult> result = core.write(mutation);
-    CompletableFuture<Void> writable = core.whenWritable();
-    if (!writable.isDone() || dispatcher.isBacklogged()) {
-      awaitCapacity(writable);
+    try {
+      CompletableFuture<Void> writable = core.whenWritable();
+      if (!writable.isDone() || dispatcher.isBacklogged()) {
+        awaitCapacity(writable);
+      }
+    } catch (OutOfMemoryError e) {
+      // The write is buffered. A caller that got this error instead of the future would repeat it.
     }
     return result;
   }
@@ -125,6 +131,7 @@ public final class RowshardClient implements AutoCloseable {
   public void flush() {
     dispatcher.checkCanAwaitCompletion();
     Blocking.await(core.flushWithoutReport());
+    Blocking.await(core.whenFailuresRecorded());
     core.throwFailures();
   }
 
@@ -206,11 +213,13 @@ public final class RowshardClient implements AutoCloseable {
    */
   public void close(Duration timeout) {
     dispatcher.checkCanAwaitCompletion();
-    CompletableFuture<Void> closed = core.closeWithoutReport(timeout);
+    // If this throws an OutOfMemoryError, the pending writes still need the I/O thread.
+    Blocking.awaitUninterruptibly(core.closeWithoutReport(timeout));
     try {
-      Blocking.awaitUninterruptibly(closed);
+      Blocking.awaitUninterruptibly(core.whenFailuresRecorded());
       core.throwFailures();
     } finally {
+      loop.removeRestartListener(restartListener);
       resources.removeClient(core);
       if (config.getResources() == null) {
         resources.close();

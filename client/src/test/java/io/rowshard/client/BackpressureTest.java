@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackpressureTest {
   private static final int SERVER_COUNT = 6;
   private static final Duration MAX_BLOCK = ofMillis(600);
+  private static final Duration STALL_TIMEOUT = ofSeconds(2);
   private static final String VALUE = "x".repeat(1_000);
 
   private final ClientSimulation test = new ClientSimulation(SERVER_COUNT);
@@ -143,24 +144,33 @@ class BackpressureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1500", "6, 1500", "6, 10000"})
-  void bulkLoadIsBlockedAndSeesNoErrorThroughAPause(int rangeCount, int pauseMillis) {
-    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+  @CsvSource({
+    "BLOCK, 1, 1500",
+    "BLOCK, 6, 1500",
+    "BLOCK, 6, 10000",
+    "FAIL_STALLED, 1, 1500",
+    "FAIL_STALLED, 6, 1500",
+    "FAIL_STALLED, 6, 10000"
+  })
+  void bulkLoadFollowsItsPolicyThroughAPause(
+      OverflowPolicy policy, int rangeCount, int pauseMillis) {
+    ClientCore client = test.connect(config.overflowPolicy(policy));
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
     test.simulation.schedule(ofMillis(300), test.getProcess(0)::pause);
     test.simulation.schedule(ofMillis(300 + pauseMillis), test.getProcess(0)::resume);
 
-    writeInBulk(client, rangeCount);
+    assertPolicyWithFirstServerStalled(client, policy, rangeCount, MAX_BLOCK);
   }
 
-  @Test
-  void bulkLoadIsBlockedAndSeesNoErrorThroughAKill() {
-    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+  @ParameterizedTest
+  @EnumSource
+  void bulkLoadFollowsItsPolicyThroughAKill(OverflowPolicy policy) {
+    ClientCore client = test.connect(config.overflowPolicy(policy));
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(50));
     test.simulation.schedule(ofMillis(300), test.getProcess(0)::kill);
     test.simulation.schedule(ofSeconds(5), () -> test.cluster.failOver(test.getServer(0)));
 
-    writeInBulk(client, SERVER_COUNT);
+    assertPolicyWithFirstServerStalled(client, policy, SERVER_COUNT, MAX_BLOCK);
   }
 
   @ParameterizedTest
@@ -254,18 +264,25 @@ class BackpressureTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RETRY", "OVERLOADED"})
-  void bulkLoadSeesNoErrorWhileAServerRefusesAsOverloaded(WriteOutcome refusal) {
-    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+  @CsvSource({
+    "BLOCK, RETRY",
+    "BLOCK, OVERLOADED",
+    "FAIL_STALLED, RETRY",
+    "FAIL_STALLED, OVERLOADED"
+  })
+  void bulkLoadFollowsItsPolicyWhileAServerRefuses(OverflowPolicy policy, WriteOutcome refusal) {
+    ClientCore client = test.connect(config.overflowPolicy(policy));
     test.getServer(0).refusal = refusal;
     test.simulation.schedule(ofSeconds(5), () -> test.getServer(0).refusal = null);
 
-    writeInBulk(client, SERVER_COUNT);
+    // The server is not silent, so its range counts as stalled only after the stall timeout.
+    assertPolicyWithFirstServerStalled(client, policy, SERVER_COUNT, STALL_TIMEOUT);
   }
 
-  @Test
-  void bulkLoadSeesNoErrorFromStarvedServersWithUnevenLatency() {
-    ClientCore client = test.connect(config.overflowPolicy(OverflowPolicy.BLOCK));
+  @ParameterizedTest
+  @EnumSource
+  void bulkLoadFollowsItsPolicyWithStarvedServersOfUnevenLatency(OverflowPolicy policy) {
+    ClientCore client = test.connect(config.overflowPolicy(policy));
     for (FakeServer server : test.cluster.servers) {
       server.replyFilter =
           answers -> {
@@ -274,7 +291,11 @@ class BackpressureTest {
           };
     }
 
-    writeInBulk(client, SERVER_COUNT);
+    if (policy == OverflowPolicy.BLOCK) {
+      writeInBulk(client, SERVER_COUNT);
+    } else {
+      assertSlowServersCountAsStalled(BulkLoad.run(test, client, 10_000, i -> i % SERVER_COUNT));
+    }
   }
 
   /** The buffer holds 0.5 s of the server's capacity, so no row need wait much longer. */
@@ -323,7 +344,12 @@ class BackpressureTest {
    */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void bulkLoadSeesNoErrorFromAMixOfLowAndHighLatencyReplies(long seed) {
+  void bulkLoadFollowsItsPolicyWithAMixOfLowAndHighLatencyReplies(long seed) {
+    assertThat(runWithMixedLatency(seed, OverflowPolicy.BLOCK).failedServerIndexes()).isEmpty();
+    assertSlowServersCountAsStalled(runWithMixedLatency(seed, OverflowPolicy.FAIL_STALLED));
+  }
+
+  private static BulkLoad runWithMixedLatency(long seed, OverflowPolicy policy) {
     ClientSimulation busy = new ClientSimulation(seed, SERVER_COUNT);
     RandomGenerator random = busy.simulation.getRandom();
     for (FakeServer server : busy.cluster.servers) {
@@ -334,27 +360,20 @@ class BackpressureTest {
           };
     }
     ClientCore client =
-        busy.connect(busy.configure().bufferBytes(256 << 10).overflowPolicy(OverflowPolicy.BLOCK));
-
-    for (int i = 0; i < 5_000; i++) {
-      var unused = client.write(createPut(getRangeKey(random.nextInt(SERVER_COUNT)), VALUE));
-      busy.await(client.whenWritable());
-    }
-    busy.simulation.runFor(ofSeconds(10));
-
-    assertThat(client.getMetrics().getNotAppliedRowCount()).isZero();
-    assertThat(client.getMetrics().getSavedRowCount()).isEqualTo(5_000);
+        busy.connect(busy.configure().bufferBytes(256 << 10).overflowPolicy(policy));
+    return BulkLoad.run(busy, client, 5_000, i -> random.nextInt(SERVER_COUNT));
   }
 
-  @Test
-  void bulkLoadThatStartsWhileARequestIsLateSeesNoError() {
-    ClientCore client = test.warmUp(test.connect(config.overflowPolicy(OverflowPolicy.BLOCK)));
+  @ParameterizedTest
+  @EnumSource
+  void bulkLoadThatStartsWhileARequestIsLateFollowsItsPolicy(OverflowPolicy policy) {
+    ClientCore client = test.warmUp(test.connect(config.overflowPolicy(policy)));
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(20));
     test.getServer(0).replyDelay = ofMillis(1_200);
     var unused = client.write(createPut("a", VALUE));
     test.simulation.runFor(ofMillis(650));
 
-    writeInBulk(client, SERVER_COUNT);
+    assertPolicyWithFirstServerStalled(client, policy, SERVER_COUNT, MAX_BLOCK);
   }
 
   @Test
@@ -381,6 +400,23 @@ class BackpressureTest {
         .isEqualTo(ErrorCode.BUFFER_FULL);
     assertThat(test.await(large)).isNotNull();
     assertThat(client.whenWritable()).isCompleted();
+  }
+
+  private void assertPolicyWithFirstServerStalled(
+      ClientCore client, OverflowPolicy policy, int rangeCount, Duration maxBlock) {
+    if (policy == OverflowPolicy.BLOCK) {
+      writeInBulk(client, rangeCount);
+    } else {
+      BulkLoad load = BulkLoad.run(test, client, 10_000, i -> i % rangeCount);
+      assertThat(load.failedServerIndexes()).containsExactly(0);
+      assertThat(load.longestBlock()).isLessThan(maxBlock);
+    }
+  }
+
+  /** Replies take longer than the stall timeout, so rows fail and the writer continues. */
+  private static void assertSlowServersCountAsStalled(BulkLoad load) {
+    assertThat(load.failedServerIndexes()).isNotEmpty();
+    assertThat(load.longestBlock()).isLessThan(STALL_TIMEOUT.plus(MAX_BLOCK));
   }
 
   private static void assertHealthy(HealthyRows rows) {

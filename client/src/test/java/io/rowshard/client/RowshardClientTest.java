@@ -24,6 +24,8 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The blocking client on real threads and sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -95,6 +99,32 @@ class RowshardClientTest {
       new MicrometerClientMetrics(client.getMetrics(), Tags.empty()).bindTo(registry);
       assertThat(registry.get("rowshard.client.rows.saved").functionCounter().count())
           .isEqualTo(THREAD_COUNT * 5_000);
+    }
+  }
+
+  @Test
+  void applicationThatFillsItsHeapLosesNoWrite(@TempDir Path directory) throws Exception {
+    Path output = directory.resolve("output");
+    Process application =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx32m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FullHeapApplication.class.getName(),
+                config.build().getBootstrapServers(),
+                "2000")
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(application.waitFor(60, TimeUnit.SECONDS))
+          .as("the application has ended")
+          .isTrue();
+      assertThat(application.exitValue()).as(Files.readString(output)).isZero();
+    } finally {
+      application.destroyForcibly();
     }
   }
 

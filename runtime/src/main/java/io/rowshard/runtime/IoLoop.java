@@ -2,7 +2,8 @@ package io.rowshard.runtime;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoLoop extends SingleThreadIoEventLoop {
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> currentTasks = new ArrayDeque<>();
+  private final List<Runnable> currentTasks = new ArrayList<>();
   private final Consumer<Throwable> failureHandler;
   private LongSupplier pollDelayNanos = () -> 0;
   private volatile @Nullable Thread sleepingThread;
@@ -73,14 +74,16 @@ final class IoLoop extends SingleThreadIoEventLoop {
     }
   }
 
-  /** Netty only logs an error that ends its thread, and the process would continue without I/O. */
+  /** Netty only logs an error and ends its thread, so the process would continue without I/O. */
   @Override
   protected void run() {
-    try {
-      super.run();
-    } catch (Throwable failure) {
-      failureHandler.accept(failure);
-      throw failure;
+    while (true) {
+      try {
+        super.run();
+        return;
+      } catch (Throwable failure) {
+        failureHandler.accept(failure);
+      }
     }
   }
 
@@ -103,12 +106,14 @@ final class IoLoop extends SingleThreadIoEventLoop {
       delayNanos = pollDelayNanos.getAsLong();
     }
     int eventCount = delayNanos > 0 ? 0 : super.runIo();
-    for (Runnable task; (task = submittedTasks.poll()) != null; ) {
+    // A task leaves the queue only after the list has grown, so an OutOfMemoryError loses none.
+    for (Runnable task; (task = submittedTasks.peek()) != null; submittedTasks.remove()) {
       currentTasks.add(task);
     }
-    for (Runnable task; (task = currentTasks.poll()) != null; ) {
-      runGuarded(task);
+    for (int i = 0; i < currentTasks.size(); i++) {
+      runGuarded(currentTasks.get(i));
     }
+    currentTasks.clear();
     return eventCount;
   }
 }

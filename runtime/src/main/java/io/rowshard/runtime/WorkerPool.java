@@ -30,7 +30,7 @@ final class WorkerPool {
   private final int threadPriority;
   private final Deque<Task> queuedTasks = new ArrayDeque<>();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
-  private final List<Thread> threads = new ArrayList<>();
+  private final ArrayList<Thread> threads = new ArrayList<>();
   private volatile boolean closed;
 
   WorkerPool(String name, int maxThreadCount, int threadPriority) {
@@ -47,9 +47,7 @@ final class WorkerPool {
       }
       worker = idleWorkers.pollFirst();
       if (worker == null) {
-        if (threads.size() < maxThreadCount) {
-          startWorker(task);
-        } else {
+        if (threads.size() == maxThreadCount || !tryStartWorker(task)) {
           queuedTasks.add(task);
         }
         return;
@@ -59,14 +57,28 @@ final class WorkerPool {
     LockSupport.unpark(worker.thread);
   }
 
+  /** Returns false if the process cannot create a thread now, but an existing one can take over. */
+  private boolean tryStartWorker(Task firstTask) {
+    try {
+      startWorker(firstTask);
+      return true;
+    } catch (OutOfMemoryError e) {
+      if (threads.isEmpty()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   private void startWorker(Task firstTask) {
     Worker worker = new Worker(name + "-" + threads.size());
     worker.nextTask = firstTask;
-    threads.add(worker.thread);
+    threads.ensureCapacity(threads.size() + 1);
     worker.thread.setDaemon(true);
     worker.thread.setPriority(threadPriority);
     worker.thread.start();
+    threads.add(worker.thread); // Not earlier: a thread that failed to start must not count.
   }
 
   private synchronized void assignTaskOrMarkIdle(Worker worker) {
@@ -74,6 +86,11 @@ final class WorkerPool {
     if (worker.nextTask == null) {
       idleWorkers.addFirst(worker);
     }
+  }
+
+  private synchronized void removeWorker(Worker worker) {
+    idleWorkers.remove(worker);
+    threads.remove(worker.thread);
   }
 
   /** Discards the queued tasks. Each thread ends after its current task. */
@@ -101,10 +118,15 @@ final class WorkerPool {
     }
 
     private void runTasks() {
-      while (!closed) {
-        if (!runNextTask()) {
-          LockSupport.park(this);
+      try {
+        while (!closed) {
+          if (!runNextTask()) {
+            LockSupport.park(this);
+          }
         }
+      } catch (Error e) {
+        removeWorker(this);
+        throw e;
       }
     }
 

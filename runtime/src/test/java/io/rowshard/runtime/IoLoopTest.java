@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 final class IoLoopTest {
   @Test
-  void errorThatEndsTheThreadReachesTheFailureHandler() throws Exception {
+  void errorOutsideAnyTaskReachesTheFailureHandlerAndTheLoopContinues() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     Error error = new OutOfMemoryError("thrown outside any task");
     IoLoop loop = new IoLoop("test", failure::complete);
@@ -18,10 +18,14 @@ final class IoLoopTest {
         () ->
             loop.setPollDelay(
                 () -> {
+                  loop.setPollDelay(() -> 0);
                   throw error;
                 }),
         0);
 
     assertThat(failure.get(60, SECONDS)).isSameAs(error);
+    CompletableFuture<Void> laterTask = new CompletableFuture<>();
+    loop.executeAfterIo(() -> laterTask.complete(null), 0);
+    assertThat(laterTask).succeedsWithin(60, SECONDS);
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,13 @@ public final class CallbackDispatcher {
   private static final int MAX_WORKER_COUNT = 256;
   private static final int MAX_BACKLOG = 1 << 18;
 
+  private static final Consumer<Completion<?>> DELIVERY = Completion::deliverOutcome;
+
   private final EventLoop loop;
   private final Executor workers;
+  private final Runnable publishTask = this::publishBatch;
+  private final Runnable workerTask = this::deliverAll;
+  private final Consumer<Thread> workerRegistration = this::registerWorker;
 
   // Guarded by this.
   private final Set<Thread> workerThreads = new HashSet<>();
@@ -41,6 +47,7 @@ public final class CallbackDispatcher {
   private volatile boolean isBacklogged;
 
   // Confined to the loop.
+  private @Nullable Completion<?> batchHead;
   private @Nullable Completion<?> batchTail;
   private int batchCount;
   private boolean isStallCheckScheduled;
@@ -55,17 +62,36 @@ public final class CallbackDispatcher {
   public <T> void dispatch(
       Completion<T> completion, @Nullable T value, @Nullable Throwable failure) {
     completion.setOutcome(value, failure);
+    dispatch(completion);
+  }
+
+  /** Queues a completion that has its outcome, at most once. If this throws, it is not queued. */
+  public void dispatch(Completion<?> completion) {
+    if (completion.isDispatched) {
+      return;
+    }
     if (batchTail == null) {
       // Deferred, so that all replies of this loop iteration cost one lock and one thread wake-up.
-      loop.execute(() -> publishBatch(completion));
+      loop.execute(publishTask);
+      batchHead = completion;
     } else {
       batchTail.nextCompletion = completion;
     }
+    completion.isDispatched = true;
     batchTail = completion;
     batchCount++;
   }
 
-  private void publishBatch(Completion<?> batchHead) {
+  /** Resumes the delivery after an exception on the loop, which may have lost a timer. */
+  public void resumeDelivery() {
+    isStallCheckScheduled = false;
+    ensureWorker(false);
+  }
+
+  private void publishBatch() {
+    if (batchHead == null) {
+      return;
+    }
     synchronized (this) {
       if (tail == null) {
         head = batchHead;
@@ -78,6 +104,7 @@ public final class CallbackDispatcher {
         isBacklogged = true;
       }
     }
+    batchHead = null;
     batchTail = null;
     batchCount = 0;
     ensureWorker(false);
@@ -115,14 +142,26 @@ public final class CallbackDispatcher {
       boolean isIdle = owner == null && !isWorkerStarting;
       shouldStart =
           (isIdle || (isStalled && !isWorkerStarting)) && workerThreads.size() < MAX_WORKER_COUNT;
-      isWorkerStarting |= shouldStart;
       // A single completion on a new worker cannot be held up by another's callback.
       if (!isIdle || !shouldStart || head != tail) {
         scheduleStallCheck(takenCount);
       }
+      isWorkerStarting |= shouldStart;
     }
     if (shouldStart) {
-      workers.execute(this::deliverAll);
+      startWorker();
+    }
+  }
+
+  private void startWorker() {
+    try {
+      workers.execute(workerTask);
+    } catch (OutOfMemoryError e) {
+      // The process has no thread to spare. The next check tries again.
+      synchronized (this) {
+        isWorkerStarting = false;
+        scheduleStallCheck(takenCount);
+      }
     }
   }
 
@@ -144,9 +183,9 @@ public final class CallbackDispatcher {
 
   private void deliverAll() {
     Thread thread = Thread.currentThread();
+    AllocationRetrier.runWithRetries(workerRegistration, thread);
     Completion<?> predecessor;
     synchronized (this) {
-      workerThreads.add(thread);
       owner = thread;
       predecessor = lastTaken;
     }
@@ -158,8 +197,12 @@ public final class CallbackDispatcher {
       isWorkerStarting = false;
     }
     for (Completion<?> completion; (completion = takeNext(thread)) != null; ) {
-      completion.deliverOutcome();
+      AllocationRetrier.runWithRetries(DELIVERY, completion);
     }
+  }
+
+  private synchronized void registerWorker(Thread thread) {
+    workerThreads.add(thread);
   }
 
   /** Returns the next completion, or retires the worker if there is none or it was replaced. */

@@ -22,14 +22,17 @@ import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.write.MutationEncoder;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.UnknownWrite;
+import io.rowshard.client.internal.write.WriteBuffer;
 import io.rowshard.client.internal.write.WritePipeline;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole client without a blocking call, on an injected event loop and network. {@link
@@ -42,14 +45,24 @@ public final class ClientCore {
   private final ClientContext context;
   private final CallbackDispatcher dispatcher;
   private final FailureLog failureLog;
-  private final Cluster cluster;
-  private final HealthMonitor monitor;
+  private final Network network;
+  private final List<Address> bootstrapServers;
   private final WritePipeline pipeline;
   private final Operations operations;
-  private final RowReader reader;
   private final AsyncAdmin admin;
   private final Completion<Void> closed = new Completion<>();
+
+  // Replaced by each restart.
+  private Cluster cluster;
+  private HealthMonitor monitor;
+  private RowReader reader;
+
   private boolean isStopped;
+
+  /** Guarded by {@link #operations}. */
+  private @Nullable CloseRequest closeRequest;
+
+  private record CloseRequest(Duration timeout, long deadlineNanos) {}
 
   public ClientCore(
       ClientConfig config,
@@ -58,6 +71,8 @@ public final class ClientCore {
       Network network,
       CallbackDispatcher dispatcher) {
     this.dispatcher = dispatcher;
+    this.network = network;
+    bootstrapServers = Address.parseList(config.getBootstrapServers());
     context =
         new ClientContext(
             loop,
@@ -68,12 +83,31 @@ public final class ClientCore {
             config.getOverflowPolicy(),
             new MetricCounters());
     failureLog = new FailureLog(context.counters(), dispatcher, config.getFailureListener());
-    cluster = Cluster.create(context, network, Address.parseList(config.getBootstrapServers()));
+    cluster = Cluster.create(context, network, bootstrapServers);
     monitor = new HealthMonitor(context, cluster);
     pipeline = new WritePipeline(context, cluster, monitor, dispatcher, failureLog);
     operations = new Operations(context, cluster);
     reader = new RowReader(context, cluster, monitor, operations);
-    admin = new AsyncAdmin(context, cluster, operations);
+    admin = new AsyncAdmin(context, () -> cluster, operations);
+  }
+
+  /**
+   * Starts a new generation of a {@link SupervisedLoop}. Only the accepted writes and calls are
+   * trusted; connections, routes and queues are rebuilt. May itself be interrupted and repeated.
+   */
+  public void restart(Throwable cause) {
+    cluster = cluster.recreate(context, network, bootstrapServers);
+    monitor = new HealthMonitor(context, cluster);
+    reader = new RowReader(context, cluster, monitor, operations);
+    context.counters().unhealthyServers = List.of();
+    isStopped = false;
+    pipeline.restart(cluster, monitor);
+    operations.restart(cluster, cause);
+    synchronized (operations) {
+      if (closeRequest != null) {
+        startClose(closeRequest);
+      }
+    }
   }
 
   /**
@@ -107,13 +141,20 @@ public final class ClientCore {
     return addReport(flushWithoutReport());
   }
 
-  /** Like {@link #flush}, but leaves the failures to {@link #throwFailures}. */
+  /**
+   * Like {@link #flush}, but leaves the failures to {@link #whenFailuresRecorded} and {@link
+   * #throwFailures}.
+   */
   public CompletableFuture<Void> flushWithoutReport() {
     synchronized (operations) {
       // Closing flushes too, and covers every write that was accepted.
-      return failureLog.whenRecorded(
-          operations.isClosed() ? closed : operations.submit(this::startFlush, dispatcher));
+      return closeRequest != null ? closed : operations.submitFlush(this::startFlush, dispatcher);
     }
+  }
+
+  /** Returns a future that completes once the failure listener has seen the failures so far. */
+  public CompletableFuture<Void> whenFailuresRecorded() {
+    return failureLog.prepareListenerWait().get();
   }
 
   /** Throws the failures that a flush of the calling thread must report, if there are any. */
@@ -176,46 +217,44 @@ public final class ClientCore {
     return addReport(closeWithoutReport(timeout));
   }
 
-  /** Like {@link #close}, but leaves the failures to {@link #throwFailures}. */
+  /** Like {@link #close}, but leaves the failures as {@link #flushWithoutReport} does. */
   public CompletableFuture<Void> closeWithoutReport(Duration timeout) {
     checkArgument(!timeout.isNegative(), "timeout=%s must not be negative", timeout);
-    pipeline.getBuffer().close();
-    if (!operations.close()) {
-      return failureLog.whenRecorded(closed);
-    }
     long timeoutNanos = Math.min(NANOSECONDS.convert(timeout), 2 * context.deliveryTimeoutNanos());
-    EventLoop loop = context.loop();
-    loop.execute(
-        () -> {
-          EventLoop.Timer timer = loop.schedule(timeoutNanos, () -> stop(timeout));
-          pipeline.flush(
-              () -> {
-                timer.cancel();
-                if (!isStopped) {
-                  loop.execute(() -> stop(timeout));
-                }
-              });
-        });
-    return failureLog.whenRecorded(closed);
+    CloseRequest request = new CloseRequest(timeout, context.getNowNanos() + timeoutNanos);
+    pipeline.getBuffer().close();
+    synchronized (operations) {
+      if (closeRequest == null) {
+        operations.close();
+        context.loop().execute(() -> startClose(request));
+        closeRequest = request; // Last, so that a call that has thrown can be repeated.
+      }
+    }
+    return closed;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
-  private CompletableFuture<Void> addReport(CompletableFuture<Void> flushed) {
-    FlushFuture result = new FlushFuture(failureLog, Thread.currentThread());
-    flushed.whenComplete(
-        (unused, failure) -> {
-          if (failure == null) {
-            result.completeWithReport();
-          } else {
-            result.completeExceptionally(failure);
+  private void startClose(CloseRequest request) {
+    EventLoop loop = context.loop();
+    EventLoop.Timer timer =
+        loop.schedule(
+            Math.max(0, request.deadlineNanos() - context.getNowNanos()),
+            () -> stop(request.timeout()));
+    pipeline.flush(
+        () -> {
+          if (!isStopped) {
+            timer.cancel();
+            loop.execute(() -> stop(request.timeout()));
           }
         });
-    return result;
+  }
+
+  private CompletableFuture<Void> addReport(CompletableFuture<Void> outcomes) {
+    return new FlushFuture(failureLog, Thread.currentThread()).completeAfter(outcomes);
   }
 
   private void stop(Duration timeout) {
     isStopped = true;
-    pipeline.close(ErrorCode.TIMEOUT, "the client was closed with timeout=" + timeout);
+    pipeline.close("the client was closed with timeout=" + timeout);
     operations.stop();
     monitor.close();
     cluster.locator().close();
@@ -231,15 +270,14 @@ public final class ClientCore {
       return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
     write.writer = Thread.currentThread();
-    return switch (pipeline.getBuffer().add(write, mayExceedCapacity)) {
-      case ACCEPTED -> write;
-      case FULL ->
-          refuseWrite(
-              mutation,
-              ErrorCode.BUFFER_FULL,
-              "buffer_bytes=" + context.bufferBytes() + " is full");
-      case CLOSED -> refuseWrite(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
-    };
+    WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
+    if (admission == WriteBuffer.Admission.ACCEPTED) {
+      return write; // Nothing may throw now, as a switch could when it loads its class.
+    }
+    return admission == WriteBuffer.Admission.FULL
+        ? refuseWrite(
+            mutation, ErrorCode.BUFFER_FULL, "buffer_bytes=" + context.bufferBytes() + " is full")
+        : refuseWrite(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
   }
 
   private CompletableFuture<WriteResult> refuseWrite(

@@ -11,22 +11,34 @@ public class Completion<T> extends CompletableFuture<T> {
   private @Nullable T value;
   private @Nullable Throwable failure;
 
-  final void setOutcome(@Nullable T value, @Nullable Throwable failure) {
-    this.value = value;
-    this.failure = failure;
+  private boolean hasOutcome;
+
+  /** Confined to the loop. */
+  boolean isDispatched;
+
+  /** Decides the outcome, unless an earlier call did. Allocates nothing. */
+  public final void setOutcome(@Nullable T value, @Nullable Throwable failure) {
+    if (!hasOutcome) {
+      this.value = value;
+      this.failure = failure;
+      hasOutcome = true;
+    }
+  }
+
+  public final boolean hasOutcome() {
+    return hasOutcome;
+  }
+
+  public final @Nullable Throwable getDecidedFailure() {
+    return failure;
   }
 
   /** Completes the future, and so runs its callbacks on this thread. */
   final void deliverOutcome() {
-    complete(this, value, failure);
-  }
-
-  static <T> void complete(
-      CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
     if (failure == null) {
-      future.complete(value);
+      complete(value);
     } else {
-      future.completeExceptionally(failure);
+      completeExceptionally(failure);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailureLog {
   private static final int MAX_LISTED_COUNT = 1_000;
+
+  private static final CompletableFuture<Void> NONE_PENDING =
+      CompletableFuture.completedFuture(null);
 
   // A listed failure retains its mutation, so the lists are bounded in bytes too.
   private static final long MAX_SHARED_LIST_BYTES = 64 << 20;
@@ -37,13 +41,18 @@ public final class FailureLog {
       remainingBytes = maxListedBytes;
     }
 
+    /** Never throws: the count decides whether a flush fails, and the list may be incomplete. */
     void add(WriteException failure) {
       count++;
       if (listed.size() < MAX_LISTED_COUNT && remainingBytes > 0) {
-        listed.add(failure);
-        Mutation mutation = failure.getMutation();
-        for (int i = 0; i < mutation.getColumnCount(); i++) {
-          remainingBytes -= mutation.getColumn(i).length + (long) mutation.getValue(i).length;
+        try {
+          Mutation mutation = failure.getMutation();
+          for (int i = 0; i < mutation.getColumnCount(); i++) {
+            remainingBytes -= mutation.getColumn(i).length + (long) mutation.getValue(i).length;
+          }
+          listed.add(failure);
+        } catch (OutOfMemoryError e) {
+          remainingBytes = 0;
         }
       }
     }
@@ -53,7 +62,9 @@ public final class FailureLog {
     }
 
     void addAll(List<WriteException> firstFailures, long totalCount) {
-      firstFailures.forEach(this::add);
+      for (int i = 0; i < firstFailures.size(); i++) { // An iterator would allocate.
+        add(firstFailures.get(i));
+      }
       count += totalCount - firstFailures.size();
     }
   }
@@ -67,14 +78,16 @@ public final class FailureLog {
     /** Applies the reports since the last call, so that a flush need not visit every thread. */
     void advanceTo(long currentReportCount) {
       if (reportCount != currentReportCount) {
-        reportCount = currentReportCount;
-        thrownToOthers.addAll(unthrown);
+        Failures thrown = unthrown;
         unthrown = new Failures(MAX_WRITER_LIST_BYTES);
+        reportCount = currentReportCount;
+        thrownToOthers.addAll(thrown);
       }
     }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
+  private static final Consumer<Throwable> LISTENER_ERROR_LOGGER = FailureLog::logListenerError;
 
   private final MetricCounters counters;
   private final CallbackDispatcher dispatcher;
@@ -85,7 +98,9 @@ public final class FailureLog {
   private final Map<Object, WriterFailures> failuresByWriter = new WeakHashMap<>();
   private Failures unthrown = new Failures(MAX_SHARED_LIST_BYTES);
   private long reportCount;
-  private CompletableFuture<Void> allRecorded = CompletableFuture.completedFuture(null);
+
+  /** Written only on the loop. */
+  private volatile CompletableFuture<Void> allRecorded = NONE_PENDING;
 
   public FailureLog(
       MetricCounters counters,
@@ -97,50 +112,55 @@ public final class FailureLog {
   }
 
   /**
-   * Adds the failure of a write that the thread {@code writer} made. Must be called on the loop.
+   * Adds the failure of a write that the thread {@code writer} made. Must be called on the loop. If
+   * this throws, nothing was added.
    */
   public void add(WriteException failure, Object writer) {
-    countFailure(failure);
     if (listener == null) {
       recordFailure(failure, writer);
-      return;
+    } else {
+      Completion<Void> notification = new Completion<>();
+      CompletableFuture<Void> recorded =
+          CompletableFuture.allOf(
+              allRecorded, notification.thenRun(prepareNotification(failure, writer)));
+      dispatcher.dispatch(notification, null, null);
+      allRecorded = recorded;
     }
-    Completion<Void> notification = new Completion<>();
-    CompletableFuture<Void> recorded = notification.thenRun(() -> notifyAndRecord(failure, writer));
-    synchronized (this) {
-      allRecorded = CompletableFuture.allOf(allRecorded, recorded);
-    }
-    dispatcher.dispatch(notification, null, null);
+    countFailure(failure);
   }
 
   /** Adds the failure of a write that never reached the loop, which may have stopped already. */
   void addOnCallingThread(WriteException failure) {
     countFailure(failure);
-    notifyAndRecord(failure, Thread.currentThread());
+    prepareNotification(failure, Thread.currentThread()).run();
   }
 
   /**
-   * Returns a future that completes after {@code outcomes}, once the listener has returned for the
-   * failures until then. A listener that flushes would wait for itself, so it waits for none.
+   * Returns a source of futures that complete once the listener has returned for the failures so
+   * far. A listener that flushes would wait for itself, so it waits for none.
    */
-  CompletableFuture<Void> whenRecorded(CompletableFuture<Void> outcomes) {
+  Supplier<CompletableFuture<Void>> prepareListenerWait() {
     return listenerThreads.contains(Thread.currentThread())
-        ? outcomes
-        : outcomes.thenCompose(unused -> getAllRecorded());
+        ? () -> NONE_PENDING
+        : () -> allRecorded;
   }
 
   /** Removes and returns what a flush of the thread {@code writer} must throw, if anything. */
   synchronized @Nullable FlushException takeReport(Object writer) {
     Failures report = new Failures(Long.MAX_VALUE);
-    WriterFailures own = failuresByWriter.remove(writer);
+    WriterFailures own = failuresByWriter.get(writer);
     if (own != null) {
       own.advanceTo(reportCount);
       report.addAll(own.thrownToOthers);
     }
     report.addAll(unthrown);
-    unthrown = new Failures(MAX_SHARED_LIST_BYTES);
+    FlushException thrown =
+        report.count == 0 ? null : new FlushException(report.count, report.listed);
+
+    unthrown = new Failures(MAX_SHARED_LIST_BYTES); // The last statement that can throw.
+    failuresByWriter.remove(writer);
     reportCount++;
-    return report.count == 0 ? null : new FlushException(report.count, report.listed);
+    return thrown;
   }
 
   /** Keeps a report that may not have reached the thread {@code writer} for its next flush. */
@@ -151,35 +171,46 @@ public final class FailureLog {
         .addAll(report.getFailures(), report.getFailureCount());
   }
 
-  private synchronized CompletableFuture<Void> getAllRecorded() {
-    return allRecorded;
-  }
-
   private void countFailure(WriteException failure) {
     boolean isUnknown = failure.getStatus() == WriteStatus.UNKNOWN;
     (isUnknown ? counters.unknownRowCount : counters.notAppliedRowCount).incrementAndGet();
   }
 
   /** The listener runs first, so no flush throws a failure that the listener has not seen. */
-  private void notifyAndRecord(WriteException failure, Object writer) {
-    if (listener != null) {
-      boolean isOutermostCall = listenerThreads.add(Thread.currentThread());
-      try {
-        listener.accept(failure);
-      } catch (RuntimeException | Error e) {
-        LOG.error("The failureListener threw an exception for {}", failure.getMessage(), e);
-      }
+  private Runnable prepareNotification(WriteException failure, Object writer) {
+    Consumer<Thread> threadRegistration = listenerThreads::add;
+    Consumer<WriteException> recording = recorded -> recordFailure(recorded, writer);
+    return () -> {
+      Thread thread = Thread.currentThread();
+      boolean isOutermostCall = !listenerThreads.contains(thread);
+      AllocationRetrier.runWithRetries(threadRegistration, thread);
+      notifyListener(failure);
       if (isOutermostCall) {
-        listenerThreads.remove(Thread.currentThread());
+        listenerThreads.remove(thread);
       }
-    }
-    recordFailure(failure, writer);
+      AllocationRetrier.runWithRetries(recording, failure);
+    };
   }
 
+  private void notifyListener(WriteException failure) {
+    try {
+      if (listener != null) {
+        listener.accept(failure);
+      }
+    } catch (RuntimeException | Error e) {
+      AllocationRetrier.runWithRetries(LISTENER_ERROR_LOGGER, e);
+    }
+  }
+
+  private static void logListenerError(Throwable error) {
+    LOG.error("The failureListener threw an exception", error);
+  }
+
+  /** If this throws, nothing was recorded. */
   private synchronized void recordFailure(WriteException failure, Object writer) {
-    unthrown.add(failure);
     WriterFailures own = failuresByWriter.computeIfAbsent(writer, key -> new WriterFailures());
     own.advanceTo(reportCount);
     own.unthrown.add(failure);
+    unthrown.add(failure);
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +19,76 @@ import org.jspecify.annotations.Nullable;
 public final class Operations {
   private static final int MAX_OUTSTANDING_COUNT = 1 << 16;
 
+  /** A task from its admission to its outcome. */
+  private final class Call<T> implements Runnable {
+    final Supplier<CompletableFuture<T>> task;
+    final Completion<T> result = new Completion<>();
+
+    /** Null if the result completes on the loop. */
+    final @Nullable CallbackDispatcher dispatcher;
+
+    final boolean survivesRestart;
+
+    Call(
+        Supplier<CompletableFuture<T>> task,
+        @Nullable CallbackDispatcher dispatcher,
+        boolean survivesRestart) {
+      this.task = task;
+      this.dispatcher = dispatcher;
+      this.survivesRestart = survivesRestart;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback catches everything.
+    public void run() {
+      if (result.hasOutcome()) {
+        return;
+      }
+      task.get()
+          .whenComplete(
+              (value, failure) -> {
+                try {
+                  result.setOutcome(
+                      value, failure instanceof CompletionException ? failure.getCause() : failure);
+                  deliverOutcome();
+                } catch (Throwable unexpected) {
+                  context.loop().abort(unexpected);
+                }
+              });
+    }
+
+    void deliverOutcome() {
+      if (dispatcher == null) {
+        result.deliverOutcome();
+      } else {
+        dispatcher.dispatch(result);
+      }
+      removeCall(this);
+    }
+  }
+
   private final ClientContext context;
-  private final Locator locator;
-  private final Set<Operation<?>> running = new LinkedHashSet<>();
-  private final SetMultimap<Long, Operation<?>> operationsByRangeId = LinkedHashMultimap.create();
+
+  // Replaced by each restart.
+  private Locator locator;
+  private Set<Operation<?>> running;
+  private SetMultimap<Long, Operation<?>> operationsByRangeId;
+
   private boolean isStopped;
 
   // Guarded by this.
-  private int outstandingCount;
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
   private boolean isClosed;
 
   Operations(ClientContext context, Cluster cluster) {
     this.context = context;
+    attachCluster(cluster);
+  }
+
+  private void attachCluster(Cluster cluster) {
     locator = cluster.locator();
+    running = new LinkedHashSet<>();
+    operationsByRangeId = LinkedHashMultimap.create();
     cluster
         .cache()
         .addRangeListener(
@@ -41,66 +97,70 @@ public final class Operations {
   }
 
   /**
+   * Starts the outstanding flushes again, and fails the other calls. Repeating a read could repeat
+   * the allocation that caused the restart.
+   */
+  void restart(Cluster cluster, Throwable cause) {
+    attachCluster(cluster);
+    ErrorCode code =
+        cause instanceof OutOfMemoryError ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.INTERNAL;
+    for (Call<?> call : listCalls()) {
+      if (call.survivesRestart && !call.result.hasOutcome()) {
+        call.run();
+      } else {
+        call.result.setOutcome(
+            null, new RowshardException(code, "the call was abandoned after " + cause, cause));
+        call.deliverOutcome();
+      }
+    }
+  }
+
+  /**
    * Runs {@code task} on the loop, and completes the result there like the future that it returns.
    * The result fails at once if the client is closed or overloaded. Thread-safe.
    */
   public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    return submit(task, result, (value, failure) -> Completion.complete(result, value, failure));
+    return admitCall(new Call<>(task, null, /* survivesRestart= */ false));
   }
 
   /** Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop. */
   public <T> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> task, CallbackDispatcher dispatcher) {
-    Completion<T> result = new Completion<>();
-    return submit(task, result, (value, failure) -> dispatcher.dispatch(result, value, failure));
+    return admitCall(new Call<>(task, dispatcher, /* survivesRestart= */ false));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the user's future.
-  private synchronized <T> CompletableFuture<T> submit(
-      Supplier<CompletableFuture<T>> task,
-      CompletableFuture<T> result,
-      BiConsumer<T, @Nullable Throwable> completer) {
+  /** Like {@link #submit(Supplier, CallbackDispatcher)}, but a restart runs {@code task} again. */
+  CompletableFuture<Void> submitFlush(
+      Supplier<CompletableFuture<Void>> task, CallbackDispatcher dispatcher) {
+    return admitCall(new Call<>(task, dispatcher, /* survivesRestart= */ true));
+  }
+
+  private synchronized <T> CompletableFuture<T> admitCall(Call<T> call) {
     if (isClosed) {
-      result.completeExceptionally(createClosedException());
-    } else if (outstandingCount == MAX_OUTSTANDING_COUNT) {
-      result.completeExceptionally(
+      call.result.completeExceptionally(createClosedException());
+    } else if (calls.size() >= MAX_OUTSTANDING_COUNT) {
+      call.result.completeExceptionally(
           new RowshardException(
               ErrorCode.BUFFER_FULL,
               MAX_OUTSTANDING_COUNT + " asynchronous calls are outstanding"));
     } else {
-      outstandingCount++;
-      context
-          .loop()
-          .execute(
-              () ->
-                  task.get()
-                      .whenComplete(
-                          (value, failure) -> {
-                            decrementOutstandingCount();
-                            completer.accept(
-                                value,
-                                failure instanceof CompletionException
-                                    ? failure.getCause()
-                                    : failure);
-                          }));
+      context.loop().execute(call);
+      calls.add(call);
     }
-    return result;
+    return call.result;
   }
 
-  private synchronized void decrementOutstandingCount() {
-    outstandingCount--;
+  private synchronized void removeCall(Call<?> call) {
+    calls.remove(call);
   }
 
-  /** Admits no more tasks, and returns false if that was so already. Thread-safe. */
-  public synchronized boolean close() {
-    boolean wasOpen = !isClosed;
+  private synchronized List<Call<?>> listCalls() {
+    return List.copyOf(calls);
+  }
+
+  /** Admits no more tasks. Thread-safe. */
+  synchronized void close() {
     isClosed = true;
-    return wasOpen;
-  }
-
-  synchronized boolean isClosed() {
-    return isClosed;
   }
 
   /** Returns the deadline of a call that starts now. Thread-safe. */

@@ -60,6 +60,11 @@ public final class ClusterNetwork implements Network {
     }
   }
 
+  /** Returns an empty string until this network has joined a cluster. */
+  public String getClusterId() {
+    return handshake.getClusterId();
+  }
+
   /** Returns the release that last answered a connection to {@code address}, or an empty string. */
   public String getReleaseVersion(Address address) {
     return releaseVersions.getOrDefault(address, "");

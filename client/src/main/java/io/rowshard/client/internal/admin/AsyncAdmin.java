@@ -15,7 +15,6 @@ import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.Operations;
 import io.rowshard.client.internal.routing.Cluster;
-import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
@@ -44,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,15 +53,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncAdmin {
   private final ClientContext context;
-  private final Cluster cluster;
-  private final LocationCache cache;
+  private final Supplier<Cluster> cluster;
   private final Operations operations;
   private final ServerCalls serverCalls;
 
-  public AsyncAdmin(ClientContext context, Cluster cluster, Operations operations) {
+  public AsyncAdmin(ClientContext context, Supplier<Cluster> cluster, Operations operations) {
     this.context = context;
     this.cluster = cluster;
-    this.cache = cluster.cache();
     this.operations = operations;
     this.serverCalls = new ServerCalls(cluster);
   }
@@ -164,7 +162,9 @@ public final class AsyncAdmin {
             operation.refreshTables(
                 () ->
                     operation.complete(
-                        cache.getTables().stream().map(AsyncAdmin::describeTable).toList())));
+                        cluster.get().cache().getTables().stream()
+                            .map(AsyncAdmin::describeTable)
+                            .toList())));
   }
 
   public CompletableFuture<List<RangeLocation>> listRanges(String table) {
@@ -180,7 +180,9 @@ public final class AsyncAdmin {
                           new RangeLocation(
                               routes.getStartKey(index),
                               routes.getEndKey(index),
-                              Objects.toString(cache.getAddress(routes.getServerId(index)), null)))
+                              Objects.toString(
+                                  cluster.get().cache().getAddress(routes.getServerId(index)),
+                                  null)))
                   .toList());
         });
   }
@@ -408,7 +410,7 @@ public final class AsyncAdmin {
 
   /** Returns true, or fails the operation. */
   private boolean isKnownServer(Operation<?> operation, Address address) {
-    boolean isKnown = cache.containsServer(address);
+    boolean isKnown = cluster.get().cache().containsServer(address);
     if (!isKnown) {
       operation.fail(ErrorCode.INVALID_ARGUMENT, "the cluster has no server at " + address);
     }
@@ -439,13 +441,13 @@ public final class AsyncAdmin {
         .callAnyServer(Methods.ADMIN, request.build(), timeoutNanos)
         .thenApply(
             response -> {
-              cluster.locator().requireVersion(response.getMapVersion());
+              cluster.get().locator().requireVersion(response.getMapVersion());
               return response;
             });
   }
 
   private TableRoutes getRoutes(String table) {
-    return requireNonNull(cache.getRoutes(table));
+    return requireNonNull(cluster.get().cache().getRoutes(table));
   }
 
   private static TableDescription describeTable(TableInfo table) {

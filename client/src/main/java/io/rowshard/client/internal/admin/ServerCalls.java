@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.client.NodeMetrics;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.routing.Cluster;
-import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.ServerChannels;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Methods;
@@ -28,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Administrative calls that go to any one server, or to many at once. */
@@ -37,16 +37,15 @@ final class ServerCalls {
 
   private static final int FLUSH_WAIT_MILLIS = 2_000;
 
-  private final LocationCache cache;
-  private final ServerChannels channels;
+  private final Supplier<Cluster> cluster;
 
-  ServerCalls(Cluster cluster) {
-    cache = cluster.cache();
-    channels = cluster.channels();
+  ServerCalls(Supplier<Cluster> cluster) {
+    this.cluster = cluster;
   }
 
   /** Calls a random responsive server. */
   <Q, R> CompletableFuture<R> callAnyServer(Method<Q, R> method, Q request, long timeoutNanos) {
+    ServerChannels channels = cluster.get().channels();
     RpcChannel channel = channels.chooseChannel(null);
     return channel
         .call(method, request, timeoutNanos)
@@ -64,7 +63,7 @@ final class ServerCalls {
         IntStream.range(0, routes.getRangeCount()).mapToLong(routes::getRangeId).toArray();
     Map<Address, FlushRangesRequest.Builder> requests = new LinkedHashMap<>();
     for (int index = 0; index < rangeIds.length; index++) {
-      Address owner = cache.getAddress(routes.getServerId(index));
+      Address owner = cluster.get().cache().getAddress(routes.getServerId(index));
       if (owner != null && !flushedRangeIds.contains(rangeIds[index])) {
         requests
             .computeIfAbsent(
@@ -78,7 +77,9 @@ final class ServerCalls {
     requests.forEach(
         (owner, request) ->
             calls.add(
-                channels
+                cluster
+                    .get()
+                    .channels()
                     .getChannel(owner)
                     .call(Methods.FLUSH_RANGES, request.build(), timeoutNanos)
                     .thenAccept(
@@ -115,9 +116,11 @@ final class ServerCalls {
                                 node.getIncarnation(),
                                 new TreeMap<>(node.getValuesMap()))));
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (Address address : cache.getLiveServers()) {
+    for (Address address : cluster.get().cache().getLiveServers()) {
       calls.add(
-          channels
+          cluster
+              .get()
+              .channels()
               .getChannel(address)
               .call(Methods.GET_METRICS, GetMetricsRequest.getDefaultInstance(), timeoutNanos)
               .whenComplete(
@@ -125,7 +128,7 @@ final class ServerCalls {
                     if (failure == null) {
                       addNodes.accept(response);
                     } else {
-                      channels.avoidServer(address);
+                      cluster.get().channels().avoidServer(address);
                     }
                   })
               .exceptionally(failure -> GetMetricsResponse.getDefaultInstance()));

@@ -1,6 +1,7 @@
 package io.rowshard.client.internal.routing;
 
 import io.rowshard.client.internal.ClientContext;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Network;
 import java.util.List;
@@ -11,9 +12,25 @@ public record Cluster(
 
   public static Cluster create(
       ClientContext context, Network network, List<Address> bootstrapServers) {
+    return create(context, network, bootstrapServers, "", new ClusterClock(context.loop()));
+  }
+
+  /** Returns a view of the same cluster that shares only the clock, whose deadlines never fall. */
+  public Cluster recreate(ClientContext context, Network network, List<Address> bootstrapServers) {
+    return create(context, network, bootstrapServers, channels.getClusterId(), clock);
+  }
+
+  private static Cluster create(
+      ClientContext context,
+      Network network,
+      List<Address> bootstrapServers,
+      String clusterId,
+      ClusterClock clock) {
+    ClusterNetwork clusterNetwork = ClusterNetwork.createForClient(network);
+    clusterNetwork.joinCluster(clusterId);
     LocationCache cache = new LocationCache();
-    ServerChannels channels = new ServerChannels(context.loop(), network, bootstrapServers, cache);
-    ClusterClock clock = new ClusterClock(context.loop());
+    ServerChannels channels =
+        new ServerChannels(context.loop(), clusterNetwork, bootstrapServers, cache);
     return new Cluster(cache, channels, clock, new Locator(context, cache, channels, clock));
   }
 }

@@ -6,7 +6,6 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.Network;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,7 @@ public final class ServerChannels {
   private static final long AVOID_NANOS = SECONDS.toNanos(10);
 
   private final EventLoop loop;
-  private final Network network;
+  private final ClusterNetwork network;
   private final List<Address> bootstrapServers;
   private final LocationCache cache;
   private final Map<Address, RpcChannel> channels = new LinkedHashMap<>();
@@ -27,11 +26,15 @@ public final class ServerChannels {
   private @Nullable RpcChannel lastResponder;
 
   ServerChannels(
-      EventLoop loop, Network network, List<Address> bootstrapServers, LocationCache cache) {
+      EventLoop loop, ClusterNetwork network, List<Address> bootstrapServers, LocationCache cache) {
     this.loop = loop;
-    this.network = ClusterNetwork.createForClient(network);
+    this.network = network;
     this.bootstrapServers = bootstrapServers;
     this.cache = cache;
+  }
+
+  String getClusterId() {
+    return network.getClusterId();
   }
 
   public RpcChannel getChannel(Address address) {

@@ -30,7 +30,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** For a resolve, the write that it asks about. */
   final @Nullable UnknownWrite resolveTarget;
 
-  /** The thread that made the write. Null for a resolve, and once finished. */
+  /** The thread that made the write. Null for a resolve, and once its failure is recorded. */
   public @Nullable Object writer;
 
   long sequence;
@@ -38,6 +38,9 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   /** The deadline on the servers' clock. Zero until the first attempt fixes it. */
   long deadlineMillis;
+
+  /** The table that the write was last routed to, or 0. Another may take its name. */
+  int tableId;
 
   int attemptCount;
 

@@ -87,6 +87,7 @@ final class RangeQueue {
 
   void add(PendingWrite write) {
     write.queue = this;
+    write.tableId = tableId;
     write.previousInRange = tail;
     if (tail == null) {
       head = write;

@@ -1,10 +1,7 @@
 package io.rowshard.client.internal.write;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.rowshard.client.internal.ClientContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -52,48 +49,35 @@ public final class WriteBuffer {
     capacityBytes = context.bufferBytes();
   }
 
-  public Admission add(PendingWrite write, boolean mayExceedCapacity) {
-    int sizeBytes = write.getSizeBytes();
-    Admission admission;
-    boolean needsStep;
-    boolean isUrgent;
-    synchronized (this) {
-      if (isClosed) {
-        return Admission.CLOSED;
-      }
-      long newUsedBytes = usedBytes.getPlain() + sizeBytes;
-      boolean isFull = newUsedBytes > capacityBytes;
-      wasFull |= isFull;
-      if (isFull && !mayExceedCapacity && newUsedBytes > sizeBytes) {
-        admission = Admission.FULL;
-      } else {
-        admission = Admission.ACCEPTED;
-        usedBytes.setRelease(newUsedBytes);
-        undrainedBytes += sizeBytes;
-        append(write);
-      }
-      isUrgent = isFull || undrainedBytes >= context.getBatchBytes();
-      needsStep = !isStepScheduled && (!isDrainDeferred || isUrgent);
-      isStepScheduled |= needsStep;
+  /** If this throws, the write was not added. */
+  public synchronized Admission add(PendingWrite write, boolean mayExceedCapacity) {
+    if (isClosed) {
+      return Admission.CLOSED;
     }
-    if (needsStep) {
-      scheduleStep(isUrgent ? 0 : 2 * context.getLingerStepNanos());
+    int sizeBytes = write.getSizeBytes();
+    long newUsedBytes = usedBytes.getPlain() + sizeBytes;
+    boolean isFull = newUsedBytes > capacityBytes;
+    wasFull |= isFull;
+    boolean isUrgent = isFull || undrainedBytes + sizeBytes >= context.getBatchBytes();
+    if (!isStepScheduled && (!isDrainDeferred || isUrgent)) {
+      context.loop().executeWithin(isUrgent ? 0 : 2 * context.getLingerStepNanos(), stepTask);
+      isStepScheduled = true;
+    }
+    Admission admission =
+        isFull && !mayExceedCapacity && newUsedBytes > sizeBytes
+            ? Admission.FULL
+            : Admission.ACCEPTED;
+    if (admission == Admission.ACCEPTED) {
+      write.enqueueNanos = context.getNowNanos();
+      usedBytes.setRelease(newUsedBytes);
+      undrainedBytes += sizeBytes;
+      append(write);
     }
     return admission;
   }
 
-  private void scheduleStep(long maxDelayNanos) {
-    try {
-      context.loop().executeWithin(maxDelayNanos, stepTask);
-    } catch (RejectedExecutionException e) {
-      // A concurrent close has given the write its outcome and stopped the loop.
-      checkState(isClosed(), "ClientResources was closed before its client");
-    }
-  }
-
   private void append(PendingWrite write) {
     write.sequence = ++lastSequence;
-    write.enqueueNanos = context.getNowNanos();
     if (tail == null) {
       head = write;
     } else {
@@ -181,9 +165,5 @@ public final class WriteBuffer {
 
   public synchronized void close() {
     isClosed = true;
-  }
-
-  private synchronized boolean isClosed() {
-    return isClosed;
   }
 }

@@ -13,13 +13,19 @@ import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks every accepted write until it has its one outcome, and decides what a failure may claim: a
  * write is {@code NOT_APPLIED} only if a server rejected it or none of its attempts is unanswered.
+ *
+ * <p>The ledger survives an {@link OutOfMemoryError} at any allocation. A write's outcome is
+ * decided by one call that allocates nothing, and {@link #recover} repeats the steps that follow
+ * it.
  */
 final class WriteLedger {
   private record Flush(long sequence, Runnable listener) {}
@@ -29,10 +35,11 @@ final class WriteLedger {
   private final FailureLog failureLog;
   private final ClusterClock clock;
 
-  private final ArrayDeque<Flush> flushes = new ArrayDeque<>(1);
+  private ArrayDeque<Flush> flushes = new ArrayDeque<>(1);
 
   /** In order of expiry. */
-  private final ArrayDeque<UnknownWrite> unknownWrites = new ArrayDeque<>(1);
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
+  private final Queue<UnknownWrite> unknownWrites = new LinkedList<>();
 
   // The pending writes in sequence order, which is also deadline order.
   private @Nullable PendingWrite oldest;
@@ -59,6 +66,30 @@ final class WriteLedger {
     return newest;
   }
 
+  /** Returns the unknown writes. Those without a queue can no longer be resolved. */
+  Iterable<UnknownWrite> getUnknownWrites() {
+    return unknownWrites;
+  }
+
+  /** Detaches the pending writes from their queues, and drops the flushes and the resolves. */
+  void recover() {
+    flushes = new ArrayDeque<>(1);
+    for (PendingWrite write = oldest, next; write != null; write = next) {
+      next = write.next;
+      write.queue = null;
+      write.previousInRange = null;
+      write.nextInRange = null;
+      // A reply may have been counted as an answer, and then not applied.
+      write.unansweredCount = write.attemptCount;
+      if (write.resolveTarget != null) {
+        write.resolveTarget.resolution = null;
+        remove(write);
+      } else if (write.hasOutcome()) {
+        publishOutcome(write);
+      }
+    }
+  }
+
   void add(PendingWrite write) {
     write.previous = newest;
     write.next = null;
@@ -75,9 +106,9 @@ final class WriteLedger {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.SAVED);
     } else {
-      remove(write);
+      write.setOutcome(result, null);
       context.counters().savedRowCount.incrementAndGet();
-      dispatcher.dispatch(write, result, null);
+      publishOutcome(write);
     }
   }
 
@@ -100,7 +131,6 @@ final class WriteLedger {
       long retentionNanos =
           MILLISECONDS.toNanos(Limits.OUTCOME_RETENTION_MILLIS) + context.deliveryTimeoutNanos();
       UnknownWrite unknown = new UnknownWrite(this, write, context.getNowNanos() + retentionNanos);
-      write.queue.addUnknownWrite(unknown);
       unknownWrites.add(unknown);
       String advice = "; it may have been applied, so call resolve before writing it again";
       finishFailure(write, WriteStatus.UNKNOWN, code, reason + advice, unknown);
@@ -153,20 +183,32 @@ final class WriteLedger {
       String reason,
       @Nullable UnknownWrite unknown) {
     WriteException failure = new WriteException(status, code, write.getMutation(), reason, unknown);
-    failureLog.add(failure, requireNonNull(write.writer));
+    write.setOutcome(null, failure);
+    if (unknown != null) {
+      requireNonNull(write.queue).addUnknownWrite(unknown);
+    }
+    publishOutcome(write);
+  }
+
+  /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
+  private void publishOutcome(PendingWrite write) {
+    if (write.getDecidedFailure() instanceof WriteException failure && write.writer != null) {
+      failureLog.add(failure, write.writer);
+      write.writer = null;
+    }
+    dispatcher.dispatch(write);
     remove(write);
-    dispatcher.dispatch(write, null, failure);
   }
 
   private void finishResolve(PendingWrite resolve, UnknownWrite target, WriteStatus answer) {
+    CompletableFuture<WriteStatus> resolution = requireNonNull(target.resolution);
+    target.resolution = null;
     remove(resolve);
     if (answer == WriteStatus.SAVED
         || (answer == WriteStatus.NOT_APPLIED && target.queue != null)) {
       target.status = answer;
       removeFromQueue(target);
     }
-    CompletableFuture<WriteStatus> resolution = requireNonNull(target.resolution);
-    target.resolution = null;
     resolution.complete(target.status);
   }
 
@@ -178,6 +220,14 @@ final class WriteLedger {
   }
 
   private void remove(PendingWrite write) {
+    RangeQueue queue = write.queue;
+    if (queue != null) {
+      queue.remove(write);
+    }
+    if (write.unansweredCount > 0) {
+      clock.recordUnanswered(write.deadlineMillis);
+    }
+
     if (write.previous == null) {
       oldest = write.next;
     } else {
@@ -190,13 +240,6 @@ final class WriteLedger {
     }
     write.previous = null;
     write.next = null;
-    RangeQueue queue = write.queue;
-    if (queue != null) {
-      queue.remove(write);
-    }
-    if (write.unansweredCount > 0) {
-      clock.recordUnanswered(write.deadlineMillis);
-    }
     releasedBytes += write.getSizeBytes();
     write.markFinished();
   }

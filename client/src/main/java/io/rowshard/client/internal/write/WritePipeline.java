@@ -10,7 +10,9 @@ import io.rowshard.client.internal.StepTimer;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +27,19 @@ public final class WritePipeline {
   private static final int MAX_FAILURES_PER_STEP = 2_048;
 
   private final ClientContext context;
-  private final Locator locator;
-  private final HealthMonitor monitor;
   private final WriteBuffer buffer;
   private final WriteLedger ledger;
-  private final StallPolicy stalls;
-  private final WriteSender sender;
-  private final WriteRouter router;
-  private final StepTimer timer;
+  private final UUID session;
   private final Runnable stepTask = this::runStep;
+
+  // Replaced by each restart.
+  private Locator locator;
+  private HealthMonitor monitor;
+  private StallPolicy stalls;
+  private WriteSender sender;
+  private WriteRouter router;
+  private StepTimer timer;
+
   private long nextDrainNanos;
   private boolean isStepRequested;
   private boolean isClosed;
@@ -45,12 +51,36 @@ public final class WritePipeline {
       CallbackDispatcher dispatcher,
       FailureLog failureLog) {
     this.context = context;
-    this.monitor = monitor;
-    locator = cluster.locator();
     buffer = new WriteBuffer(context, stepTask);
     ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
+    RandomGenerator random = context.loop().getRandom();
+    session = new UUID(random.nextLong(), random.nextLong());
+    createStages(cluster, monitor);
+  }
+
+  /**
+   * Sends the pending writes again through new stages. They keep their session, sequences and
+   * deadlines, so to a server this is a retry on a new connection.
+   */
+  public void restart(Cluster cluster, HealthMonitor newMonitor) {
+    nextDrainNanos = 0;
+    isStepRequested = false;
+    isClosed = false;
+    PendingWrite unused = addBufferedWrites();
+    ledger.recover();
+    createStages(cluster, newMonitor);
+    router.restoreWrites();
+    // Also if a defect ends every step, each write gets an outcome.
+    boolean unusedIsFinished = expireWrites(context.getNowNanos());
+    buffer.setExtensionBytes(0);
+    requestStep();
+  }
+
+  private void createStages(Cluster cluster, HealthMonitor newMonitor) {
+    monitor = newMonitor;
+    locator = cluster.locator();
     stalls = new StallPolicy(context, buffer, ledger);
-    sender = new WriteSender(context, cluster, monitor, ledger, stalls, this::requestStep);
+    sender = new WriteSender(context, cluster, monitor, ledger, stalls, session, this::requestStep);
     router = new WriteRouter(context, cluster, ledger, stalls, sender, this::requestStep);
     timer = new StepTimer(context.loop(), this::requestStep);
   }
@@ -81,6 +111,7 @@ public final class WritePipeline {
     if (unknown.queue == null || buffer.add(resolve, true) != WriteBuffer.Admission.ACCEPTED) {
       return CompletableFuture.completedFuture(unknown.status);
     }
+    resolve.tableId = unknown.queue.tableId;
     CompletableFuture<WriteStatus> resolution = new CompletableFuture<>();
     unknown.resolution = resolution;
     sender.endLingerThrough(resolve.sequence);
@@ -89,10 +120,10 @@ public final class WritePipeline {
   }
 
   /** Fails the pending writes with {@code reason}, and stops. The buffer must be closed. */
-  public void close(ErrorCode code, String reason) {
+  public void close(String reason) {
     PendingWrite unused = addBufferedWrites();
     for (PendingWrite write; (write = ledger.getOldest()) != null; ) {
-      ledger.fail(write, code, reason + describeAttempts(write));
+      ledger.fail(write, ErrorCode.TIMEOUT, reason + describeAttempts(write));
     }
     isClosed = true;
     buffer.release(ledger.takeReleasedBytes());
@@ -114,17 +145,6 @@ public final class WritePipeline {
       ledger.finishFlushes();
       return;
     }
-    try {
-      advanceStages();
-    } catch (RuntimeException | Error e) {
-      // The state can no longer be trusted, but every write still gets a correct outcome.
-      buffer.close();
-      close(ErrorCode.INTERNAL, "the client stopped after " + e);
-      throw e;
-    }
-  }
-
-  private void advanceStages() {
     router.applyMapChanges();
     PendingWrite firstNewWrite = addBufferedWrites();
     for (PendingWrite write = firstNewWrite; write != null; write = write.next) {

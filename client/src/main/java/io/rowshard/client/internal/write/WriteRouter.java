@@ -34,6 +34,9 @@ final class WriteRouter {
      */
     final ArrayDeque<RangeQueue> droppedRanges = new ArrayDeque<>();
 
+    /** What a restart found routed to a table of this name, by table ID. These never send. */
+    final Map<Integer, RangeQueue> restoredQueues = new LinkedHashMap<>();
+
     final long startNanos;
     boolean isFetched;
     @Nullable IOException failure;
@@ -105,6 +108,29 @@ final class WriteRouter {
     }
   }
 
+  /** Takes over the writes of a recovered ledger. They wait for the routes of their tables. */
+  void restoreWrites() {
+    for (UnknownWrite unknown : ledger.getUnknownWrites()) {
+      if (unknown.queue != null) {
+        getRestoredQueue(unknown.queue.table, unknown.queue.tableId).addUnknownWrite(unknown);
+      }
+    }
+    for (PendingWrite write = ledger.getOldest(); write != null; write = write.next) {
+      if (write.tableId == 0) {
+        routeWrite(write);
+      } else {
+        getRestoredQueue(write.table, write.tableId).add(write);
+      }
+    }
+  }
+
+  private RangeQueue getRestoredQueue(String table, int tableId) {
+    return getLookup(table)
+        .restoredQueues
+        .computeIfAbsent(
+            tableId, id -> new RangeQueue(table, id, 0, 0, sender.getServer(0), unused -> {}));
+  }
+
   private void handleRangeChange(long rangeId) {
     if (queuesByRangeId.containsKey(rangeId)) {
       changedRangeIds.add(rangeId);
@@ -128,8 +154,7 @@ final class WriteRouter {
     List<PendingWrite> stalled = new ArrayList<>();
     for (RangeQueue range : changedRanges) {
       TableRoutes routes = locator.getRoutes(range.table);
-      List<UnknownWrite> unknownWrites = List.copyOf(range.getUnknownWrites());
-      unknownWrites.forEach(range::removeUnknownWrite);
+      moveUnknownWrites(range, routes);
       if (routes == null || routes.tableId != range.tableId) {
         if (range.getHead() != null) {
           Lookup lookup = getLookup(range.table);
@@ -137,9 +162,6 @@ final class WriteRouter {
           range.drainTo(lookup.writes);
         }
         continue;
-      }
-      for (UnknownWrite unknown : unknownWrites) {
-        getQueue(range.table, routes, routes.findRange(unknown.key)).addUnknownWrite(unknown);
       }
       range.drainTo(range.share == null ? displaced : stalled);
     }
@@ -150,6 +172,16 @@ final class WriteRouter {
       requireNonNull(write.queue).server.health.recordAssignment();
     }
     stalled.forEach(write -> stalls.markStalled(requireNonNull(write.queue)));
+  }
+
+  /** Lists the unknown writes at their current ranges, or nowhere if their table is gone. */
+  private void moveUnknownWrites(RangeQueue source, @Nullable TableRoutes routes) {
+    for (UnknownWrite unknown : List.copyOf(source.getUnknownWrites())) {
+      source.removeUnknownWrite(unknown);
+      if (routes != null && routes.tableId == source.tableId) {
+        getQueue(source.table, routes, routes.findRange(unknown.key)).addUnknownWrite(unknown);
+      }
+    }
   }
 
   private RangeQueue getQueue(String table, TableRoutes routes, int index) {
@@ -197,10 +229,16 @@ final class WriteRouter {
     lookupsByTable.remove(table);
     IOException failure = lookup.failure;
     ErrorCode code = failure == null ? null : RetrySchedule.getPermanentCode(failure);
+    TableRoutes routes = locator.getRoutes(table);
+    for (RangeQueue restored : lookup.restoredQueues.values()) {
+      moveUnknownWrites(restored, routes);
+      restored.drainTo(lookup.writes);
+    }
     lookup.writes.removeIf(PendingWrite::isFinished);
     sortBySequence(lookup.writes);
     for (PendingWrite write : lookup.writes) {
-      if (write.unansweredCount > 0 || write.resolveTarget != null) {
+      boolean isSameTable = routes != null && routes.tableId == write.tableId;
+      if (!isSameTable && (write.unansweredCount > 0 || write.resolveTarget != null)) {
         ledger.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,

@@ -56,6 +56,7 @@ final class WriteSender {
       HealthMonitor monitor,
       WriteLedger ledger,
       StallPolicy stalls,
+      UUID session,
       Runnable stepRequester) {
     this.context = context;
     this.cluster = cluster;
@@ -64,7 +65,7 @@ final class WriteSender {
     this.stepRequester = stepRequester;
     loop = context.loop();
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
-    session = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    this.session = session;
     acknowledgements = new AcknowledgementSender(context, ledger, session);
   }
 
