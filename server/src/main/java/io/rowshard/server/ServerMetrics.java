@@ -32,6 +32,7 @@ public final class ServerMetrics {
   public final Counter closedLogs;
   public final Counter peerMapPages;
   public final Counter expiredSessions;
+  public final Counter outcomeEvictions;
   public final Counter deletedFiles;
 
   private final MeterRegistry registry;
@@ -68,6 +69,8 @@ public final class ServerMetrics {
     closedLogs = createCounter("log.closures", "Times that this server lost its log and ranges");
     peerMapPages = createCounter("map.peer.pages", "Pages of the map fetched from other servers");
     expiredSessions = createCounter("session.expirations", "Session entries dropped");
+    outcomeEvictions =
+        createCounter("session.evictions", "Sessions whose unacknowledged outcomes were evicted");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 

@@ -10,38 +10,75 @@ import io.rowshard.protocol.client.WriteOutcome;
 /**
  * The result of an increment or append, kept until its client acknowledges it.
  *
- * <p>Its encoding is {@code sequence:u64 deadlineMillis:u64 outcome:u8 payloadLength:u32 payload}.
+ * <pre>
+ * sequence:u64 deadlineMillis:u64 kind:u8 payloadLength:u32 payload [keyLength:u16 rowKey]
+ * </pre>
+ *
+ * @param outcome {@code UNKNOWN} makes this its session's outcome floor, which replaces the evicted
+ *     outcomes up to {@code sequence}
+ * @param rowKey selects the half of a split that keeps the outcome; if it is empty, both do
  */
-@SuppressWarnings("ArrayRecordComponent") // The payload is never modified or compared.
+@SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
 public record RetainedOutcome(
-    long sequence, long deadlineMillis, WriteOutcome outcome, byte[] payload) {
+    long sequence, long deadlineMillis, WriteOutcome outcome, byte[] payload, byte[] rowKey) {
   private static final int HEADER_BYTES = 21;
+  private static final int HAS_ROW_KEY_FLAG = 0x80;
+  private static final int OBJECT_BYTES = 96;
+  private static final byte[] EMPTY = {};
+
+  /** The outcome itself, and the checkpoint and its compression buffer during a flush. */
+  private static final int COPY_COUNT = 3;
 
   /** An outcome is stored as its index here, which is independent of the wire format. */
   private static final ImmutableList<WriteOutcome> STORED_OUTCOMES =
-      ImmutableList.of(WriteOutcome.SAVED, WriteOutcome.REJECTED, WriteOutcome.DUPLICATE);
+      ImmutableList.of(
+          WriteOutcome.SAVED, WriteOutcome.REJECTED, WriteOutcome.DUPLICATE, WriteOutcome.UNKNOWN);
 
   public RetainedOutcome {
     checkArgument(STORED_OUTCOMES.contains(outcome), "outcome %s cannot be retained", outcome);
   }
 
+  static RetainedOutcome createFloor(long sequence, long deadlineMillis) {
+    return new RetainedOutcome(sequence, deadlineMillis, WriteOutcome.UNKNOWN, EMPTY, EMPTY);
+  }
+
   public static RetainedOutcome read(ByteBuf source) {
     long sequence = source.readLong();
     long deadlineMillis = source.readLong();
-    WriteOutcome outcome = STORED_OUTCOMES.get(source.readUnsignedByte());
+    int kind = source.readUnsignedByte();
+    WriteOutcome outcome = STORED_OUTCOMES.get(kind & ~HAS_ROW_KEY_FLAG);
     byte[] payload = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
-    return new RetainedOutcome(sequence, deadlineMillis, outcome, payload);
+    byte[] rowKey =
+        (kind & HAS_ROW_KEY_FLAG) == 0
+            ? EMPTY
+            : ByteBufUtil.getBytes(source.readSlice(source.readUnsignedShort()));
+    return new RetainedOutcome(sequence, deadlineMillis, outcome, payload, rowKey);
+  }
+
+  /** Returns the memory charged for an outcome with {@code dataBytes} of payload and row key. */
+  public static long computeMemoryBytes(long dataBytes) {
+    return OBJECT_BYTES + COPY_COUNT * dataBytes;
+  }
+
+  public boolean isFloor() {
+    return outcome == WriteOutcome.UNKNOWN;
+  }
+
+  long getMemoryBytes() {
+    return computeMemoryBytes(payload.length + rowKey.length);
   }
 
   int getEncodedBytes() {
-    return HEADER_BYTES + payload.length;
+    return HEADER_BYTES + payload.length + (rowKey.length == 0 ? 0 : Short.BYTES + rowKey.length);
   }
 
   public void write(ByteBuf target) {
-    target
-        .writeLong(sequence)
-        .writeLong(deadlineMillis)
-        .writeByte(STORED_OUTCOMES.indexOf(outcome));
+    target.writeLong(sequence).writeLong(deadlineMillis);
+    target.writeByte(
+        STORED_OUTCOMES.indexOf(outcome) | (rowKey.length == 0 ? 0 : HAS_ROW_KEY_FLAG));
     target.writeInt(payload.length).writeBytes(payload);
+    if (rowKey.length > 0) {
+      target.writeShort(rowKey.length).writeBytes(rowKey);
+    }
   }
 }

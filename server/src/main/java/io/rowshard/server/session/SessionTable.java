@@ -28,6 +28,9 @@ final class SessionTable {
   private static final int FIELD_COUNT = Field.values().length;
   private static final int MIN_SLOT_COUNT = 4;
 
+  /** A table that has just grown is 3/8 full. */
+  static final int MAX_BYTES_PER_SESSION = FIELD_COUNT * Long.BYTES * 8 / 3;
+
   private long[] fields = new long[MIN_SLOT_COUNT * FIELD_COUNT];
   private int slotMask = MIN_SLOT_COUNT - 1;
   private int sessionCount;

@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.LogInfo;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.LogRecords;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.FakeStore;
@@ -16,8 +18,10 @@ import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.session.SessionId;
+import io.rowshard.server.session.SessionMemory;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.RangeStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +31,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RangeOpenerTest {
   private static final int LIMIT_BYTES = 1_000;
@@ -44,18 +50,27 @@ final class RangeOpenerTest {
   private final Deque<LogRead> reads = new ArrayDeque<>();
   private final FakeStore store = new FakeStore();
   private final List<Range> recoveredRanges = new ArrayList<>();
+  private final MemoryPool sessionPool = new MemoryPool(1 << 20);
+  private final ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
+  private CompletableFuture<RangeStore> storeOpen = CompletableFuture.completedFuture(store);
+  private int storeOpenCount;
   private boolean isRunDamaged;
   private final RangeOpener opener =
       new RangeOpener(
           loop,
           () -> new RangeSessions.Now(1_000, 1_000),
           new ReplayQueue(loop, memory, this::readRecords),
-          range ->
-              isRunDamaged
-                  ? CompletableFuture.failedFuture(new IOException("damaged run"))
-                  : CompletableFuture.completedFuture(store),
+          new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
+          range -> openStore(),
           recoveredRanges::add,
-          new ServerMetrics(new SimpleMeterRegistry()));
+          metrics);
+
+  private CompletableFuture<RangeStore> openStore() {
+    storeOpenCount++;
+    return isRunDamaged
+        ? CompletableFuture.failedFuture(new IOException("damaged run"))
+        : storeOpen;
+  }
 
   private CompletableFuture<List<List<ByteBuf>>> readRecords(
       LogInfo unused, List<SegmentService.ReplayFilter> filters) {
@@ -120,6 +135,37 @@ final class RangeOpenerTest {
     assertThat(recoveredRanges).containsExactly(range);
     assertThat(range.getSessions().getHighestSequence(new SessionId(1, 1))).isEqualTo(7);
     assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400000, 2", "2000000, 1", "0, 4"})
+  void checkpointsAreReadForAsManyRangesAsFitInSessionMemory(long sessionBytes, int expectedCount) {
+    storeOpen = new CompletableFuture<>();
+    RangeManifest.Builder manifest =
+        RangeManifest.newBuilder()
+            .addRuns(RunInfo.getDefaultInstance())
+            .setSessionBytes(sessionBytes);
+    for (int rangeId = 1; rangeId <= 10; rangeId++) {
+      RangeRecord record =
+          RangeRecord.newBuilder().setRangeId(rangeId).setManifest(manifest).build();
+      opener.open(new Range(record, new ClusterMap()));
+    }
+    runTasks();
+    assertThat(storeOpenCount).isEqualTo(expectedCount);
+
+    storeOpen.complete(store);
+    runTasks();
+    assertThat(recoveredRanges).hasSize(10);
+    recoveredRanges.forEach(this::dropRange);
+    assertThat(sessionPool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void replayWaitsForSessionMemory() {
+    sessionPool.reserve(sessionPool.getLimitBytes() + 1);
+    recoverRanges(1);
+    completeRead();
+    assertThat(store.replayCount).isZero();
   }
 
   @Test

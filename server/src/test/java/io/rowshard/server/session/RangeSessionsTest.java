@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.server.write.MutationRecord;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,7 +38,11 @@ final class RangeSessionsTest {
       sessions.retainOutcome(
           CLIENT,
           new RetainedOutcome(
-              sequence, DEADLINE, WriteOutcome.SAVED, Longs.toByteArray(10 * sequence)));
+              sequence,
+              DEADLINE,
+              WriteOutcome.SAVED,
+              Longs.toByteArray(10 * sequence),
+              new byte[] {(byte) sequence}));
     }
     return sessions;
   }
@@ -85,9 +90,10 @@ final class RangeSessionsTest {
     for (int i = 0; i < 100_000; i++) {
       sessions.advanceSession(new SessionId(i, i), 1, DEADLINE, START);
       sessions.retainOutcome(
-          new SessionId(i, i), new RetainedOutcome(1, DEADLINE, WriteOutcome.SAVED, new byte[8]));
+          new SessionId(i, i),
+          new RetainedOutcome(1, DEADLINE, WriteOutcome.SAVED, new byte[8], new byte[1]));
     }
-    assertThat(sessions.getMemoryBytes()).isLessThan(24L << 20);
+    assertThat(sessions.getMemoryBytes()).isLessThan(48L << 20);
     assertThat(sessions.expireSessions(after(700_000, 700_000))).isEqualTo(100_000);
     assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
     assertThat(sessions.createCheckpoint()).hasSize(17);
@@ -135,12 +141,11 @@ final class RangeSessionsTest {
     RangeSessions sessions = new RangeSessions(stored, START);
     assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(2);
     assertThat(sessions.findOutcome(CLIENT, 2).payload()).isEqualTo(Longs.toByteArray(20));
-    stored[0] = 2; // The current version has the same layout.
-    assertThat(createSessions(2).createCheckpoint()).isEqualTo(stored);
+    assertThat(sessions.createCheckpoint()).endsWith(Arrays.copyOfRange(stored, 1, stored.length));
 
-    stored[0] = 3;
+    stored[0] = 4;
     assertThatThrownBy(() -> new RangeSessions(stored, START))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   @Test
@@ -164,7 +169,58 @@ final class RangeSessionsTest {
 
     assertThat(opened.findOutcome(new SessionId(3, 4), 5).outcome())
         .isEqualTo(WriteOutcome.DUPLICATE);
+    stored[0] = 3;
+    opened.finishRestore(rowKey -> false, START);
+    assertThat(opened.createCheckpoint())
+        .as("a split keeps outcomes without a key")
+        .isEqualTo(stored);
+  }
+
+  @Test
+  void opensStoredCheckpointOfFormatVersion3() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "03"
+                    + "0000000000000000" // expiredFloorMillis
+                    + "0000000000000000" // outcomeFloorMillis
+                    + "00000000000000010000000000000002" // sessionId
+                    + "0000000000000005" // highestSequence
+                    + "0000000000000006" // deadlineMillis
+                    + "00000002" // outcomeCount
+                    + "0000000000000003000000000000000603" // the session's floor
+                    + "00000000"
+                    + "0000000000000005000000000000000680" // a saved outcome with a row key
+                    + "00000001ab"
+                    + "0001cd");
+
+    RangeSessions opened = new RangeSessions(stored, START);
+
+    assertThat(opened.findOutcome(CLIENT, 2).outcome()).isEqualTo(WriteOutcome.UNKNOWN);
+    assertThat(opened.findOutcome(CLIENT, 4)).isNull();
+    assertThat(opened.findOutcome(CLIENT, 5).rowKey()).containsExactly(0xcd);
     assertThat(opened.createCheckpoint()).isEqualTo(stored);
+  }
+
+  @Test
+  void halfOfASplitKeepsEveryMarkAndOnlyTheOutcomesOfItsRows() throws IOException {
+    RangeSessions half = new RangeSessions(createSessions(2, 3, 4).createCheckpoint(), START);
+    half.finishRestore(rowKey -> rowKey[0] < 3, START);
+
+    assertThat(half.getHighestSequence(CLIENT)).isEqualTo(4);
+    assertThat(half.findOutcome(CLIENT, 2)).isNotNull();
+    assertThat(half.getMemoryBytes()).isEqualTo(createSessions(2).getMemoryBytes());
+    assertThat(half.hasAllOutcomes(DEADLINE)).isTrue();
+  }
+
+  @Test
+  void moveDoesNotRestartTheRetention() throws IOException {
+    RangeSessions.Now moved = after(600_000, 0);
+    RangeSessions sessions = new RangeSessions(createSessions(2).createCheckpoint(), moved);
+    sessions.finishRestore(rowKey -> true, moved);
+
+    assertThat(sessions.expireSessions(after(630_000, 30_000))).isZero();
+    assertThat(sessions.expireSessions(after(630_001, 30_001))).isOne();
   }
 
   @Test

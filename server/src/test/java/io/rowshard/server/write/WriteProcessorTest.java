@@ -37,8 +37,7 @@ import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.session.RangeSessions;
-import io.rowshard.server.session.RetainedOutcome;
-import io.rowshard.server.session.SessionId;
+import io.rowshard.server.session.SessionMemory;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
@@ -72,6 +71,7 @@ final class WriteProcessorTest {
   private final FakeStore store = new FakeStore();
 
   private final FakeStore otherStore = new FakeStore();
+  private final SessionMemory sessionMemory;
   private final WriteAdmission writeAdmission;
 
   WriteProcessorTest() throws IOException {
@@ -82,7 +82,9 @@ final class WriteProcessorTest {
             loop, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {});
     Flusher flusher =
         new Flusher(loop, 256 << 20, budget.memtableBytes(), () -> 0, groups, log, metrics);
-    writeAdmission = new WriteAdmission(admission, flusher, loop.getRandom(), () -> 0);
+    sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
+    writeAdmission =
+        new WriteAdmission(admission, sessionMemory, flusher, loop.getRandom(), () -> 0);
     WriteProcessor processor =
         new WriteProcessor(
             new WriteCall.Factory(loop, () -> 0, map, admission, metrics, 0),
@@ -108,6 +110,7 @@ final class WriteProcessorTest {
     Range range = new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), map);
     range.setStore(rangeStore);
     range.finishRecovery(new RangeSessions(new byte[0], NOW));
+    range.getSessions().chargeMemory(sessionMemory);
     range.enterState(Range.State.OPEN);
     ranges.add(range);
   }
@@ -260,19 +263,15 @@ final class WriteProcessorTest {
   }
 
   @Test
-  void unacknowledgedOutcomesStopOnlyTheIncrementsOfTheirRange() {
+  void retryOfEvictedOutcomeIsDeniedAndNotAppliedAgain() {
     store.load.complete(null);
-    otherStore.load.complete(null);
-    RangeSessions sessions = ranges.getAll().get(0).getSessions();
-    SessionId holder = new SessionId(2, 2);
-    sessions.advanceSession(holder, 1, 30_000, NOW);
-    sessions.retainOutcome(holder, new RetainedOutcome(1, 30_000, SAVED, new byte[16 << 20]));
-
-    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(RETRY);
-    assertThat(commitAndAwait(sendBatch(2, INCREMENT, 1))).containsExactly(SAVED);
-
-    assertThat(sessions.acknowledgeOutcomes(holder, 2, new long[0])).isTrue();
     assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(SAVED);
+    simulation.runFor(Duration.ofSeconds(5));
+    budget.sessions().reserve(budget.sessions().getFreeBytes() - 600);
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
+
+    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(WriteOutcome.DENIED);
+    assertThat(store.appliedSequences).containsExactly(1L);
   }
 
   @Test
@@ -292,25 +291,17 @@ final class WriteProcessorTest {
 
   @Test
   void writesPauseOnlyAtTheHighestMetadataPressure() {
-    writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES, 0, 2);
+    writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(OVERLOADED);
-    writeAdmission.updateSamples(false, MetadataPressure.NO_SPLITS, 0, 2);
+    writeAdmission.updateSamples(false, MetadataPressure.NO_SPLITS);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
   }
 
   @Test
-  void scarceSessionMemoryRefusesNewSessionsOfTheLargerRanges() {
+  void fullSessionMemoryRefusesOnlyNewSessions() {
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
-    long sessionBytes = budget.sessions().getLimitBytes() * 3 / 4;
-    writeAdmission.updateSamples(
-        false, MetadataPressure.NO_PRESSURE, sessionBytes, Integer.MAX_VALUE);
+    budget.sessions().reserve(budget.sessions().getFreeBytes());
     assertThat(commitAndAwait(sendBatch(1, PUT, 2))).as("a known session").containsOnly(SAVED);
-    assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
-        .as("a range above the mean")
-        .containsExactly(RETRY);
-    writeAdmission.updateSamples(false, MetadataPressure.NO_PRESSURE, sessionBytes, 2);
-    assertThat(commitAndAwait(sendBatch(2, PUT, 1)))
-        .as("a range below the mean")
-        .containsExactly(SAVED);
+    assertThat(commitAndAwait(sendBatch(2, PUT, 1))).as("a new session").containsExactly(RETRY);
   }
 }

@@ -7,6 +7,7 @@ import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Increment;
+import io.rowshard.client.Put;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The outcomes of a client's last batch for a range, which no later batch acknowledges. */
@@ -61,6 +63,59 @@ class RetainedOutcomeScenarioTest {
     assertThat(resolveWrite(first)).isEqualTo(WriteStatus.SAVED);
     scenario.crashOwner();
     assertThat(resolveWrite(second)).isEqualTo(WriteStatus.SAVED);
+  }
+
+  @Test
+  void splitsDoNotMultiplyOutcomesAndEachStaysWithItsRow() {
+    List<byte[]> keys =
+        IntStream.range(0, 200).mapToObj("key-%03d"::formatted).map(Scenario::toBytes).toList();
+    scenario.blockReplies();
+    List<CompletableFuture<WriteResult>> writes =
+        keys.stream()
+            .map(key -> scenario.client.write(new Increment(TABLE, key).add("count", 1)))
+            .toList();
+    List<WriteException> failures = writes.stream().map(scenario::awaitFailure).toList();
+    scenario.flushTable();
+    long initialBytes = scenario.getRange().getManifest().getSessionBytes();
+
+    for (int index = 25; index < keys.size(); index += 25) {
+      scenario.simulation.await(scenario.getAdmin().splitRange(TABLE, keys.get(index)));
+    }
+    keys.forEach(
+        key ->
+            scenario.simulation.await(
+                scenario.observer.write(new Put(TABLE, key).add("value", key))));
+    scenario.flushTable();
+    assertThat(
+            scenario.cluster.getMetadata().getRanges().stream()
+                .mapToLong(range -> range.getManifest().getSessionBytes())
+                .sum())
+        .isBetween(initialBytes, initialBytes * 3 / 2);
+
+    scenario.dropRepliesAndHeal();
+    assertThat(failures).map(this::resolveWrite).containsOnly(WriteStatus.SAVED);
+  }
+
+  @Test
+  void retryOfEvictedOutcomeIsUnknownAndNotAppliedAgain() {
+    scenario.blockReplies();
+    List<CompletableFuture<WriteResult>> writes =
+        Stream.generate(() -> scenario.client.write(createIncrement(1))).limit(2_000).toList();
+    scenario.simulation.runFor(Duration.ofSeconds(6));
+    Increment other = new Increment(TABLE, KEY).add("other", 1);
+    Stream.generate(() -> scenario.observer.write(other))
+        .limit(2_000)
+        .toList()
+        .forEach(scenario.simulation::await);
+    assertThat(scenario.getCount("server.session.evictions")).isPositive();
+
+    scenario.flushTable();
+    scenario.crashOwner();
+    scenario.dropRepliesAndHeal();
+    List<WriteException> failures = writes.stream().map(scenario::awaitFailure).toList();
+    assertThat(failures).map(WriteException::getStatus).containsOnly(WriteStatus.UNKNOWN);
+    assertThat(failures).map(this::resolveWrite).containsOnly(WriteStatus.UNKNOWN);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(2_000);
   }
 
   private static Increment createWideIncrement() {
