@@ -52,13 +52,21 @@ final class RowshardBufferedMutator implements BufferedMutator {
         parameters.getOperationTimeout() > 0 || parameters.getRpcTimeout() > 0,
         "a timeout for one mutator");
     Unsupported.rejectIf(parameters.getMaxKeyValueSize() > 0, "a cell size limit for one mutator");
-    Unsupported.rejectIf(!parameters.getRequestAttributes().isEmpty(), "request attributes");
+    Unsupported.rejectIf(hasRequestAttributes(parameters), "request attributes");
     long flushTimeoutMillis = parameters.getWriteBufferPeriodicFlushTimeoutMs();
     setWriteBufferPeriodicFlush(
         flushTimeoutMillis >= 0
             ? flushTimeoutMillis
             : getConfiguration().getLong(FLUSH_TIMEOUT_KEY, 0),
         0);
+  }
+
+  private static boolean hasRequestAttributes(BufferedMutatorParams parameters) {
+    try {
+      return !parameters.getRequestAttributes().isEmpty();
+    } catch (NoSuchMethodError e) {
+      return false; // HBase has them since 2.6.
+    }
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.rowshard.hbase;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.Resources;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.RowshardClient;
@@ -13,6 +15,7 @@ import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URL;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -344,6 +347,15 @@ final class RowshardConnectionTest {
       }
       assertThat(zooKeeper.accept()).isNull();
     }
+  }
+
+  @Test
+  void connectionDoesNotLinkTheRegistry() throws IOException {
+    URL classFile = Resources.getResource(RowshardConnection.class, "RowshardConnection.class");
+
+    assertThat(Resources.toString(classFile, ISO_8859_1))
+        .contains(RowshardRegistry.class.getName())
+        .doesNotContain(RowshardRegistry.class.getName().replace('.', '/'));
   }
 
   @Test
