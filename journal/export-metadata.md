@@ -19,12 +19,28 @@ Only the last was built.
 Escaping formulas inside a field needs the metadata as well. If import always removed an apostrophe after a separator, it would
 change `f(x,'-')` in files from other programs and from earlier exports.
 
-## Stray quotes
+## Fixed rules instead of guesses
 
-Two stray quotes make valid CSV, so no parser setting detects them. Rejecting every field with a line break and a delimiter would
-reject postal addresses, and ignoring quotes in TSV would misread earlier exports. Import therefore rejects a record whose lines have the shape of records, and
-warns about the rest. Export states the line count, so its records need no guess. A file that starts like an earlier export (byte order
-mark, key first, CRLF) only gets the warning.
+Two stray quotes make valid CSV, so no parser setting detects them. The first importer rejected a record whose lines had the shape of
+records, refused a title with as many fields as the header, and removed the apostrophe of `'=1` from every file. Each guess failed on ordinary
+files: a postal address, indented JSON, `Trips, January 2026`, and the value `'-'`. The rules now depend only on the header:
+
+- Valid RFC 4180 is read literally. The price: `id,part` above `1,key` is skipped as a title, with a message.
+- Only tab-separated files are commonly written without quoting, so only there is a quoted line break ambiguous.
+- Export's conventions need the `_rowshard` column, which export and the file of rejected records add whenever they escape.
+  Earlier exports without it cannot be told from other files, and need `--legacy-export`.
+
+## Records that a user adds
+
+A record typed into an export has no metadata, so its counter became text again: 12500000 plus 1 gave 3544954337777168433.
+
+| Option | Assessment |
+|---|---|
+| Inherit from earlier records | Misses a record added at the top. |
+| Copy a pipe to a temporary file, and read everything twice | `export - \| import -` would need disk space for the whole table. |
+| Read a regular file twice; from a pipe, inherit and stop at a contradiction | Built. A CSV file without the column is read once. |
+
+Encodings are not inherited. `cafe` is valid hex and valid text, so such a record is rejected.
 
 ## What the property tests found
 

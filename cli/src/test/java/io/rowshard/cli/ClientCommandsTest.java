@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data and administration commands, the status page and the example, on one real cluster. */
@@ -136,6 +138,7 @@ final class ClientCommandsTest {
   @ValueSource(
       strings = {
         CLEAN_CSV,
+        "Trips, January 2026, Oslo\n" + CLEAN_CSV,
         ",key,city,note\n0,t1,Zürich,\"a,b\"\n1,t2,Oslo,\n",
         "\uFEFFsep=;\nFleet report;;\n\n Key ;city;note;\nt1;Zürich;a,b;\n;;;\nt2;Oslo;;\n",
         "note\tkey\tcity\r\"a,b\"\tt1\tZürich\r\tt2\tOslo",
@@ -251,7 +254,9 @@ final class ClientCommandsTest {
     // Commit 07e0e70 exported these bytes.
     Path file = writeFile("old.csv", "\uFEFFkey,a,b,c,n\r\n-5,'=1,x;'=2,\"p,q\r\nr,s,t,u\",7\r\n");
 
-    runSuccessfully("import", table, file, "--counter=n");
+    assertFailure(run("import", table, file, "--counter=n"), 0, "--legacy-export");
+    assertThat(runSuccessfully("scan", table)).contains("\ta\t'=1\n");
+    runSuccessfully("import", table, file, "--counter=n", "--legacy-export");
 
     assertThat(runSuccessfully("scan", table, "--counter=n", "--json"))
         .isEqualTo(
@@ -279,24 +284,88 @@ final class ClientCommandsTest {
     Path file =
         writeFile("albums.tsv", "key\ttitle\nk1\t\"Heroes\nk2\tLow\nk3\tSingle 12\"\nk4\tLodger\n");
 
-    assertFailure(run("import", table, file), 4, "quotes join lines 2 to 4");
+    assertFailure(run("import", table, file), 4, "line 2: a quoted line break is ambiguous");
     assertThat(runSuccessfully("import", table, file, "--quoting=standard"))
         .isEqualTo("imported 2 rows\n");
     assertThat(runSuccessfully("import", table, file, "--quoting=none"))
         .isEqualTo("imported 4 rows\n");
     assertThat(runSuccessfully("get", table, "k1")).isEqualTo("k1\ttitle\t\"Heroes\n");
     assertFailure(
-        run("import", table, writeFile("short.csv", "key,a,b\nk1,\"x\nk2,y\"\n")),
-        4,
-        "lines 2 to 3");
-    assertFailure(
         run("import", table, writeFile("open.csv", "key,a\nk1,\"x\nk2,y\n")),
         1,
         "line 2: a field starts with a quote");
-    assertFailure(
-        run("import", table, writeFile("address.csv", "key,a,b\nk,x,\"1 Main St\nOslo, NO\"\n")),
-        0,
-        "warning: quotes join lines 2 to 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "12 Main St\nSpringfield, IL 62704",
+        "{\n  \"a\": 1,\n  \"b\": 2,\n  \"c\": 3\n}",
+        "x\nk2,y",
+        "'-'"
+      })
+  void standardCsvIsImportedLiterally(String value) throws IOException {
+    Path file =
+        writeFile("literal.csv", "_error,key\n\"%s\",k1\n".formatted(value.replace("\"", "\"\"")));
+
+    assertThat(runSuccessfully("import", table, file)).isEqualTo("imported 1 rows\n");
+
+    JsonNode row = new ObjectMapper().readTree(runSuccessfully("get", table, "k1", "--json"));
+    assertThat(row.at("/cells/_error").asText()).isEqualTo(value);
+  }
+
+  @Test
+  void exportWithLineCountsIsStillRead() throws IOException {
+    // Commit 0793b80 exported these bytes.
+    Path file = writeFile("lines.tsv", "\uFEFFkey\ta\tb\t_rowshard\r\nk\t'=1\t\"p\tq\nr\"\tlines=2\r\n");
+
+    runSuccessfully("import", table, file);
+
+    assertThat(runSuccessfully("get", table, "k", "--json"))
+        .isEqualTo("{\"key\":\"k\",\"cells\":{\"a\":\"=1\",\"b\":\"p\\tq\\nr\"}}\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "csv|2|k2,12500000,",
+        "csv|1|k2,12500000",
+        "csv|1|k2,12500000,escaping=all",
+        "jsonl|0|{\"key\":\"k2\",\"cents\":12500000}"
+      })
+  void recordAddedToAnExportHasItsCounters(String format, int lineIndex, String addedLine)
+      throws IOException {
+    runSuccessfully("increment", table, "k1", "cents=7");
+    Path file = directory.resolve(table + "." + format);
+    runSuccessfully("export", table, file, "--counter=cents");
+    List<String> lines = new ArrayList<>(Files.readAllLines(file));
+    lines.add(lineIndex, addedLine);
+
+    runSuccessfully("import", table, Files.write(file, lines));
+
+    assertThat(runSuccessfully("increment", table, "k2", "cents=1")).isEqualTo("cents=12500001\n");
+  }
+
+  @Test
+  void rejectsFileKeepsTheCountersOfItsInput() throws IOException {
+    Path file = writeFile("edited.csv", "key,n,_rowshard\nk1,7,counter=n\nk2,1.5\n");
+    assertFailure(run("import", table, file), 4, "'1.5' of counter 'n'");
+    String rejects = Files.readString(Path.of(file + ".rejected.csv"));
+
+    runSuccessfully("import", table, writeFile("fixed.csv", rejects.replace(",1.5", ",15")));
+
+    assertThat(runSuccessfully("increment", table, "k2", "n=1")).isEqualTo("n=16\n");
+  }
+
+  @Test
+  void recordAddedToAnEncodedExportIsAmbiguous() throws IOException {
+    Path file = writeFile("encoded.csv", "key,a,_rowshard\n6b32,y,\n6b31,x,key-encoding=hex\n");
+
+    assertFailure(run("import", table, file), 4, "line 2: other records name an encoding");
+    runSuccessfully("import", table, file, "--key-encoding=hex");
+
+    assertThat(runSuccessfully("scan", table)).isEqualTo("k1\ta\tx\nk2\ta\ty\n");
   }
 
   @Test
@@ -308,11 +377,7 @@ final class ClientCommandsTest {
   }
 
   @Test
-  void ambiguousFilesAreRefused() throws IOException {
-    assertFailure(
-        run("import", table, writeFile("header.csv", "id,part\n1,key\n2,lock\n")),
-        1,
-        "the header is ambiguous");
+  void renamedCounterIsRefused() throws IOException {
     assertFailure(
         run("import", table, writeFile("renamed.csv", "key,N,_rowshard\nr,7,counter=n\n")),
         4,

@@ -55,13 +55,18 @@ final class AtomicFile implements Closeable {
       return;
     }
     // Without the sync, a power loss could replace the previous file with an empty one.
-    try (FileChannel channel = FileChannel.open(partialFile)) {
-      channel.force(false);
-    }
+    syncPath(partialFile);
     if (overwrite) {
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } else {
       Files.move(partialFile, file);
+    }
+    syncPath(file.resolveSibling(".")); // Makes the rename durable.
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(/* metaData= */ true);
     }
   }
 

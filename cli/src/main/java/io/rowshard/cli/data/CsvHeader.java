@@ -1,15 +1,17 @@
 package io.rowshard.cli.data;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -24,7 +26,7 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   private static final int SEARCH_LINE_COUNT = 20;
 
   /** Finds the header in {@code prefix}, the start of a file. */
-  static CsvHeader find(String prefix, CSVFormat baseFormat, FileOptions options)
+  static CsvHeader find(String prefix, CSVFormat baseFormat, FileOptions options, CsvReadOptions readOptions)
       throws IOException {
     List<CsvHeader> candidates = new ArrayList<>();
     // Export starts a file with the key column, so the next character settles the delimiter.
@@ -33,7 +35,7 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
             .filter(delimiter -> prefix.startsWith(options.keyColumn + delimiter))
             .toList();
     for (char delimiter : adjacent.isEmpty() ? options.getDelimiters() : adjacent) {
-      findWithFormat(prefix, baseFormat.builder().setDelimiter(delimiter).get(), options)
+      findWithFormat(prefix, baseFormat.builder().setDelimiter(delimiter).get(), options.keyColumn, readOptions)
           .ifPresent(candidates::add);
     }
     if (candidates.isEmpty()) {
@@ -44,16 +46,8 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
                   SEARCH_LINE_COUNT,
                   ByteEncoding.abbreviate(prefix.lines().findFirst().orElse(""))));
     }
-    candidates.sort(Comparator.comparingInt(CsvHeader::getLineNumber));
-    CsvHeader header = candidates.get(0);
-    if (candidates.size() > 1 && candidates.get(1).getLineNumber() == header.getLineNumber()) {
-      throw new IOException(
-          "the delimiter of the header on line %d is ambiguous: '%s' or '%s'; pass --delimiter"
-              .formatted(
-                  header.getLineNumber(), header.getDelimiter(), candidates.get(1).getDelimiter()));
-    }
-    header.checkTitles();
-    return header;
+    // Of several delimiters that fit one line, this returns the preferred one.
+    return Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
   }
 
   static boolean isBlank(Collection<String> fields) {
@@ -84,27 +78,14 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     return format.getDelimiterString().charAt(0);
   }
 
-  /**
-   * Refuses a header that may be a record below the real header, with the key's name as a value.
-   */
-  private void checkTitles() throws IOException {
-    for (int i = 0; i < titles.size(); i++) {
-      if (titles.get(i).stream().filter(field -> !field.isEmpty()).count() >= fields.size()) {
-        throw new IOException(
-            "the header is ambiguous: line %d names the key column, but line %d has as many fields; delete line %d if it is a title, or else pass --key-column"
-                .formatted(getLineNumber(), i + 1, i + 1));
-      }
-    }
-  }
-
   private static Optional<CsvHeader> findWithFormat(
-      String prefix, CSVFormat format, FileOptions options) throws IOException {
+      String prefix, CSVFormat format, String keyColumn, CsvReadOptions readOptions) throws IOException {
     List<List<String>> titles = new ArrayList<>();
     try (CSVParser parser =
         CSVParser.parse(prefix, format.builder().setMaxRows(SEARCH_LINE_COUNT).get())) {
       for (CSVRecord record : parser) {
         List<String> fields = record.toList();
-        int keyIndex = findKeyIndex(fields, options);
+        int keyIndex = findKeyIndex(Lists.transform(fields, readOptions.getEscaping(fields)::unescape), keyColumn);
         if (keyIndex >= 0 && fields.size() > 1 && !isBlank(fields)) {
           return Optional.of(new CsvHeader(format, titles, fields, keyIndex));
         }
@@ -117,16 +98,12 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   }
 
   /** Returns the index of the key column, preferring its exact spelling, or -1. */
-  private static int findKeyIndex(List<String> fields, FileOptions options) {
-    if (options.keyColumn.isEmpty()) {
-      return fields.get(0).isEmpty() ? 0 : -1;
+  private static int findKeyIndex(List<String> names, String keyColumn) {
+    if (keyColumn.isEmpty()) {
+      return names.get(0).isEmpty() ? 0 : -1;
     }
-    List<String> names = fields.stream().map(options.getDefaultEscaping()::unescape).toList();
-    return names.contains(options.keyColumn)
-        ? names.indexOf(options.keyColumn)
-        : IntStream.range(0, names.size())
-            .filter(index -> FileOptions.matchesKeyColumn(names.get(index), options.keyColumn))
-            .findFirst()
-            .orElse(-1);
+    return names.contains(keyColumn)
+        ? names.indexOf(keyColumn)
+        : Iterables.indexOf(names, name -> FileOptions.matchesKeyColumn(name, keyColumn));
   }
 }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import io.rowshard.cli.data.CsvReadOptions.Quoting;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -24,24 +27,17 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV as export writes it and as spreadsheets save it. */
+/**
+ * Reads CSV as export writes it and as spreadsheets save it. Export's conventions apply only to a
+ * file with the metadata column.
+ */
 final class CsvRecordReader implements RecordReader {
-  /** The meaning of a double quote at the start of a field. */
-  enum Quoting {
-    /** Like {@link #STANDARD}, but reports {@link StrayQuotes}. */
-    CHECKED,
-    /** It starts a quoted field, as in RFC 4180. */
-    STANDARD,
-    /** It is text. */
-    NONE
-  }
-
   /** The header's names under one escaping. */
   private record ColumnNames(List<String> list, Set<String> set) {}
 
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
 
-  private final Quoting quoting;
+  private final boolean checksLineBreaks;
   private final FormulaEscaping defaultEscaping;
   private final PrintWriter warnings;
   private final CsvHeader header;
@@ -56,24 +52,20 @@ final class CsvRecordReader implements RecordReader {
   /** The index of the metadata column, or -1. */
   private final int metadataIndex;
 
-  /** Whether the file starts like an export without metadata, whose quotes are never stray. */
-  private final boolean resemblesExport;
+  private boolean warnsOfApostrophes;
 
-  private boolean hasWarnedOfQuotes;
-
-  CsvRecordReader(BufferedReader source, FileOptions options, Quoting quoting, PrintWriter warnings)
+  CsvRecordReader(
+      BufferedReader source, FileOptions options, CsvReadOptions readOptions, PrintWriter warnings)
       throws IOException {
-    this.quoting = quoting;
     this.warnings = warnings;
-    defaultEscaping = options.getDefaultEscaping();
-    boolean hasByteOrderMark = RecordReader.skipByteOrderMark(source);
+    RecordReader.skipByteOrderMark(source);
     CSVFormat baseFormat =
         CSVFormat.RFC4180
             .builder()
             .setIgnoreSurroundingSpaces(!options.isRaw)
-            .setQuote(quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
+            .setQuote(readOptions.quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
             .get();
-    CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options);
+    CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options, readOptions);
     parser = found.format().parse(source);
     records = parser.iterator();
     for (List<String> title : found.titles()) {
@@ -86,20 +78,21 @@ final class CsvRecordReader implements RecordReader {
     // The prefix may have ended inside the header.
     List<String> fields = requireNonNull(readFields());
     header = new CsvHeader(found.format(), found.titles(), fields, found.keyIndex());
-    firstImportedIndex =
-        (int)
-            fields.stream()
-                .limit(header.keyIndex())
-                .takeWhile(name -> name.isEmpty() || name.equals(ERROR_FIELD))
-                .count();
     metadataIndex = Iterables.indexOf(fields, RecordMetadata::isField);
-    resemblesExport =
-        hasByteOrderMark
-            && metadataIndex < 0
-            && header.titles().isEmpty()
-            && header.keyIndex() == 0
-            && "\r\n".equals(parser.getFirstEndOfLine());
+    firstImportedIndex = (int) IntStream.range(0, header.keyIndex()).takeWhile(this::isAuxiliaryColumn).count();
+    defaultEscaping = readOptions.getEscaping(fields);
+    checksLineBreaks = !readOptions.isExport(fields) && readOptions.quoting == Quoting.CHECKED;
+    warnsOfApostrophes = !readOptions.isExport(fields) && !options.isRaw;
     checkColumnNames();
+    fields.forEach(name -> warnOfApostrophe(header.getLineNumber(), name));
+  }
+
+  /**
+   * Returns whether the quotes around {@code text} could also be text in two records. Many programs
+   * write tab-separated files without any quoting.
+   */
+  static boolean hasAmbiguousLineBreak(String text, char delimiter) {
+    return delimiter == '\t' && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0);
   }
 
   @Override
@@ -114,6 +107,11 @@ final class CsvRecordReader implements RecordReader {
   }
 
   @Override
+  public @Nullable InputRecord skipToMetadata() throws IOException {
+    return metadataIndex < 0 ? null : readRecord();
+  }
+
+  @Override
   public String getKeyField() {
     return getColumnNames(defaultEscaping).list().get(header.keyIndex());
   }
@@ -125,7 +123,7 @@ final class CsvRecordReader implements RecordReader {
 
   @Override
   public String formatRejectionHeader() {
-    return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, header.fields());
+    return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, metadataIndex < 0 ? prependMetadata(RecordMetadata.FIELD, header.fields()) : header.fields());
   }
 
   private static String peekPrefix(BufferedReader source) throws IOException {
@@ -148,13 +146,27 @@ final class CsvRecordReader implements RecordReader {
         });
   }
 
+  private boolean isAuxiliaryColumn(int index) {
+    String name = header.fields().get(index);
+    return name.isEmpty() || index == metadataIndex || (index < metadataIndex && name.equals(ERROR_FIELD));
+  }
+
+  private void warnOfApostrophe(long lineNumber, String field) {
+    if (warnsOfApostrophes && !FormulaEscaping.START.unescape(field).equals(field)) {
+      warnsOfApostrophes = false;
+      warnings.println(
+          "warning: line %d: kept the apostrophe of %s; if an export added it to escape a formula, import into an empty table with --legacy-export (further cases are not listed)"
+              .formatted(lineNumber, ByteEncoding.abbreviate(field)));
+    }
+  }
+
   private void checkColumnNames() throws IOException {
     List<String> names = getColumnNames(defaultEscaping).list();
     Set<String> seenNames = new HashSet<>();
     for (int i = 0; i < names.size(); i++) {
       String name = names.get(i);
-      if (i < firstImportedIndex && name.isEmpty()) {
-        warnings.println("skipped column " + (i + 1) + ", which has no name in the header");
+      if (i < firstImportedIndex && i != metadataIndex) {
+        warnings.println("skipped column %d, which %s".formatted(i + 1, name.isEmpty() ? "has no name in the header" : "holds the causes of rejections"));
       } else if (i >= firstImportedIndex && !name.isEmpty() && !seenNames.add(name)) {
         throw new IOException(
             "the header on line %d has two columns named '%s'"
@@ -178,16 +190,22 @@ final class CsvRecordReader implements RecordReader {
     }
   }
 
+  /**
+   * Escapes the fields of a file without metadata, for the file of rejected records. The metadata
+   * comes first, because a rejected record may have more fields than the header.
+   */
+  private List<String> prependMetadata(String metadataText, List<String> fields) {
+    return Stream.concat(
+            Stream.of(metadataText),
+            fields.stream().map(defaultEscaping::unescape).map(FormulaEscaping.ALL::escape))
+        .toList();
+  }
+
   private String formatLine(String firstField, List<String> fields) {
-    // A file with metadata is already escaped, in the way that each of its records states.
-    FormulaEscaping escaping = metadataIndex < 0 ? defaultEscaping : FormulaEscaping.NONE;
-    Object[] texts =
-        Stream.concat(
-                Stream.of(FormulaEscaping.ALL.escapeFirstField(firstField)),
-                fields.stream().map(escaping::unescape).map(escaping::escape))
-            .toArray();
-    return CSVFormat.RFC4180.builder().setDelimiter(header.getDelimiter()).get().format(texts)
-        + "\r\n";
+    return new CsvLineFormat(header.getDelimiter())
+        .formatLine(
+            Stream.concat(Stream.of(FormulaEscaping.ALL.escapeFirstField(firstField)), fields.stream())
+                .toList());
   }
 
   private final class Line implements InputRecord {
@@ -208,7 +226,9 @@ final class CsvRecordReader implements RecordReader {
     public FileRecord parseFields() {
       boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
       RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
-      checkQuotes(metadata);
+      if (checksLineBreaks) {
+ checkLineBreaks();
+}
       FormulaEscaping escaping = requireNonNullElse(metadata.escaping, defaultEscaping);
       ColumnNames names = getColumnNames(escaping);
       metadata.checkColumns(names.set());
@@ -220,6 +240,7 @@ final class CsvRecordReader implements RecordReader {
               !name.isEmpty() || i == header.keyIndex(),
               "field %s has a value but no name in the header; quote values that contain the delimiter",
               i + 1);
+          warnOfApostrophe(lineNumber, fields.get(i));
           values.put(name, escaping.unescape(fields.get(i)));
         }
       }
@@ -231,30 +252,29 @@ final class CsvRecordReader implements RecordReader {
     }
 
     @Override
-    public String formatRejection(String reason) {
-      return formatLine(reason, fields);
+    public String formatRejection(String reason, Set<String> counters) {
+      RecordMetadata added = new RecordMetadata();
+      if (metadataIndex < 0) {
+        if (Stream.concat(header.fields().stream(), fields.stream())
+            .anyMatch(FormulaEscaping::isEscapedDifferently)) {
+          added.escaping = FormulaEscaping.ALL;
+        }
+        return formatLine(reason, prependMetadata(added.format(), fields));
+      }
+      List<String> texts = new ArrayList<>(fields);
+      while (texts.size() <= metadataIndex) {
+        texts.add("");
+      }
+      added.counters.addAll(counters);
+      texts.set(metadataIndex, added.mergeInto(texts.get(metadataIndex)));
+      return formatLine(reason, texts);
     }
 
-    private void checkQuotes(RecordMetadata metadata) {
-      char delimiter = header.getDelimiter();
-      if (quoting != Quoting.CHECKED || !StrayQuotes.arePossible(fields, delimiter)) {
-        return;
-      }
-      int lineCount = StrayQuotes.countLines(fields);
-      if (metadata.lineCount != null && metadata.lineCount == lineCount) {
-        return;
-      }
-      String ambiguity =
-          "quotes join lines %d to %d into one record, but each line may be a record; pass --quoting none if quotes are text, or --quoting standard if they enclose values"
-              .formatted(lineNumber, lineNumber + lineCount - 1);
-      if (!resemblesExport
-          && StrayQuotes.areLikely(
-              fields, delimiter, parser.getFirstEndOfLine(), header.fields().size())) {
-        throw new IllegalArgumentException(ambiguity);
-      }
-      if (!hasWarnedOfQuotes) {
-        hasWarnedOfQuotes = true;
-        warnings.println("warning: " + ambiguity + " (further cases are not listed)");
+    private void checkLineBreaks() {
+      for (String field : fields) {
+        checkArgument(
+            !hasAmbiguousLineBreak(field, header.getDelimiter()),
+            "a quoted line break is ambiguous in a tab-separated file; pass --quoting standard if quotes enclose values, or --quoting none if they are text");
       }
     }
   }

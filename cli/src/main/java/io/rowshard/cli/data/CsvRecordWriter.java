@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.QuoteMode;
 
 /**
  * Writes CSV in two passes. The header depends on all records, so the caller passes them to {@link
@@ -25,8 +23,7 @@ final class CsvRecordWriter implements RecordWriter {
   private final Writer writer;
   private final FileOptions options;
   private final char delimiter;
-  private final CSVFormat format;
-  private final CSVFormat quotedFormat;
+  private final CsvLineFormat lineFormat;
   private final boolean hasSelectedColumns;
   private final Set<String> columns;
 
@@ -38,7 +35,6 @@ final class CsvRecordWriter implements RecordWriter {
   /** Applies, and is named in the metadata, where the default would be unsafe or misread. */
   private final FormulaEscaping explicitEscaping;
 
-  private final StringBuilder line = new StringBuilder();
   private boolean hasMetadataColumn;
   private boolean isKeyAmbiguous;
   private boolean headerNeedsExplicitEscaping;
@@ -47,12 +43,11 @@ final class CsvRecordWriter implements RecordWriter {
     this.writer = writer;
     this.options = options;
     delimiter = options.getDelimiters().get(0);
-    format = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
-    quotedFormat = format.builder().setQuoteMode(QuoteMode.ALL).get();
+    lineFormat = new CsvLineFormat(delimiter);
     hasSelectedColumns = !selectedColumns.isEmpty();
     columns = hasSelectedColumns ? new LinkedHashSet<>(selectedColumns) : new TreeSet<>();
     hasMetadataColumn = columns.removeIf(RecordMetadata::isField);
-    defaultEscaping = options.getDefaultEscaping();
+    defaultEscaping = options.isRaw ? FormulaEscaping.NONE : FormulaEscaping.START;
     explicitEscaping = options.isRaw ? FormulaEscaping.NONE : FormulaEscaping.ALL;
   }
 
@@ -67,7 +62,7 @@ final class CsvRecordWriter implements RecordWriter {
         hasSelectedColumns || columns.size() <= MAX_COLUMN_COUNT,
         "the rows have over %s columns; pass --columns, or use JSON Lines",
         MAX_COLUMN_COUNT);
-    hasMetadataColumn = hasMetadataColumn || !completeMetadata(record).isEmpty();
+    hasMetadataColumn = hasMetadataColumn || !completeMetadata(record).isEmpty() || needsConventions(record.fields().values());
   }
 
   void writeHeader() throws IOException {
@@ -77,7 +72,7 @@ final class CsvRecordWriter implements RecordWriter {
         !header.contains(""), "a CSV header cannot hold an empty column name; use JSON Lines");
     isKeyAmbiguous = FileOptions.isKeyAmbiguous(options.keyColumn, header);
     headerNeedsExplicitEscaping = header.stream().anyMatch(this::dependsOnEscaping);
-    hasMetadataColumn = hasMetadataColumn || isKeyAmbiguous || headerNeedsExplicitEscaping;
+    hasMetadataColumn = hasMetadataColumn || isKeyAmbiguous || headerNeedsExplicitEscaping || needsConventions(header);
     writeLine(
         header,
         RecordMetadata.FIELD,
@@ -88,7 +83,7 @@ final class CsvRecordWriter implements RecordWriter {
   public void writeRecord(FileRecord record) throws IOException {
     String metadataText = completeMetadata(record);
     if (!header.containsAll(record.fields().keySet())
-        || (!hasMetadataColumn && !metadataText.isEmpty())) {
+        || (!hasMetadataColumn && (!metadataText.isEmpty() || needsConventions(record.fields().values())))) {
       throw new IOException(
           "row %s changed during the export and needs a column that the header lacks; list the columns and %s in --columns, or use JSON Lines"
               .formatted(ByteEncoding.abbreviate(getKey(record)), RecordMetadata.FIELD));
@@ -127,17 +122,25 @@ final class CsvRecordWriter implements RecordWriter {
     if (isKeyAmbiguous) {
       metadata.keyColumn = options.keyColumn;
     }
-    if (StrayQuotes.arePossible(fields.values(), delimiter)) {
-      metadata.lineCount = StrayQuotes.countLines(fields.values());
-    }
     return metadata.format();
+  }
+
+  /** Returns whether import restores {@code texts} only from a file with the metadata column. */
+  private boolean needsConventions(Collection<String> texts) {
+    for (String text : texts) {
+      if (!defaultEscaping.escape(text).equals(text)
+          || CsvRecordReader.hasAmbiguousLineBreak(text, delimiter)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether import must know the escaping in use to restore {@code text}. */
   private boolean dependsOnEscaping(String text) {
     return options.isRaw
         ? !FormulaEscaping.START.unescape(text).equals(text)
-        : !FormulaEscaping.START.escape(text).equals(FormulaEscaping.ALL.escape(text));
+        : FormulaEscaping.isEscapedDifferently(text);
   }
 
   private String getKey(FileRecord record) {
@@ -146,18 +149,13 @@ final class CsvRecordWriter implements RecordWriter {
 
   private void writeLine(Collection<String> texts, String metadataText, FormulaEscaping escaping)
       throws IOException {
-    line.setLength(0);
-    boolean isFirst = true;
+    List<String> fields = new ArrayList<>(texts.size() + 1);
     for (String text : texts) {
-      String field = isFirst ? escaping.escapeFirstField(text) : escaping.escape(text);
-      // Import trims any whitespace from unquoted fields, and the library quotes only for ASCII.
-      (field.strip().equals(field) ? format : quotedFormat).print(field, line, isFirst);
-      isFirst = false;
+      fields.add(fields.isEmpty() ? escaping.escapeFirstField(text) : escaping.escape(text));
     }
     if (hasMetadataColumn) {
-      format.print(metadataText, line, /* newRecord= */ false);
+      fields.add(metadataText);
     }
-    format.println(line);
-    writer.append(line);
+    writer.write(lineFormat.formatLine(fields));
   }
 }

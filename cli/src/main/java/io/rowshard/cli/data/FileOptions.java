@@ -67,10 +67,6 @@ final class FileOptions {
             .anyMatch(name -> !name.equals(keyColumn) && isDefaultKeyColumn(name));
   }
 
-  FormulaEscaping getDefaultEscaping() {
-    return isRaw ? FormulaEscaping.NONE : FormulaEscaping.START;
-  }
-
   boolean isStandardStream() {
     return file.toString().equals("-");
   }

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 enum FormulaEscaping {
   NONE,
 
-  /** Escapes the start of a field. Import assumes this unless a record's metadata differs. */
+  /** Escapes the start of a field. It is the default of a file with the metadata column. */
   START,
 
   /**
@@ -63,6 +63,11 @@ enum FormulaEscaping {
             .matcher(text)
             .results()
             .anyMatch(match -> text.charAt(match.start()) != delimiter);
+  }
+
+  /** Returns whether {@link #START} and {@link #ALL} escape {@code text} differently. */
+  static boolean isEscapedDifferently(String text) {
+    return !START.escape(text).equals(ALL.escape(text));
   }
 
   /** Returns whether {@link #START} may not protect a line that starts with {@code text}. */

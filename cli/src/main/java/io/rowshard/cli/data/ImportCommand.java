@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rowshard import}. Every record becomes a put, so an import can be repeated. */
@@ -46,29 +48,16 @@ public final class ImportCommand extends FileCommand {
       description = "Receives rejected records with their causes. Default: FILE.rejected.FORMAT.")
   private @Nullable Path rejectsFile;
 
-  @Option(
-      names = "--quoting",
-      paramLabel = "MODE",
-      description =
-          "Of CSV: standard (quotes enclose values), none (quotes are text), or checked (default),"
-              + " which is standard but rejects quotes that seem to join records.")
-  private CsvRecordReader.Quoting quoting = CsvRecordReader.Quoting.CHECKED;
+  @Mixin private CsvReadOptions csvOptions = new CsvReadOptions();
 
   private final Set<String> unseenCounters = new LinkedHashSet<>();
   private String lastKey = "";
 
   @Override
   public Integer call() throws IOException {
-    FileOptions.Format format = options.getFormat();
-    Path rejects = getRejectsFile(format);
-    InputStream input = options.isStandardStream() ? System.in : Files.newInputStream(options.file);
-    try (BufferedReader source =
-        new BufferedReader(new InputStreamReader(input, charset.newDecoder()))) {
-      return importRecords(
-          format == FileOptions.Format.CSV
-              ? new CsvRecordReader(source, options, quoting, output.getErrorWriter())
-              : new JsonRecordReader(source, options.keyColumn),
-          rejects);
+    Path rejects = getRejectsFile(options.getFormat());
+    try (BufferedReader source = openSource()) {
+      return importRecords(createReader(source, output.getErrorWriter()), rejects);
     } catch (IOException e) {
       String cause =
           e instanceof CharacterCodingException
@@ -80,6 +69,27 @@ public final class ImportCommand extends FileCommand {
     }
   }
 
+  private BufferedReader openSource() throws IOException {
+    InputStream input = options.isStandardStream() ? System.in : Files.newInputStream(options.file);
+    return new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
+  }
+
+  private RecordReader createReader(BufferedReader source, PrintWriter warnings) throws IOException {
+    return options.getFormat() == FileOptions.Format.CSV
+        ? new CsvRecordReader(source, options, csvOptions, warnings)
+        : new JsonRecordReader(source, options.keyColumn);
+  }
+
+  private FileSchema loadSchema(RowDecoder decoder) throws IOException {
+    FileSchema schema = new FileSchema(decoder);
+    if (!options.isStandardStream() && Files.isRegularFile(options.file)) {
+      try (BufferedReader source = openSource()) {
+        schema.scanFile(createReader(source, new PrintWriter(Writer.nullWriter())));
+      }
+    }
+    return schema;
+  }
+
   private int importRecords(RecordReader reader, Path rejects) throws IOException {
     for (String counter : cells.counters) {
       checkArgument(
@@ -89,6 +99,7 @@ public final class ImportCommand extends FileCommand {
     }
     unseenCounters.addAll(cells.counters);
     RowDecoder decoder = new RowDecoder(table, reader.getKeyField(), keys.getEncoding(), cells);
+    FileSchema schema = loadSchema(decoder);
     RowshardClient client =
         RowshardClient.connect(
             clientOptions
@@ -99,6 +110,7 @@ public final class ImportCommand extends FileCommand {
         new Importer(
             client,
             reader,
+            schema,
             record -> createPuts(decoder, record),
             rejects,
             output.getErrorWriter())) {

@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -36,6 +37,7 @@ final class Importer implements Closeable {
 
   private final RowshardClient client;
   private final RecordReader reader;
+  private final FileSchema schema;
   private final Function<FileRecord, List<Put>> converter;
   private final Path rejectsFile;
   private final PrintWriter errors;
@@ -49,11 +51,13 @@ final class Importer implements Closeable {
   Importer(
       RowshardClient client,
       RecordReader reader,
+      FileSchema schema,
       Function<FileRecord, List<Put>> converter,
       Path rejectsFile,
       PrintWriter errors) {
     this.client = client;
     this.reader = reader;
+    this.schema = schema;
     this.converter = converter;
     this.rejectsFile = rejectsFile;
     this.errors = errors;
@@ -97,16 +101,18 @@ final class Importer implements Closeable {
     }
   }
 
-  private PendingRecord startWrite(InputRecord record) {
+  private PendingRecord startWrite(InputRecord record) throws IOException {
     List<Put> puts;
     try {
-      puts = converter.apply(record.parseFields());
+      FileRecord parsed = record.parseFields();
+      schema.completeMetadata(parsed);
+      puts = converter.apply(parsed);
     } catch (IllegalArgumentException e) {
       return new PendingRecord(
           record,
           new byte[0],
           CompletableFuture.failedFuture(e),
-          record.formatRejection("").length() + RECORD_OVERHEAD_BYTES);
+          record.formatRejection("", Set.of()).length() + RECORD_OVERHEAD_BYTES);
     }
     byte[] key = puts.get(0).getRowKey();
     long sizeBytes = (long) key.length + RECORD_OVERHEAD_BYTES;
@@ -144,7 +150,7 @@ final class Importer implements Closeable {
       rejects = new AtomicFile(rejectsFile);
       rejects.getWriter().write(reader.formatRejectionHeader());
     }
-    rejects.getWriter().write(record.formatRejection(reason));
+    rejects.getWriter().write(record.formatRejection(reason, schema.getCounters()));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
       errors.println("rejected " + ByteEncoding.TEXT.formatForDisplay(reason.getBytes(UTF_8)));
     }

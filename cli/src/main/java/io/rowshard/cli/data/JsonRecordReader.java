@@ -8,11 +8,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.google.common.base.Ascii;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines. A value other than a string is kept exactly as written; null means no cell. */
@@ -42,7 +44,7 @@ final class JsonRecordReader implements RecordReader {
   }
 
   @Override
-  public @Nullable InputRecord readRecord() throws IOException {
+  public @Nullable Line readRecord() throws IOException {
     for (String line; (line = reader.readLine()) != null; ) {
       lineNumber++;
       if (line.isBlank()) {
@@ -61,6 +63,15 @@ final class JsonRecordReader implements RecordReader {
   }
 
   @Override
+  public @Nullable Line skipToMetadata() throws IOException {
+    Line line = readRecord();
+    while (line != null && !Ascii.toLowerCase(line.text).contains(RecordMetadata.FIELD)) {
+      line = readRecord();
+    }
+    return line;
+  }
+
+  @Override
   public boolean allowsField(String name) {
     return true;
   }
@@ -70,7 +81,7 @@ final class JsonRecordReader implements RecordReader {
     return "";
   }
 
-  private record Line(long lineNumber, String text) implements InputRecord {
+  record Line(long lineNumber, String text) implements InputRecord {
     @Override
     public long getLineNumber() {
       return lineNumber;
@@ -113,7 +124,7 @@ final class JsonRecordReader implements RecordReader {
     }
 
     @Override
-    public String formatRejection(String reason) {
+    public String formatRejection(String reason, Set<String> counters) {
       return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", text)) + "\n";
     }
   }

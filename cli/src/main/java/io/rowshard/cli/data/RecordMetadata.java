@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +33,6 @@ final class RecordMetadata {
   final Set<String> emptyColumns = new LinkedHashSet<>();
 
   @Nullable FormulaEscaping escaping;
-
-  /** The number of lines of a CSV record, which proves that its quotes are not stray. */
-  @Nullable Integer lineCount;
 
   static boolean isField(String name) {
     return name.equalsIgnoreCase(FIELD);
@@ -60,6 +58,10 @@ final class RecordMetadata {
     return metadata;
   }
 
+  boolean isEmpty() {
+    return counters.isEmpty() && format().isEmpty();
+  }
+
   /** Returns the text of the metadata field, which is empty if no property is set. */
   String format() {
     StringJoiner query = new StringJoiner("&");
@@ -70,8 +72,16 @@ final class RecordMetadata {
     counters.forEach(column -> addProperty(query, "counter", column));
     emptyColumns.forEach(column -> addProperty(query, "empty", column));
     addProperty(query, "escaping", escaping);
-    addProperty(query, "lines", lineCount);
     return query.toString();
+  }
+
+  /** Returns the metadata field {@code text}, which may be invalid, with these properties added. */
+  String mergeInto(String text) {
+    return Splitter.on('&')
+        .omitEmptyStrings()
+        .splitToStream(text + "&" + format())
+        .distinct()
+        .collect(Collectors.joining("&"));
   }
 
   /** Detects a column that was renamed after the export, and so would lose its type. */
@@ -96,7 +106,7 @@ final class RecordMetadata {
       case "counter" -> counters.add(value);
       case "empty" -> emptyColumns.add(value);
       case "escaping" -> escaping = FormulaEscaping.valueOf(constant);
-      case "lines" -> lineCount = Integer.valueOf(value);
+      case "lines" -> {} // Earlier exports have it.
       default -> throw new IllegalArgumentException("unknown property " + name);
     }
   }

@@ -2,6 +2,7 @@ package io.rowshard.cli.data;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The records of an import file. */
@@ -20,12 +21,15 @@ interface RecordReader {
      */
     FileRecord parseFields();
 
-    /** Returns this record as a line of the file of rejected rows. */
-    String formatRejection(String reason);
+    /** Returns this record as a line of the file of rejected rows, given the input's counters. */
+    String formatRejection(String reason, Set<String> counters);
   }
 
   /** Returns the next record that is not blank, or null at the end. */
   @Nullable InputRecord readRecord() throws IOException;
+
+  /** Returns the next record that may have metadata, or null if none follows. */
+  @Nullable InputRecord skipToMetadata() throws IOException;
 
   /** Returns the name of the key column as the file spells it. */
   String getKeyField();
@@ -36,13 +40,10 @@ interface RecordReader {
   /** Returns what a file of rejected rows starts with. */
   String formatRejectionHeader();
 
-  /** Skips a byte order mark, and returns whether there was one. */
-  static boolean skipByteOrderMark(BufferedReader source) throws IOException {
+  static void skipByteOrderMark(BufferedReader source) throws IOException {
     source.mark(1);
-    if (source.read() == FileOptions.BYTE_ORDER_MARK) {
-      return true;
+    if (source.read() != FileOptions.BYTE_ORDER_MARK) {
+      source.reset();
     }
-    source.reset();
-    return false;
   }
 }

@@ -11,24 +11,40 @@ import java.util.Map;
 
 /** Converts records to puts. A record's metadata takes precedence over the flags. */
 record RowDecoder(String table, String keyColumn, ByteEncoding keyEncoding, CellFormat cells) {
+  /** How a record is read, apart from its counters. */
+  record Layout(
+      String keyField,
+      ByteEncoding keyEncoding,
+      ByteEncoding columnEncoding,
+      ByteEncoding valueEncoding) {}
+
   /** An upper bound on the length prefixes of an encoded cell. */
   private static final int CELL_OVERHEAD_BYTES = 16;
 
   /** Leaves space for the row key and the mutation's header. */
   private static final int MAX_PUT_BYTES = Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_ROW_KEY_BYTES;
 
+  Layout getLayout(RecordMetadata metadata) {
+    CellFormat format = cells.applyMetadata(metadata);
+    return new Layout(
+        metadata.keyColumn != null && FileOptions.isDefaultKeyColumn(keyColumn)
+            ? metadata.keyColumn
+            : keyColumn,
+        requireNonNullElse(metadata.keyEncoding, keyEncoding),
+        format.columnEncoding,
+        format.valueEncoding);
+  }
+
   /** Returns one put, or several if the row exceeds the size limit of a mutation. */
   List<Put> decodeRecord(FileRecord record) {
     RecordMetadata metadata = record.metadata();
-    String keyField =
-        metadata.keyColumn != null && FileOptions.isDefaultKeyColumn(keyColumn)
-            ? metadata.keyColumn
-            : keyColumn;
+    Layout layout = getLayout(metadata);
+    String keyField = layout.keyField;
     String keyText = record.fields().getOrDefault(keyField, "");
     checkArgument(
         !keyText.isEmpty(), "the key field '%s' (--key-column) is missing or empty", keyField);
     checkArgument(record.fields().size() > 1, "the record has a key but no value");
-    byte[] key = requireNonNullElse(metadata.keyEncoding, keyEncoding).parse("key", keyText);
+    byte[] key = layout.keyEncoding.parse("key", keyText);
     CellFormat format = cells.applyMetadata(metadata);
 
     List<Put> puts = new ArrayList<>(1);

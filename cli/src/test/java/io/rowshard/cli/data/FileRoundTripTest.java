@@ -1,7 +1,9 @@
 package io.rowshard.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -15,16 +17,21 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
+import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 /** Exports random rows under random flags, and imports them without those flags. */
@@ -59,7 +66,7 @@ final class FileRoundTripTest {
         new CsvRecordReader(
             openText(csv),
             importOptions,
-            CsvRecordReader.Quoting.CHECKED,
+            new CsvReadOptions(),
             new PrintWriter(warnings));
     assertThat(readRows(csvReader)).as("%s", csv).isEqualTo(export.rows);
     assertThat(warnings.toString()).as("%s", csv).isEmpty();
@@ -84,6 +91,50 @@ final class FileRoundTripTest {
     }
   }
 
+  @Property(tries = 5_000, seed = "1")
+  void standardCsvAndItsRejectsFileImportLiterally(@ForAll long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    Supplier<String> text =
+        () ->
+            random
+                .ints(random.nextInt(1, 6), 0, TOKENS.size())
+                .mapToObj(TOKENS::get)
+                .collect(Collectors.joining());
+    Map<String, String> expectedFields = new LinkedHashMap<>();
+    expectedFields.put("_error", text.get());
+    expectedFields.put("key", text.get() + "k");
+    expectedFields.put(text.get() + "c", text.get());
+    CSVFormat format = CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+    String csv =
+        format.format(expectedFields.keySet().toArray())
+            + "\r\n"
+            + format.format(expectedFields.values().toArray());
+
+    RecordReader reader = openCsv(csv);
+    InputRecord record = requireNonNull(reader.readRecord());
+    String rejects = reader.formatRejectionHeader() + record.formatRejection("cause", Set.of());
+
+    assertThat(record.parseFields().fields()).as("%s", csv).isEqualTo(expectedFields);
+    assertThat(requireNonNull(openCsv(rejects).readRecord()).parseFields().fields())
+        .as("%s", rejects)
+        .isEqualTo(expectedFields);
+    assertThat(rejects).doesNotContainPattern("[\r\n;|\t][\" ]*[=+@-]");
+  }
+
+  @Test
+  void pipedRecordThatContradictsAnEarlierOneStopsTheImport() {
+    for (String metadata : List.of("counter=n", "key-encoding=hex")) {
+      assertThatIOException()
+          .isThrownBy(() -> readRows(openCsv("key,n,_rowshard\n6b,1,\n6c,2," + metadata)))
+          .withMessageContaining(metadata + "', but earlier records were imported without it");
+    }
+  }
+
+  private static RecordReader openCsv(String csv) throws IOException {
+    return new CsvRecordReader(
+        openText(csv), new FileOptions(), new CsvReadOptions(), new PrintWriter(new StringWriter()));
+  }
+
   private static BufferedReader openText(String text) {
     return new BufferedReader(new StringReader(text));
   }
@@ -91,9 +142,12 @@ final class FileRoundTripTest {
   private static List<Row> readRows(RecordReader reader) throws IOException {
     RowDecoder decoder =
         new RowDecoder("table", reader.getKeyField(), ByteEncoding.TEXT, new CellFormat());
+    FileSchema schema = new FileSchema(decoder);
     List<Row> rows = new ArrayList<>();
     for (InputRecord record; (record = reader.readRecord()) != null; ) {
-      Put put = Iterables.getOnlyElement(decoder.decodeRecord(record.parseFields()));
+      FileRecord parsed = record.parseFields();
+      schema.completeMetadata(parsed);
+      Put put = Iterables.getOnlyElement(decoder.decodeRecord(parsed));
       Map<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
       for (int i = 0; i < put.getColumnCount(); i++) {
         cells.put(put.getColumn(i), put.getValue(i));
