@@ -317,7 +317,8 @@ final class ClientCommandsTest {
   @Test
   void exportWithLineCountsIsStillRead() throws IOException {
     // Commit 0793b80 exported these bytes.
-    Path file = writeFile("lines.tsv", "\uFEFFkey\ta\tb\t_rowshard\r\nk\t'=1\t\"p\tq\nr\"\tlines=2\r\n");
+    Path file =
+        writeFile("lines.tsv", "\uFEFFkey\ta\tb\t_rowshard\r\nk\t'=1\t\"p\tq\nr\"\tlines=2\r\n");
 
     runSuccessfully("import", table, file);
 

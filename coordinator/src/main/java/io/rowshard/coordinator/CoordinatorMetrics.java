@@ -73,7 +73,7 @@ public final class CoordinatorMetrics {
     createGauge(
         registry,
         "ranges.unavailable",
-        "Ranges that are opening or whose owner is unreachable",
+        "Ranges that are opening or whose owner is unreachable or stalled",
         Snapshot::unavailableRangeCount);
     createGauge(registry, "ranges.moving", "Ranges asked to move", Snapshot::moveCount);
     createGauge(registry, "map.version", "The cluster map's version", Snapshot::mapVersion);

@@ -40,7 +40,9 @@ public final class RowshardConnection implements Connection {
   /** Optional: the longest wait of a row in a {@link BufferedMutator}, in milliseconds. */
   public static final String LINGER_KEY = "rowshard.mutator.linger.ms";
 
-  /** Not a class literal: that class cannot be loaded with HBase 2.4, whose interface is not public. */
+  /**
+   * Not a class literal: that class cannot be loaded with HBase 2.4, whose interface is not public.
+   */
   private static final String REGISTRY_CLASS_NAME = "io.rowshard.hbase.RowshardRegistry";
 
   private final ConnectionSettings settings;
@@ -61,8 +63,7 @@ public final class RowshardConnection implements Connection {
       throws IOException {
     Unsupported.rejectIf(attributes != null && !attributes.isEmpty(), "connection attributes");
     // This also protects an application that sets only hbase.client.connection.impl.
-    configuration.set(
-        HConstants.CLIENT_CONNECTION_REGISTRY_IMPL_CONF_KEY, REGISTRY_CLASS_NAME);
+    configuration.set(HConstants.CLIENT_CONNECTION_REGISTRY_IMPL_CONF_KEY, REGISTRY_CLASS_NAME);
     settings = ConnectionSettings.from(configuration);
     ClientConfig.Builder config = settings.createClientConfig();
     resources = ClientResources.create(1);

@@ -50,7 +50,7 @@ public final class ServerMetrics {
                     .toArray(Duration[]::new))
             .register(registry);
     writeRequests = createCounter("write.requests", "Write requests received");
-    writeRows = createCounter("write.rows", "Mutations applied");
+    writeRows = createCounter("write.rows", "Mutations applied and committed");
     duplicateRows = createCounter("write.duplicates", "Retried mutations that were not reapplied");
     rejectedRows = createCounter("write.rejections", "Mutations that failed permanently");
     refusedRows = createCounter("write.refusals", "Attempts refused without effect");

@@ -26,7 +26,8 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   private static final int SEARCH_LINE_COUNT = 20;
 
   /** Finds the header in {@code prefix}, the start of a file. */
-  static CsvHeader find(String prefix, CSVFormat baseFormat, FileOptions options, CsvReadOptions readOptions)
+  static CsvHeader find(
+      String prefix, CSVFormat baseFormat, FileOptions options, CsvReadOptions readOptions)
       throws IOException {
     List<CsvHeader> candidates = new ArrayList<>();
     // Export starts a file with the key column, so the next character settles the delimiter.
@@ -35,7 +36,11 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
             .filter(delimiter -> prefix.startsWith(options.keyColumn + delimiter))
             .toList();
     for (char delimiter : adjacent.isEmpty() ? options.getDelimiters() : adjacent) {
-      findWithFormat(prefix, baseFormat.builder().setDelimiter(delimiter).get(), options.keyColumn, readOptions)
+      findWithFormat(
+              prefix,
+              baseFormat.builder().setDelimiter(delimiter).get(),
+              options.keyColumn,
+              readOptions)
           .ifPresent(candidates::add);
     }
     if (candidates.isEmpty()) {
@@ -79,13 +84,16 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   }
 
   private static Optional<CsvHeader> findWithFormat(
-      String prefix, CSVFormat format, String keyColumn, CsvReadOptions readOptions) throws IOException {
+      String prefix, CSVFormat format, String keyColumn, CsvReadOptions readOptions)
+      throws IOException {
     List<List<String>> titles = new ArrayList<>();
     try (CSVParser parser =
         CSVParser.parse(prefix, format.builder().setMaxRows(SEARCH_LINE_COUNT).get())) {
       for (CSVRecord record : parser) {
         List<String> fields = record.toList();
-        int keyIndex = findKeyIndex(Lists.transform(fields, readOptions.getEscaping(fields)::unescape), keyColumn);
+        int keyIndex =
+            findKeyIndex(
+                Lists.transform(fields, readOptions.getEscaping(fields)::unescape), keyColumn);
         if (keyIndex >= 0 && fields.size() > 1 && !isBlank(fields)) {
           return Optional.of(new CsvHeader(format, titles, fields, keyIndex));
         }

@@ -63,7 +63,8 @@ final class CsvRecordReader implements RecordReader {
         CSVFormat.RFC4180
             .builder()
             .setIgnoreSurroundingSpaces(!options.isRaw)
-            .setQuote(readOptions.quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
+            .setQuote(
+                readOptions.quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
             .get();
     CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options, readOptions);
     parser = found.format().parse(source);
@@ -79,7 +80,8 @@ final class CsvRecordReader implements RecordReader {
     List<String> fields = requireNonNull(readFields());
     header = new CsvHeader(found.format(), found.titles(), fields, found.keyIndex());
     metadataIndex = Iterables.indexOf(fields, RecordMetadata::isField);
-    firstImportedIndex = (int) IntStream.range(0, header.keyIndex()).takeWhile(this::isAuxiliaryColumn).count();
+    firstImportedIndex =
+        (int) IntStream.range(0, header.keyIndex()).takeWhile(this::isAuxiliaryColumn).count();
     defaultEscaping = readOptions.getEscaping(fields);
     checksLineBreaks = !readOptions.isExport(fields) && readOptions.quoting == Quoting.CHECKED;
     warnsOfApostrophes = !readOptions.isExport(fields) && !options.isRaw;
@@ -123,7 +125,12 @@ final class CsvRecordReader implements RecordReader {
 
   @Override
   public String formatRejectionHeader() {
-    return FileOptions.BYTE_ORDER_MARK + formatLine(ERROR_FIELD, metadataIndex < 0 ? prependMetadata(RecordMetadata.FIELD, header.fields()) : header.fields());
+    return FileOptions.BYTE_ORDER_MARK
+        + formatLine(
+            ERROR_FIELD,
+            metadataIndex < 0
+                ? prependMetadata(RecordMetadata.FIELD, header.fields())
+                : header.fields());
   }
 
   private static String peekPrefix(BufferedReader source) throws IOException {
@@ -148,7 +155,9 @@ final class CsvRecordReader implements RecordReader {
 
   private boolean isAuxiliaryColumn(int index) {
     String name = header.fields().get(index);
-    return name.isEmpty() || index == metadataIndex || (index < metadataIndex && name.equals(ERROR_FIELD));
+    return name.isEmpty()
+        || index == metadataIndex
+        || (index < metadataIndex && name.equals(ERROR_FIELD));
   }
 
   private void warnOfApostrophe(long lineNumber, String field) {
@@ -166,7 +175,13 @@ final class CsvRecordReader implements RecordReader {
     for (int i = 0; i < names.size(); i++) {
       String name = names.get(i);
       if (i < firstImportedIndex && i != metadataIndex) {
-        warnings.println("skipped column %d, which %s".formatted(i + 1, name.isEmpty() ? "has no name in the header" : "holds the causes of rejections"));
+        warnings.println(
+            "skipped column %d, which %s"
+                .formatted(
+                    i + 1,
+                    name.isEmpty()
+                        ? "has no name in the header"
+                        : "holds the causes of rejections"));
       } else if (i >= firstImportedIndex && !name.isEmpty() && !seenNames.add(name)) {
         throw new IOException(
             "the header on line %d has two columns named '%s'"
@@ -204,7 +219,8 @@ final class CsvRecordReader implements RecordReader {
   private String formatLine(String firstField, List<String> fields) {
     return new CsvLineFormat(header.getDelimiter())
         .formatLine(
-            Stream.concat(Stream.of(FormulaEscaping.ALL.escapeFirstField(firstField)), fields.stream())
+            Stream.concat(
+                    Stream.of(FormulaEscaping.ALL.escapeFirstField(firstField)), fields.stream())
                 .toList());
   }
 
@@ -227,8 +243,8 @@ final class CsvRecordReader implements RecordReader {
       boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
       RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
       if (checksLineBreaks) {
- checkLineBreaks();
-}
+        checkLineBreaks();
+      }
       FormulaEscaping escaping = requireNonNullElse(metadata.escaping, defaultEscaping);
       ColumnNames names = getColumnNames(escaping);
       metadata.checkColumns(names.set());

@@ -62,7 +62,10 @@ final class CsvRecordWriter implements RecordWriter {
         hasSelectedColumns || columns.size() <= MAX_COLUMN_COUNT,
         "the rows have over %s columns; pass --columns, or use JSON Lines",
         MAX_COLUMN_COUNT);
-    hasMetadataColumn = hasMetadataColumn || !completeMetadata(record).isEmpty() || needsConventions(record.fields().values());
+    hasMetadataColumn =
+        hasMetadataColumn
+            || !completeMetadata(record).isEmpty()
+            || needsConventions(record.fields().values());
   }
 
   void writeHeader() throws IOException {
@@ -72,7 +75,11 @@ final class CsvRecordWriter implements RecordWriter {
         !header.contains(""), "a CSV header cannot hold an empty column name; use JSON Lines");
     isKeyAmbiguous = FileOptions.isKeyAmbiguous(options.keyColumn, header);
     headerNeedsExplicitEscaping = header.stream().anyMatch(this::dependsOnEscaping);
-    hasMetadataColumn = hasMetadataColumn || isKeyAmbiguous || headerNeedsExplicitEscaping || needsConventions(header);
+    hasMetadataColumn =
+        hasMetadataColumn
+            || isKeyAmbiguous
+            || headerNeedsExplicitEscaping
+            || needsConventions(header);
     writeLine(
         header,
         RecordMetadata.FIELD,
@@ -83,7 +90,8 @@ final class CsvRecordWriter implements RecordWriter {
   public void writeRecord(FileRecord record) throws IOException {
     String metadataText = completeMetadata(record);
     if (!header.containsAll(record.fields().keySet())
-        || (!hasMetadataColumn && (!metadataText.isEmpty() || needsConventions(record.fields().values())))) {
+        || (!hasMetadataColumn
+            && (!metadataText.isEmpty() || needsConventions(record.fields().values())))) {
       throw new IOException(
           "row %s changed during the export and needs a column that the header lacks; list the columns and %s in --columns, or use JSON Lines"
               .formatted(ByteEncoding.abbreviate(getKey(record)), RecordMetadata.FIELD));

@@ -74,7 +74,8 @@ public final class ImportCommand extends FileCommand {
     return new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
   }
 
-  private RecordReader createReader(BufferedReader source, PrintWriter warnings) throws IOException {
+  private RecordReader createReader(BufferedReader source, PrintWriter warnings)
+      throws IOException {
     return options.getFormat() == FileOptions.Format.CSV
         ? new CsvRecordReader(source, options, csvOptions, warnings)
         : new JsonRecordReader(source, options.keyColumn);

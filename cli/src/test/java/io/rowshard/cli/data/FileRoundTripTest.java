@@ -64,10 +64,7 @@ final class FileRoundTripTest {
 
     RecordReader csvReader =
         new CsvRecordReader(
-            openText(csv),
-            importOptions,
-            new CsvReadOptions(),
-            new PrintWriter(warnings));
+            openText(csv), importOptions, new CsvReadOptions(), new PrintWriter(warnings));
     assertThat(readRows(csvReader)).as("%s", csv).isEqualTo(export.rows);
     assertThat(warnings.toString()).as("%s", csv).isEmpty();
     assertThat(readRows(new JsonRecordReader(openText(json), importOptions.keyColumn)))
@@ -132,7 +129,10 @@ final class FileRoundTripTest {
 
   private static RecordReader openCsv(String csv) throws IOException {
     return new CsvRecordReader(
-        openText(csv), new FileOptions(), new CsvReadOptions(), new PrintWriter(new StringWriter()));
+        openText(csv),
+        new FileOptions(),
+        new CsvReadOptions(),
+        new PrintWriter(new StringWriter()));
   }
 
   private static BufferedReader openText(String text) {

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.Log;
@@ -29,6 +30,9 @@ public final class FailureDetector {
    * coordinator it can neither truncate its log nor open a range.
    */
   private static final int ISOLATION_TIMEOUT_COUNT = 10;
+
+  /** Under load, a nearly full disk is full for less than a second at a time, and writes fail. */
+  private static final long RECENTLY_FULL_NANOS = MINUTES.toNanos(1);
 
   private final EventLoop loop;
   private final CoordinatorConfig config;
@@ -68,6 +72,11 @@ public final class FailureDetector {
     contact.liveness = Liveness.RESPONSIVE;
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
+    contact.isLogStalled =
+        MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) >= config.silenceTimeoutNanos();
+    if (heartbeat.getDiskFull()) {
+      contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
+    }
     int latencyMillis =
         Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getRoundTripMillis());
     if (latencyMillis >= contact.peakLatencyMillis

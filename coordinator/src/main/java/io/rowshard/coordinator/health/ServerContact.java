@@ -21,6 +21,11 @@ public final class ServerContact {
 
   long peakNanos;
 
+  boolean isLogStalled;
+
+  /** The time until which a disk that was full counts as recently full, or 0. */
+  long recentlyFullUntilNanos;
+
   public Liveness getLiveness() {
     return liveness;
   }
@@ -28,6 +33,15 @@ public final class ServerContact {
   /** Returns the last heartbeat of the current log, without its range loads. */
   public HeartbeatRequest getHeartbeat() {
     return heartbeat;
+  }
+
+  /** Returns whether the last heartbeat reported a log stall of at least the silence timeout. */
+  public boolean isLogStalled() {
+    return isLogStalled;
+  }
+
+  public boolean wasDiskRecentlyFull() {
+    return lastContactNanos < recentlyFullUntilNanos;
   }
 
   public boolean isEstablished() {

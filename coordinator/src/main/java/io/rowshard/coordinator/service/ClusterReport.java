@@ -34,7 +34,11 @@ public final class ClusterReport {
 
   /** Returns the number of the server's ranges that take no write now. */
   public static int countUnavailableRanges(Server server) {
-    return isUnreachable(server) ? server.getRanges().size() : server.getOpeningRangeCount();
+    return canCommit(server) ? server.getOpeningRangeCount() : server.getRanges().size();
+  }
+
+  private static boolean canCommit(Server server) {
+    return !isUnreachable(server) && !server.contact.isLogStalled();
   }
 
   private static boolean isUnreachable(Server server) {
@@ -71,6 +75,7 @@ public final class ClusterReport {
     metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
     Stream<Range> candidates =
         servers.stream()
+            .filter(ClusterReport::canCommit)
             .flatMap(server -> server.busiestRanges.stream().filter(server.getRanges()::contains));
     for (Range range : selectBusiestRanges(candidates)) {
       status.addBusiestRanges(
@@ -95,7 +100,11 @@ public final class ClusterReport {
         .setUnreachable(isUnreachable(server))
         .setSlow(server.isReportedSlow())
         .setRowsPerSecond(heartbeat.getRowsPerSecond())
-        .setMaxWriteLatencyMillis(heartbeat.getMaxWriteLatencyMillis())
+        .setLogStalled(server.contact.isLogStalled())
+        .setDiskRecentlyFull(server.contact.wasDiskRecentlyFull())
+        // A write that still waits for its commit has no measured latency yet.
+        .setMaxWriteLatencyMillis(
+            Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getLogStallMillis()))
         .setDiskTotalBytes(heartbeat.getDiskTotalBytes())
         .setDiskFreeBytes(heartbeat.getDiskFreeBytes())
         .setRepairBacklogRunCount(heartbeat.getRepairBacklogRunCount())

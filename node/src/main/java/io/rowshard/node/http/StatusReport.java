@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The cluster's status as {@code rowshard status} and the status page show it.
@@ -41,7 +42,8 @@ public record StatusReport(
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   /** The server states that need attention. */
-  private static final List<String> PROBLEM_STATES = List.of("down", "slow", "disk full");
+  private static final List<String> PROBLEM_STATES =
+      List.of("down", "stalled", "disk full", "disk recently full", "slow");
 
   /** One server; its load is that of its last heartbeat. */
   public record Server(
@@ -144,11 +146,26 @@ public record StatusReport(
         return "down";
       } else if (server.getDiskFull()) {
         return "disk full";
+      } else if (status.getLogStalled()) {
+        return "stalled";
+      } else if (status.getDiskRecentlyFull()) {
+        return "disk recently full";
       } else if (status.getSlow()) {
         return "slow";
       }
     }
     return server.getState().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Counts the machines of those {@code servers} that can hold a new file and pass the filter. */
+  private static long countMachines(List<ServerStatus> servers, Predicate<ServerStatus> filter) {
+    return servers.stream()
+        .filter(server -> !isDown(server))
+        .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONING)
+        .filter(filter)
+        .map(server -> server.getServer().getMachine())
+        .distinct()
+        .count();
   }
 
   private static List<String> findProblems(ClusterStatus status) {
@@ -157,16 +174,16 @@ public record StatusReport(
             .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONED)
             .toList();
     List<String> problems = new ArrayList<>();
-    long machineCount =
-        servers.stream()
-            .filter(server -> !isDown(server))
-            .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONING)
-            .map(server -> server.getServer().getMachine())
-            .distinct()
-            .count();
+    long machineCount = countMachines(servers, server -> true);
     if (machineCount < Limits.REPLICA_COUNT) {
       problems.add(
           "writes need " + Limits.REPLICA_COUNT + " machines, but " + machineCount + " are up");
+    } else if (countMachines(servers, server -> !server.getServer().getDiskFull())
+        < Limits.REPLICA_COUNT) {
+      problems.add("the cluster is full, and writes fail");
+    } else if (countMachines(servers, server -> !server.getDiskRecentlyFull())
+        < Limits.REPLICA_COUNT) {
+      problems.add("the cluster is nearly full, and writes can fail");
     }
     if (status.getUnavailableRangeCount() > 0) {
       problems.add(

@@ -5,7 +5,7 @@
 const POLL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const CHART_MILLIS = 120_000;
-const PROBLEM_STATES = ["down", "slow", "disk full"];
+const PROBLEM_STATES = ["down", "stalled", "disk full", "disk recently full", "slow"];
 
 const REPLICA_DEFECTS = [["Missing", "missing"], ["Corrupt", "corrupt"], ["Unverified", "unverified"]];
 

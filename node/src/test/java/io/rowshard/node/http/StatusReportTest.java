@@ -22,6 +22,13 @@ final class StatusReportTest {
   }
 
   @Test
+  void fullClusterIsNamed() {
+    assertThat(
+            findProblems(createServer("a"), createServer("b"), createServer("c").setDiskFull(true)))
+        .containsExactly("the cluster is full, and writes fail", "1 of 3 servers disk full");
+  }
+
+  @Test
   void decommissionedServerIsNotCounted() {
     assertThat(
             findProblems(

@@ -56,6 +56,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final ByteBuf response =
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
   private int retryAfterMillis;
+  private int appliedRowCount;
   private boolean revealsState;
   private long holdStartNanos;
 
@@ -88,6 +89,11 @@ public final class WriteCall implements GroupCommitter.Waiter {
   void addOutcome(long sequence, WriteOutcome outcome, byte[] payload) {
     revealsState = true;
     outcome.writeEntry(response, sequence, payload);
+  }
+
+  /** Counts a row that the metrics report once it is committed. */
+  void countAppliedRow() {
+    appliedRowCount++;
   }
 
   /** Refuses the current mutation of {@code batch} and, to keep their order, all after it. */
@@ -150,6 +156,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     releaseHeldReply();
     sendResponse();
     long nowNanos = factory.loop.getMonotonicNanos();
+    factory.metrics.writeRows.increment(appliedRowCount);
     factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
   }
 
