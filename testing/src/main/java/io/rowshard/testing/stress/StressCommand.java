@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "stress",
     description =
-        "Runs expensive workloads, each on a new local cluster beside a probe of another table. Exits with 1 after a wrong answer, a crash or an eviction.")
+        "Runs expensive workloads, each on a new local cluster beside a probe of another table. Exits with 1 after a wrong answer, a crash, an eviction or a missed target.")
 public final class StressCommand implements Callable<Integer> {
   /** The default of a production node. A test cluster would otherwise have less. */
   private static final Map<String, String> DEFAULT_SETTINGS = Map.of("memory", "1536MiB");
@@ -63,10 +63,10 @@ public final class StressCommand implements Callable<Integer> {
                 directory,
                 clusterOptions.getBasePort(),
                 serverCount,
-                scenario.getRouting(),
+                TestCluster.Routing.DIRECT,
                 settings);
         StressRun run = new StressRun(cluster, Duration.ofSeconds(overloadSeconds))) {
-      return run.runWorkload(scenario.getWorkload());
+      return run.runScenario(scenario);
     }
   }
 }

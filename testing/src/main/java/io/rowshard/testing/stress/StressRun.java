@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -131,12 +130,13 @@ final class StressRun implements AutoCloseable {
   /**
    * Runs a scenario and returns its figures.
    *
-   * @throws AssertionError after a wrong answer, a crash, an eviction or an exception
+   * @throws AssertionError after a wrong answer, a crash, an eviction, an exception or a missed
+   *     target
    */
-  String runWorkload(Consumer<StressRun> workload) {
+  String runScenario(StressScenario scenario) {
     Throwable failure = null;
     try {
-      workload.accept(this);
+      scenario.getWorkload().accept(this);
     } catch (AssertionError | RuntimeException e) {
       failure = e;
     }
@@ -151,7 +151,10 @@ final class StressRun implements AutoCloseable {
     }
     addFigure("crashed_nodes", crashedNodes);
     addFigure("wrong_answers", wrongAnswerCount.get());
+    List<Target> missedTargets = listMissedTargets(scenario);
+    addFigure("missed_targets", missedTargets);
     if (failure != null
+        || !missedTargets.isEmpty()
         || hasUnexpectedEviction
         || !crashedNodes.isEmpty()
         || wrongAnswerCount.get() > 0) {
@@ -167,6 +170,10 @@ final class StressRun implements AutoCloseable {
         .map(node -> node.values().getOrDefault(name, 0.0).longValue())
         .reduce(Long::sum)
         .orElseThrow(() -> new IllegalStateException("no node reports " + name));
+  }
+
+  private synchronized List<Target> listMissedTargets(StressScenario scenario) {
+    return scenario.getTargets().stream().filter(target -> !target.isMetBy(figures)).toList();
   }
 
   private synchronized String formatFigures() {

@@ -1,47 +1,77 @@
 package io.rowshard.testing.stress;
 
-import static io.rowshard.testing.process.TestCluster.Routing.DIRECT;
+import static io.rowshard.testing.stress.Target.atLeast;
+import static io.rowshard.testing.stress.Target.atMost;
 
-import io.rowshard.testing.process.TestCluster;
 import io.rowshard.testing.process.Waits;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The stress scenarios. Each workload prepares its tables, passes its expensive part to {@link
- * StressRun#measureWithProbe}, and then verifies what is stored.
+ * The stress scenarios and their targets. Each workload prepares its tables, passes its expensive
+ * part to {@link StressRun#measureWithProbe}, and then verifies what is stored.
  */
 @SuppressWarnings("ImmutableEnumChecker") // The method references have no state.
 enum StressScenario {
-  BILLING_REPLAY(DIRECT, BillingReplay::replayEvents),
-  BULK_LOAD_KILL(DIRECT, run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.KILL)),
-  BULK_LOAD_PAUSE(DIRECT, run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.PAUSE)),
-  BURSTS_KILL(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.KILL)),
-  BURSTS_PAUSE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.PAUSE)),
-  BURSTS_THROTTLE(DIRECT, run -> FullBuffers.writeBursts(run, FullBuffers.Fault.THROTTLE)),
-  FLEET_OUTAGE(DIRECT, ClusterOutage::interruptFleet),
-  IDLE(DIRECT, run -> run.measureWithProbe(() -> Waits.sleep(ClosedLoop.DURATION))),
-  LARGE_CELL_APPENDS(DIRECT, LargeCellAppends::appendToCells),
-  LARGE_ROW_READS(DIRECT, LargeRowReads::readRows),
-  MANY_RANGES_OUTAGE(DIRECT, ClusterOutage::interruptManyRanges),
-  NEW_COUNTER_COLUMNS(DIRECT, WideCounterRow::incrementNewColumns),
-  SHORT_LIVED_CLIENTS(DIRECT, ShortLivedClients::runJobs),
-  SUSTAINED_OVERLOAD(DIRECT, SustainedOverload::offerTripleLoad),
-  TABLE_CHURN(DIRECT, TableChurn::createAndDropTables),
-  UNREAD_RESPONSES(DIRECT, UnreadResponses::requestLargeRow),
-  WIDE_COUNTER_ROW(DIRECT, WideCounterRow::incrementExistingColumns),
-  WIDE_PUTS(DIRECT, WidePuts::overwriteRows),
+  BILLING_REPLAY(
+      BillingReplay::replayEvents,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed", 0)),
+  BULK_LOAD_KILL(run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.KILL), atMost("failed", 0)),
+  BULK_LOAD_PAUSE(
+      run -> FullBuffers.writeInBulk(run, FullBuffers.Fault.PAUSE), atMost("failed", 0)),
+  BURSTS_KILL(
+      run -> FullBuffers.writeBursts(run, FullBuffers.Fault.KILL),
+      atMost("failed_in_unaffected_ranges", 0)),
+  BURSTS_PAUSE(
+      run -> FullBuffers.writeBursts(run, FullBuffers.Fault.PAUSE),
+      atMost("failed_in_unaffected_ranges", 0)),
+  BURSTS_THROTTLE(
+      run -> FullBuffers.writeBursts(run, FullBuffers.Fault.THROTTLE),
+      atMost("failed_in_unaffected_ranges", 0)),
+  FLEET_OUTAGE(ClusterOutage::interruptFleet, atMost("failed", 0), atMost("normal_after_s", 10)),
+  IDLE(
+      run -> run.measureWithProbe(() -> Waits.sleep(ClosedLoop.DURATION)),
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0)),
+  LARGE_CELL_APPENDS(
+      LargeCellAppends::appendToCells, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  LARGE_ROW_READS(LargeRowReads::readRows, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  MANY_RANGES_OUTAGE(ClusterOutage::interruptManyRanges, atMost("max_latency_ms", 31_000)),
+  NEW_COUNTER_COLUMNS(
+      WideCounterRow::incrementNewColumns,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed", 0)),
+  SHORT_LIVED_CLIENTS(
+      ShortLivedClients::runJobs, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  SUSTAINED_OVERLOAD(SustainedOverload::offerTripleLoad, atLeast("overload_percent_of_peak", 90)),
+  TABLE_CHURN(
+      TableChurn::createAndDropTables, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  UNREAD_RESPONSES(
+      UnreadResponses::requestLargeRow,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("small_get_max_ms", 200)),
+  WIDE_COUNTER_ROW(
+      WideCounterRow::incrementExistingColumns,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed", 0)),
+  WIDE_PUTS(WidePuts::overwriteRows, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
   ;
 
-  private final TestCluster.Routing routing;
   private final Consumer<StressRun> workload;
+  private final List<Target> targets;
 
-  StressScenario(TestCluster.Routing routing, Consumer<StressRun> workload) {
-    this.routing = routing;
+  StressScenario(Consumer<StressRun> workload, Target... targets) {
+    this.targets = List.of(targets);
     this.workload = workload;
   }
 
-  TestCluster.Routing getRouting() {
-    return routing;
+  List<Target> getTargets() {
+    return targets;
   }
 
   Consumer<StressRun> getWorkload() {

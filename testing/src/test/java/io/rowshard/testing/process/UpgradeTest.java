@@ -33,15 +33,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts this release on the directories of a cluster that commit 07e0e70 wrote until a SIGKILL.
+ * Starts this release on the directories of a cluster that an earlier release wrote until a
+ * SIGKILL.
  */
 final class UpgradeTest {
-  private static final String FIXTURE = "src/test/resources/upgrade/07e0e70.tar.gz";
-
   /** The fixture's metadata records the nodes' addresses. */
   private static final int BASE_PORT = 24_000;
 
@@ -56,9 +56,11 @@ final class UpgradeTest {
 
   private final List<KeyedWrite> keyedWrites = new ArrayList<>();
 
-  @Test
-  void opensEveryRowAndIdempotencyKey(@TempDir Path directory) throws Exception {
-    Process tar = new ProcessBuilder("tar", "-xzf", FIXTURE, "-C", directory.toString()).start();
+  @ParameterizedTest
+  @ValueSource(strings = {"07e0e70", "0793b80"})
+  void opensEveryRowAndIdempotencyKey(String release, @TempDir Path directory) throws Exception {
+    String fixture = "src/test/resources/upgrade/" + release + ".tar.gz";
+    Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
     assertThat(tar.waitFor()).as("exit code of tar").isZero();
     for (int round = 0; round < ROUND_COUNT; round++) {
       UpgradeDataset.createMutations(round).forEach(this::applyToModel);
