@@ -59,12 +59,21 @@ public final class EntryCursor {
     return next();
   }
 
-  /** Checks the framing of every entry and cell of a data block, so that readers need not. */
-  public static void checkBlock(byte[] block, int length) throws IOException {
+  /**
+   * Checks the framing of every entry and cell of a data block, so that readers need not. A suffix,
+   * which earlier releases flushed when its base was lost, becomes its cell's whole value.
+   */
+  public static void prepareBlock(byte[] block, int length) throws IOException {
     EntryCursor entries = new EntryCursor().wrap(block, 0, length);
+    VersionCursor cell = new VersionCursor();
     while (entries.nextChecked()) {
       if (!EntryKey.isValid(entries.key) || !Version.isValid(entries.value)) {
         throw new IOException("entry that ends at offset " + entries.nextOffset + " is malformed");
+      }
+      if (Version.hasFlag(entries.value, Version.HAS_CELL_FLAGS)) {
+        for (cell.wrap(entries.value); cell.next(); ) {
+          cell.clearSuffixFlag();
+        }
       }
     }
   }

@@ -38,6 +38,7 @@ public final class Version {
 
   public static final int CELL_HEADER_BYTES = 6;
   static final int NAME_LENGTH_MASK = 0x0fff;
+  private static final int CELL_FLAGS_MASK = CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX;
 
   private Version() {}
 
@@ -74,13 +75,12 @@ public final class Version {
         + ((flagsAndNameLength & CELL_TIMESTAMP) == 0 ? 0 : Long.BYTES);
   }
 
-  /** Returns whether {@code version} is well framed, with only the cell flags that runs hold. */
+  /** Returns whether {@code version} is well framed, with only known cell flags. */
   static boolean isValid(Slice version) {
     if (version.getLength() < HEADER_BYTES) {
       return false;
     }
-    int allowedBits =
-        NAME_LENGTH_MASK | (hasFlag(version, HAS_CELL_FLAGS) ? CELL_TIMESTAMP | CELL_TOMBSTONE : 0);
+    int allowedBits = NAME_LENGTH_MASK | (hasFlag(version, HAS_CELL_FLAGS) ? CELL_FLAGS_MASK : 0);
     byte[] array = version.getArray();
     long offset = (long) version.getOffset() + HEADER_BYTES;
     while (offset + CELL_HEADER_BYTES <= version.getEndOffset()) {

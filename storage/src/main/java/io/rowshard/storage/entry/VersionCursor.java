@@ -57,6 +57,25 @@ public final class VersionCursor {
     return target.append(name);
   }
 
+  /** Appends this cell, a {@link Version#CELL_SUFFIX}, as a whole value after {@code base}. */
+  public void appendWithBase(ByteBuilder target, byte[] base) {
+    appendPrefix(target, flagsAndNameLength & Version.CELL_TIMESTAMP, base.length + valueLength)
+        .append(base, 0, base.length)
+        .append(value);
+  }
+
+  /** Makes this cell a whole value in the version's array, if it is a suffix. */
+  void clearSuffixFlag() {
+    if (hasFlag(Version.CELL_SUFFIX)) {
+      flagsAndNameLength &= ~Version.CELL_SUFFIX;
+      int headerOffset =
+          value.getOffset()
+              - Version.getBytesBeforeValue(flagsAndNameLength)
+              - Version.CELL_HEADER_BYTES;
+      Bytes.setShort(array, headerOffset, flagsAndNameLength);
+    }
+  }
+
   public boolean hasFlag(int cellFlag) {
     return (flagsAndNameLength & cellFlag) != 0;
   }

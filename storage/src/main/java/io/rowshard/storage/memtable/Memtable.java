@@ -142,7 +142,7 @@ public final class Memtable {
     if (writeCount == WRITES_PER_MERGE) {
       shortenChain(id, workspace);
     }
-    newestTimestampMillis = Version.getTimestampMillis(version);
+    newestTimestampMillis = Math.max(newestTimestampMillis, Version.getTimestampMillis(version));
     setMemoryBytes(
         arena.getCapacity()
             + keys.getHeapBytes()

@@ -133,7 +133,7 @@ final class RunReader {
         partition.getLength(index),
         priority,
         block -> {
-          EntryCursor.checkBlock(block, block.length);
+          EntryCursor.prepareBlock(block, block.length);
           return block;
         },
         block -> {

@@ -117,7 +117,7 @@ final class Sections {
       throws IOException {
     target.clear().extend(verifyChecksum(array, offset, length));
     decode(array, offset, length, target.getArray());
-    EntryCursor.checkBlock(target.getArray(), target.getLength());
+    EntryCursor.prepareBlock(target.getArray(), target.getLength());
   }
 
   /** Verifies a section and returns its contents. */

@@ -1,0 +1,144 @@
+package io.rowshard.storage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Limits;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
+import io.rowshard.storage.memtable.Memtable;
+import io.rowshard.storage.run.BatchLookup;
+import io.rowshard.storage.run.CellId;
+import io.rowshard.storage.run.CellRequest;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.StoredCell;
+import io.rowshard.storage.run.ValueBudget;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fills a memtable, which nothing else may use meanwhile, from redo records.
+ *
+ * <p>After a loss of log groups, an append's suffix can be an <em>orphan</em>: the record with the
+ * value that it extends is gone. It then extends the value in the runs, as if the lost writes had
+ * never happened. A complete log has no orphan, and its replay reads no run.
+ */
+final class RedoReplay {
+  private final RangeState state;
+  private final BatchLookup.Context lookupContext;
+  private final Memtable memtable;
+  private final Memtable.Workspace workspace = new Memtable.Workspace();
+  private final Set<EntryKey> keysWithOrphans = new LinkedHashSet<>();
+
+  /** The cells that orphans extend. One that a deletion of its row hides has no request. */
+  private final Map<CellId, CellRequest> baseRequests = new HashMap<>();
+
+  RedoReplay(RangeState state, BatchLookup.Context lookupContext, Memtable memtable) {
+    this.state = state;
+    this.lookupContext = lookupContext;
+    this.memtable = memtable;
+  }
+
+  /** Completes with the number of records, once every suffix in the memtable has its base there. */
+  CompletableFuture<Integer> replayRecords(List<ByteBuf> redoRecords) {
+    return state
+        .engine
+        .loop()
+        .submit(EventLoop.Pool.FLUSH, () -> applyRecords(redoRecords))
+        .thenCompose(orphanRowCount -> orphanRowCount == 0 ? completedFuture(0) : resolveOrphans())
+        .thenApply(unused -> redoRecords.size());
+  }
+
+  /** Returns the number of rows with an orphan. */
+  private int applyRecords(List<ByteBuf> redoRecords) throws IOException {
+    RedoRecord record = new RedoRecord();
+    Set<EntryKey> keysWithSuffixes = new LinkedHashSet<>();
+    for (ByteBuf bytes : redoRecords) {
+      record.readFrom(bytes);
+      record.applyTo(memtable, workspace);
+      record.addKeysWithSuffixes(keysWithSuffixes);
+    }
+    keysWithSuffixes.forEach(this::findOrphans);
+    return keysWithOrphans.size();
+  }
+
+  private void findOrphans(EntryKey key) {
+    Slice version = readVersion(key);
+    for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
+      if (cell.hasFlag(Version.CELL_SUFFIX)) {
+        keysWithOrphans.add(key);
+        if (!Version.hasFlag(version, Version.HIDES_OLDER)) {
+          CellId id = new CellId(key, Slice.of(cell.getName().toByteArray()));
+          CellRequest request = new CellRequest(id);
+          request.markRequired();
+          request.requestLongValue();
+          baseRequests.put(id, request);
+        }
+      }
+    }
+  }
+
+  /** Returns the number of rows with an orphan. */
+  private CompletableFuture<Integer> resolveOrphans() {
+    Cutoffs cutoffs = state.clock.readCutoffs();
+    List<Run> runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
+    // An orphan without its base would lose saved data, so no limit may skip a value.
+    ValueBudget budget = new ValueBudget(Long.MAX_VALUE, 0);
+    return BatchLookup.findCells(lookupContext, runs, List.copyOf(baseRequests.values()), budget)
+        .thenCompose(
+            unused ->
+                state
+                    .engine
+                    .loop()
+                    .submit(EventLoop.Pool.FLUSH, () -> addWholeValues(cutoffs.rowMillis())));
+  }
+
+  private int addWholeValues(long cutoffMillis) throws IOException {
+    ByteBuilder output = new ByteBuilder();
+    for (EntryKey key : keysWithOrphans) {
+      Slice version = readVersion(key);
+      Version.appendHeader(
+          output.clear(), Version.HAS_CELL_FLAGS, Version.getTimestampMillis(version));
+      for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
+        if (cell.hasFlag(Version.CELL_SUFFIX)) {
+          cell.appendWithBase(output, getBase(key, cell, cutoffMillis));
+        }
+      }
+      memtable.add(key.getBytes(), output.slice(0, new Slice()), workspace);
+    }
+    return keysWithOrphans.size();
+  }
+
+  private byte[] getBase(EntryKey key, VersionCursor orphan, long cutoffMillis) throws IOException {
+    CellRequest request = baseRequests.get(new CellId(key, orphan.getName()));
+    if (request == null) {
+      return Bytes.EMPTY;
+    }
+    if (request.getFailure() != null) {
+      throw request.getFailure();
+    }
+    StoredCell base = requireNonNull(request.getCell());
+    // The append succeeded, so a base that leaves no space for it was replaced by a lost write.
+    return base.isLive(cutoffMillis)
+            && base.valueLength() + orphan.getValueLength() <= Limits.MAX_CELL_BYTES
+        ? base.value()
+        : Bytes.EMPTY;
+  }
+
+  private Slice readVersion(EntryKey key) {
+    return Slice.of(requireNonNull(memtable.read(key, workspace)));
+  }
+}
