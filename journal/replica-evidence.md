@@ -22,6 +22,32 @@ a power loss of all three holders, one server that stays down blocks the log unt
 | What follows an accepted gap? | Stop there; replay later groups | Replay them, because one corrupt segment would otherwise discard the rest of the log. Only committed gaps are skipped: behind an uncommitted one, sessions would report a retried row as a duplicate. |
 | How does a recovering owner learn of a decision? | Update the log's record in place; raise the epoch | Raise the epoch, which needs no code on servers. |
 
+## What the commands lose
+
+Three faults were found by following the manual on real processes.
+
+**An append's suffix outlived its base.** Replay skipped the lost segment, the flush wrote the next suffix with its flag, and every read
+of that block failed as malformed: 100 unrelated rows stayed unreadable while `status` was healthy. No other record depends on an earlier
+one. Increments log their results, and runs hold whole values.
+
+| Option | Why not, or why |
+|---|---|
+| Log whole values | Appending to a cell would cost its size each time. |
+| Treat the suffix as the whole value | Hides the older value in the runs, which was not lost. Used only for runs already flushed in that state. |
+| Let suffixes extend values across runs | Repairs those runs fully, but every reader and merge changes, and a value would shrink when its base expires. |
+| Replay reads the base from the runs (chosen) | One merge for each appended row finds the orphans. A complete log still reads no run. |
+
+**"Two seconds or so" was no bound.** An owner without a coordinator saved 12 s of writes that a declaration then lost. The log's
+manifest now holds marks of (committed LSN, cluster time). The owner stamps them: a coordinator's time of receipt is too late for a
+delayed commit. Only the latest and those next to a segment's end are kept, about 15 bytes each. The unrecorded tail has no end but the
+present, because closing a log does not stop its owner.
+
+**`accept-loss` left no trace,** and a replay after it overbilled by 6.3%. Its report is now stored in the accepting transaction. A
+run's window lies between the newest timestamps of the older runs and its own. A log's window covers every segment without a verified
+replica, not only those declared lost: recovery after an acceptance takes each segment as it finds it. After a restart of all holders,
+that is everything unflushed. A new declaration withdraws the acceptance, whose report did not cover it. The overbilling cannot be prevented, since a surviving result includes the increments whose keys are gone,
+so the manual has a procedure that recomputes counters.
+
 ## Status
 
 These options were compared by reasoning, and only the last was built.

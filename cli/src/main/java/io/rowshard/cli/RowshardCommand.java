@@ -63,6 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplicaCommands.WaitReplicatedCommand.class,
       ReplicaCommands.DeclareLostCommand.class,
       ReplicaCommands.AcceptLossCommand.class,
+      ReplicaCommands.ListLossesCommand.class,
       ServerCommand.class,
       CoordinatorCommand.class,
       WaitReadyCommand.class,

@@ -76,17 +76,20 @@ public interface Admin {
    */
   void waitUntilReplicated();
 
-  /** Returns the ranges that may lose saved writes through {@link #declareReplicasLost}. */
-  LossReport previewReplicaLoss(String serverAddress);
+  /**
+   * Returns the ranges that depend on the replicas that {@link #declareReplicasLost} would give up.
+   * The report's window holds the saved writes that may then be lost undetected.
+   */
+  LossReport previewReplicaLoss(String... serverAddresses);
 
   /**
-   * Stops recoveries from waiting for the replicas that a running server lacks, or for all replicas
-   * of a server that does not respond. Such a server must be stopped, not merely cut off. The
-   * newest writes are lost if the other replicas are old or damaged too.
+   * Stops recoveries from waiting for the replicas that a running server lacks, and for all
+   * replicas of a server that does not respond. Such a server must be stopped, not merely cut off.
+   * The newest writes are lost if the other replicas are old or damaged too.
    */
-  void declareReplicasLost(String serverAddress);
+  void declareReplicasLost(String... serverAddresses);
 
-  /** Returns the ranges that have saved writes of which no replica is left. */
+  /** Returns the ranges that have saved writes of which no replica is left, and their times. */
   LossReport findDataLoss();
 
   /**
@@ -94,6 +97,9 @@ public interface Admin {
    * Fails with {@link ErrorCode#INVALID_ARGUMENT} if the loss has changed since.
    */
   void acceptDataLoss(LossReport report);
+
+  /** Returns the reports of the last 32 accepted losses, oldest first. */
+  List<LossReport> listAcceptedLosses();
 
   /** Returns the active coordinator's view of servers, tables and ranges. */
   ClusterStatus getClusterStatus();

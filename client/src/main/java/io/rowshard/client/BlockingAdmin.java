@@ -90,13 +90,13 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public LossReport previewReplicaLoss(String serverAddress) {
-    return Blocking.await(admin.previewReplicaLoss(serverAddress));
+  public LossReport previewReplicaLoss(String... serverAddresses) {
+    return Blocking.await(admin.previewReplicaLoss(serverAddresses));
   }
 
   @Override
-  public void declareReplicasLost(String serverAddress) {
-    Blocking.await(admin.declareReplicasLost(serverAddress));
+  public void declareReplicasLost(String... serverAddresses) {
+    Blocking.await(admin.declareReplicasLost(serverAddresses));
   }
 
   @Override
@@ -107,6 +107,11 @@ final class BlockingAdmin implements Admin {
   @Override
   public void acceptDataLoss(LossReport report) {
     Blocking.await(admin.acceptDataLoss(report));
+  }
+
+  @Override
+  public List<LossReport> listAcceptedLosses() {
+    return Blocking.await(admin.listAcceptedLosses());
   }
 
   @Override

@@ -94,6 +94,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             metadata,
             assigner,
             channelFactory,
+            () -> clocks.getTime().getLatestMillis(),
             () ->
                 activation.term().listMissingMembers().stream()
                     .map(config.coordinators()::get)

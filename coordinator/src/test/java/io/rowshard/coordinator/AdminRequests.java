@@ -69,7 +69,7 @@ public final class AdminRequests {
     request
         .getReplicaCommandBuilder()
         .getDeclareLostBuilder()
-        .setServerAddress(serverAddress)
+        .addServerAddresses(serverAddress)
         .setConfirmed(true);
     return request.build();
   }

@@ -19,6 +19,7 @@ import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -160,6 +161,12 @@ class MetadataFormatTest {
     assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
     assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
     assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
+    assertEncoding(LogManifest.class, "commit_marks { lsn: 1 time_millis: 2 }", "520408011002");
+    assertEncoding(RunInfo.class, "newest_timestamp_millis: 1", "5001");
+    assertEncoding(
+        LossReport.class,
+        "table_names: 't' range_count: 1 ranges { table_name: 't' start_key: 'a' end_key: 'b' log_affected: true run_count: 2 run_bytes: 3 window {} } window { start_millis: 4 end_millis: 5 } time_millis: 6",
+        "120174180122110a01741201611a01622001280230033a003204080410053806");
     assertEncoding(
         LogInfo.class,
         "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true",

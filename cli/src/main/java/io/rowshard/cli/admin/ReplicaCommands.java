@@ -2,18 +2,19 @@ package io.rowshard.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
-import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code rowshard wait-replicated}, {@code declare-lost} and {@code accept-loss}. */
+/** The commands that wait for replicas, give them up, and accept and list losses of data. */
 public final class ReplicaCommands {
   private ReplicaCommands() {}
 
@@ -35,14 +36,17 @@ public final class ReplicaCommands {
   @Command(
       name = "declare-lost",
       description = {
-        "Stops recoveries from waiting for a server's replicas.",
+        "Stops recoveries from waiting for the replicas of servers.",
         "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond. Such a server must be stopped, not merely cut off."
       })
   public static final class DeclareLostCommand implements Runnable {
     @Parameters(
         paramLabel = "HOST:PORT",
-        description = "The server, as 'rowshard status' lists it.")
-    private String server = "";
+        description = "The servers, as 'rowshard status' lists them.")
+    private List<String> addresses = new ArrayList<>();
+
+    @Option(names = "--rack", paramLabel = "RACK", description = "Adds every server of this rack.")
+    private List<String> racks = new ArrayList<>();
 
     @Option(names = "--yes", description = "Confirms. Without it, only shows what may be lost.")
     private boolean isConfirmed;
@@ -51,30 +55,54 @@ public final class ReplicaCommands {
 
     @Override
     public void run() {
-      LossReport report = options.query(admin -> admin.previewReplicaLoss(server));
-      if (report.getReplicaCount() == 0) {
-        printReport(
-            options.output,
-            report,
-            "no referenced replica on " + server + " is missing, corrupt or unreachable");
-      } else if (report.getRangeCount() == 0) {
-        printReport(
-            options.output,
-            report,
-            "%d replicas on %s are affected; no range depends on them alone"
-                .formatted(report.getReplicaCount(), server));
-      } else {
-        printReport(
-            options.output,
-            report,
-            "%d replicas on %s are affected; if the other replicas are old or damaged too, saved writes are lost in %s"
-                .formatted(report.getReplicaCount(), server, describeRanges(report)));
-      }
       checkArgument(
-          isConfirmed, "if the disk of %s cannot be brought back, confirm with --yes", server);
+          !addresses.isEmpty() || !racks.isEmpty(), "name at least one HOST:PORT, or a --rack");
+      String[] servers =
+          Stream.concat(addresses.stream(), racks.stream().flatMap(this::findServers))
+              .distinct()
+              .toArray(String[]::new);
+      String names = String.join(", ", servers);
+      LossReport report = options.query(admin -> admin.previewReplicaLoss(servers));
+      LossReports.printReport(options.output, report, describeRisk(report, names));
+      checkArgument(
+          isConfirmed, "if the disks of %s cannot be brought back, confirm with --yes", names);
       options.apply(
-          admin -> admin.declareReplicasLost(server),
-          "declared the affected replicas on " + server + " lost");
+          admin -> admin.declareReplicasLost(servers),
+          "declared the affected replicas on " + names + " lost");
+    }
+
+    private Stream<String> findServers(String rack) {
+      List<String> servers =
+          options.query(Admin::getClusterStatus).getServersList().stream()
+              .map(ServerStatus::getServer)
+              .filter(server -> server.getRack().equals(rack))
+              .map(ServerInfo::getClientAddress)
+              .toList();
+      checkArgument(!servers.isEmpty(), "the cluster has no server in rack '%s'", rack);
+      return servers.stream();
+    }
+
+    private static String describeRisk(LossReport report, String servers) {
+      if (report.getReplicaCount() == 0) {
+        return "no referenced replica on " + servers + " is missing, corrupt or unreachable";
+      }
+      String replicas =
+          "%d replicas on %s are affected".formatted(report.getReplicaCount(), servers);
+      if (report.getRangeCount() == 0) {
+        return replicas + "; no range depends on them alone";
+      }
+      return "%s, and %s have no verified copy of them\nif the other replicas are old or damaged too, %s"
+          .formatted(replicas, LossReports.describeRanges(report), describeBound(report));
+    }
+
+    private static String describeBound(LossReport report) {
+      if (!report.hasWindow()) {
+        return "the ranges stay unavailable until 'rowshard accept-loss'";
+      }
+      return report.getWindow().getStartMillis() == 0
+          ? "any unflushed write may be lost undetected; the metadata records no bound"
+          : "the writes saved %s may be lost undetected; the loss of an earlier write keeps its range unavailable"
+              .formatted(LossReports.describeWindow(report.getWindow()));
     }
   }
 
@@ -92,76 +120,50 @@ public final class ReplicaCommands {
     public void run() {
       LossReport report = options.query(Admin::findDataLoss);
       if (report.getRangeCount() == 0) {
-        printReport(options.output, report, "no data is known to be lost");
+        LossReports.printReport(options.output, report, "no data is known to be lost");
         return;
       }
-      printReport(
+      LossReports.printReport(
           options.output,
           report,
-          "saved writes are lost in "
-              + describeRanges(report)
-              + "; older values and deleted rows may reappear there");
+          describeLoss(report)
+              + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
+              + " a replay of the input does not repair them (see 'Repair after a loss' in the deployment manual)");
       checkArgument(
           isConfirmed,
           "the loss becomes permanent, even if a disk returns later; confirm with --yes");
-      options.apply(admin -> admin.acceptDataLoss(report), "accepted the loss");
+      options.apply(
+          admin -> admin.acceptDataLoss(report),
+          "accepted the loss; 'rowshard list-losses' shows this report again");
     }
   }
 
-  private static String describeRanges(LossReport report) {
-    return "%d ranges of the tables %s"
-        .formatted(report.getRangeCount(), String.join(", ", report.getTableNamesList()));
+  /** Tells the owners of the data what to repair. */
+  @Command(
+      name = "list-losses",
+      description = "Shows the tables, key ranges and time windows of the accepted losses.")
+  public static final class ListLossesCommand implements Runnable {
+    @Mixin private AdminOptions options = new AdminOptions();
+
+    @Override
+    public void run() {
+      List<LossReport> reports = options.query(Admin::listAcceptedLosses);
+      if (reports.isEmpty() && !options.output.isJson()) {
+        options.output.getWriter().println("no loss has been accepted");
+      }
+      for (LossReport report : reports) {
+        LossReports.printReport(
+            options.output,
+            report,
+            "accepted at %s: %s"
+                .formatted(LossReports.formatTime(report.getTimeMillis()), describeLoss(report)));
+      }
+    }
   }
 
-  private static void printReport(Output output, LossReport report, String summary) {
-    List<List<Object>> rows = new ArrayList<>();
-    List<Object> jsonRanges = new ArrayList<>();
-    for (LossReport.AffectedRange range : report.getRangesList()) {
-      String startKey = Keys.formatForDisplay(range.getStartKey().toByteArray());
-      String endKey = Keys.formatForDisplay(range.getEndKey().toByteArray());
-      rows.add(
-          List.of(
-              range.getTableName(),
-              startKey.isEmpty() ? "(first)" : startKey,
-              endKey.isEmpty() ? "(last)" : endKey,
-              range.getLogAffected() ? "yes" : "no",
-              range.getRunCount(),
-              range.getRunBytes()));
-      jsonRanges.add(
-          Output.createObject(
-              "table",
-              range.getTableName(),
-              "start_key",
-              startKey,
-              "end_key",
-              endKey,
-              "log_affected",
-              range.getLogAffected(),
-              "run_count",
-              range.getRunCount(),
-              "run_bytes",
-              range.getRunBytes()));
-    }
-    List<String> lines = new ArrayList<>(List.of(summary));
-    if (!rows.isEmpty()) {
-      lines.add(
-          Output.formatTable(
-              List.of("TABLE", "START KEY", "END KEY", "UNFLUSHED WRITES", "RUNS", "RUN BYTES"),
-              rows));
-    }
-    if (report.getRangeCount() > rows.size()) {
-      lines.add("and " + (report.getRangeCount() - rows.size()) + " more ranges");
-    }
-    output.printResult(
-        String.join("\n", lines),
-        Output.createObject(
-            "summary",
-            summary,
-            "tables",
-            report.getTableNamesList(),
-            "range_count",
-            report.getRangeCount(),
-            "ranges",
-            jsonRanges));
+  private static String describeLoss(LossReport report) {
+    return "some writes saved %s are lost in %s"
+        .formatted(
+            LossReports.describeWindow(report.getWindow()), LossReports.describeRanges(report));
   }
 }

@@ -8,6 +8,7 @@ public final class MetadataKeys {
   public static final String REGISTRATION = "registration-";
   public static final String TABLE = "table-";
   public static final String RANGE = "range-";
+  public static final String LOSS = "loss-";
 
   private MetadataKeys() {}
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.rpc.RpcException;
 import java.util.Collection;
@@ -54,8 +55,8 @@ final class LossOperation implements ReplicaOperation {
   }
 
   @Override
-  public LossReport getReport() {
-    return requireNonNull(report);
+  public AdminResponse.Builder buildResponse() {
+    return AdminResponse.newBuilder().setLossReport(requireNonNull(report));
   }
 
   /** One late heartbeat must not turn a command about a few replicas into one about all of them. */

@@ -1,6 +1,6 @@
 package io.rowshard.coordinator.replica;
 
-import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +10,7 @@ public interface ReplicaOperation {
   @Nullable String advanceCommand() throws RpcException;
 
   /** Returns the result of a complete command. */
-  default LossReport getReport() {
-    return LossReport.getDefaultInstance();
+  default AdminResponse.Builder buildResponse() {
+    return AdminResponse.newBuilder();
   }
 }

@@ -2,20 +2,24 @@ package io.rowshard.coordinator.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.proto.ReplicaStatus;
 import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.proto.TimeWindow;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -24,10 +28,16 @@ import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the state of all replicas, and serves the operator's commands about them. */
@@ -35,6 +45,7 @@ public final class ReplicaService {
   private static final int MAX_RETAINED_OPERATION_COUNT = 16;
 
   private final Metadata metadata;
+  private final LongSupplier clusterTimeMillis;
   private final Supplier<List<Address>> missingCoordinators;
   private final ReplicaAuditor auditor;
   private final BlockedRecoveries blockedRecoveries;
@@ -47,7 +58,9 @@ public final class ReplicaService {
       Metadata metadata,
       Assigner assigner,
       Function<Address, RpcChannel> channelFactory,
+      LongSupplier clusterTimeMillis,
       Supplier<List<Address>> missingCoordinators) {
+    this.clusterTimeMillis = clusterTimeMillis;
     this.metadata = metadata;
     this.missingCoordinators = missingCoordinators;
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
@@ -102,6 +115,7 @@ public final class ReplicaService {
             case ACCEPT_LOSS ->
                 new LossOperation(
                     auditor, metadata.getServers(), () -> planAcceptance(command.getAcceptLoss()));
+            case LIST_ACCEPTED_LOSSES -> startListing();
             case ACTION_NOT_SET ->
                 throw new RpcException(
                     Code.INVALID_ARGUMENT, "the replica command has no known action");
@@ -144,39 +158,78 @@ public final class ReplicaService {
         : "coordinator " + coordinators.get(0) + " does not replicate the metadata";
   }
 
-  private ReplicaOperation startDeclaration(ReplicaCommand.DeclareLost command)
-      throws RpcException {
-    Server server = metadata.getServer(command.getServerAddress());
-    if (server == null) {
-      throw new RpcException(
-          Code.INVALID_ARGUMENT, "the cluster has no server at " + command.getServerAddress());
-    }
-    return new LossOperation(
-        auditor, List.of(server), () -> planDeclaration(server, command.getConfirmed()));
+  private ReplicaOperation startListing() {
+    return new ReplicaOperation() {
+      @Override
+      public @Nullable String advanceCommand() {
+        return null;
+      }
+
+      @Override
+      public AdminResponse.Builder buildResponse() {
+        return AdminResponse.newBuilder()
+            .addAllAcceptedLosses(metadata.getLossHistory().listReports());
+      }
+    };
   }
 
-  private LossOperation.Plan planDeclaration(Server server, boolean confirmed) {
-    LongSet fileIds = new LongOpenHashSet(metadata.getFiles().getFileIds(server.id));
-    if (server.isResponsive()) {
-      fileIds.removeIf((long fileId) -> !auditor.isGone(server, fileId));
+  private ReplicaOperation startDeclaration(ReplicaCommand.DeclareLost command)
+      throws RpcException {
+    Set<Server> servers = new LinkedHashSet<>();
+    for (String address : command.getServerAddressesList()) {
+      Server server = metadata.getServer(address);
+      if (server == null) {
+        throw new RpcException(Code.INVALID_ARGUMENT, "the cluster has no server at " + address);
+      }
+      servers.add(server);
     }
+    return new LossOperation(
+        auditor, servers, () -> planDeclaration(servers, command.getConfirmed()));
+  }
+
+  private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed) {
+    Map<Server, LongSet> fileIdsByServer = Maps.toMap(servers, this::listDeclarableFiles);
     Predicate<FileInfo> isAtRisk =
-        file -> fileIds.contains(file.getFileId()) && !auditor.hasVerifiedReplica(file);
+        file ->
+            file.getServerIdsList().stream()
+                    .map(serverId -> fileIdsByServer.get(metadata.getServer(serverId)))
+                    .anyMatch(fileIds -> fileIds != null && fileIds.contains(file.getFileId()))
+                && !auditor.hasVerifiedReplica(file);
     List<Log> logs =
         metadata.getLogs().stream()
             .filter(
                 log ->
                     FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk))
             .toList();
-    LossSurvey survey = new LossSurvey(metadata, logs, isAtRisk);
+    LossSurvey survey =
+        new LossSurvey(
+            metadata,
+            logs,
+            isAtRisk,
+            (range, log) ->
+                Optional.ofNullable(log)
+                    .flatMap(
+                        each ->
+                            LossWindows.findUnrecordedTail(each.record.getManifest(), isAtRisk)));
     return new LossOperation.Plan(
         survey,
         () -> {
           if (confirmed) {
-            recorder.declareReplicasLost(server, fileIds);
+            fileIdsByServer.forEach(recorder::declareReplicasLost);
           }
-          return survey.buildReport().setReplicaCount(fileIds.size()).build();
+          return survey
+              .buildReport(clusterTimeMillis.getAsLong())
+              .setReplicaCount(fileIdsByServer.values().stream().mapToInt(LongSet::size).sum())
+              .build();
         });
+  }
+
+  private LongSet listDeclarableFiles(Server server) {
+    LongSet fileIds = new LongOpenHashSet(metadata.getFiles().getFileIds(server.id));
+    if (server.isResponsive()) {
+      fileIds.removeIf((long fileId) -> !auditor.isGone(server, fileId));
+    }
+    return fileIds;
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {
@@ -185,11 +238,12 @@ public final class ReplicaService {
             .filter(recovery -> recovery.getMissingReplicasCount() == 0)
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
-    LossSurvey survey = new LossSurvey(metadata, logs, auditor::areAllReplicasGone);
+    LossSurvey survey =
+        new LossSurvey(metadata, logs, auditor::areAllReplicasGone, this::findLostWindow);
     return new LossOperation.Plan(
         survey,
         () -> {
-          LossReport report = survey.buildReport().build();
+          LossReport report = survey.buildReport(clusterTimeMillis.getAsLong()).build();
           // After a change of coordinator, a retry may find that nothing is left to accept.
           if (command.hasFingerprint() && report.getRangeCount() > 0) {
             if (command.getFingerprint() != report.getFingerprint()) {
@@ -197,9 +251,22 @@ public final class ReplicaService {
                   Code.INVALID_ARGUMENT,
                   "the lost logs and runs are no longer those of the report; review a new one");
             }
-            recorder.acceptLoss(survey);
+            recorder.acceptLoss(survey, report);
           }
           return report;
         });
+  }
+
+  private Optional<TimeWindow> findLostWindow(RangeRecord range, @Nullable Log log) {
+    Stream<TimeWindow> logWindows =
+        log == null
+            ? Stream.empty()
+            : LossWindows.findInLog(
+                log.record.getManifest(),
+                range.getManifest().getFlushedLsn(),
+                file -> !auditor.hasVerifiedReplica(file));
+    return Stream.concat(
+            LossWindows.findInRuns(range.getManifest(), auditor::areAllReplicasGone), logWindows)
+        .reduce(LossWindows::merge);
   }
 }

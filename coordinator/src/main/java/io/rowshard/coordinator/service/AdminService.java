@@ -196,7 +196,7 @@ public final class AdminService {
 
       @Override
       public AdminResponse.Builder buildResponse() {
-        return AdminResponse.newBuilder().setLossReport(operation.getReport());
+        return operation.buildResponse();
       }
     };
   }

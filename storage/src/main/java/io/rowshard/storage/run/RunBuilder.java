@@ -227,7 +227,11 @@ public final class RunBuilder {
             cutoffs.rowMillis());
     return new Run(
         context,
-        RunInfo.newBuilder().setFile(file).setSummary(summary.encode()).build(),
+        RunInfo.newBuilder()
+            .setFile(file)
+            .setSummary(summary.encode())
+            .setNewestTimestampMillis(Math.max(newestRowMillis, newestIdempotencyKeyMillis))
+            .build(),
         runId,
         SectionIndex.parse(SectionIndex.encode(firstKey, directoryEntries)));
   }

@@ -31,6 +31,8 @@ enum FaultScenario {
   TWO_OLD_DISKS_AND_PAUSE(run -> new ReplicaFaults(run).pauseTheIntactReplica(Damage.OLD_COPY)),
   TWO_CORRUPT_LOGS_AND_PAUSE(
       run -> new ReplicaFaults(run).pauseTheIntactReplica(Damage.FLIPPED_BIT)),
+  LOST_LOG_SEGMENT(run -> new ReplicaFaults(run).loseLogSegment()),
+  OLD_DISKS_WITHOUT_COORDINATORS(run -> new ReplicaFaults(run).loseWritesThatMetadataLacks()),
   EMPTY_EACH_DISK_WHEN_HEALTHY(run -> new ReplicaFaults(run).emptyEachDiskWhenHealthy()),
   TWO_CORRUPT_RUNNING_REPLICAS(run -> new ReplicaFaults(run).corruptTwoRunningReplicas()),
 

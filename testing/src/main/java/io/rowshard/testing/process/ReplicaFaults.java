@@ -12,15 +12,24 @@ import io.rowshard.cli.RowshardCommand;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.protocol.proto.LossReport;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Scenarios in which the three servers of an idle cluster lose replicas. An operator acts only on
@@ -29,6 +38,11 @@ import java.util.concurrent.CompletableFuture;
 final class ReplicaFaults {
   private static final String TABLE = "rows";
   private static final int ROW_COUNT = 100;
+  private static final String TEXT_KEY = "appended-row";
+
+  /** The first two times in the table's line of a report. */
+  private static final Pattern WINDOW_PATTERN =
+      Pattern.compile("\n" + TABLE + " .*? (\\S+Z) +(\\S+Z) ");
 
   /** A way to lose the later half of the rows that a restarted server cannot notice. */
   enum Damage {
@@ -110,6 +124,62 @@ final class ReplicaFaults {
     verifyRows(ROW_COUNT / 2);
   }
 
+  /** A sealed segment with the base of a later append is deleted from every server. */
+  void loseLogSegment() {
+    appendText("flushed,");
+    run.getAdmin().flushTable(TABLE);
+    Instant beforeLoss = Instant.now();
+    appendText("lost-suffix,");
+    Instant afterLoss = Instant.now();
+    Set<Path> lostFiles = findLogFiles("lost-suffix,");
+    fillSegment(lostFiles);
+    appendText("kept");
+    saveRows(cluster, ROW_COUNT, 2 * ROW_COUNT);
+    run.holdFault(3_000, 3_000); // The committed LSN reaches metadata.
+    cluster.kill(servers);
+    lostFiles.forEach(ReplicaFaults::deleteFile);
+    cluster.start(servers);
+    verifyRecoveryWaitsFor(servers);
+
+    runConfirmedCommand(
+        ObjectArrays.concat("declare-lost", cluster.getServerAddresses().toArray(String[]::new)));
+    Waits.waitUntil(
+        "every log is recovered or reported as incomplete", this::areAllIncompleteLogsReported);
+    runConfirmedCommand("accept-loss");
+    waitUntilHealthy();
+    cluster.kill(cluster.getNodes()); // No cache hides what the recovery has flushed.
+    cluster.start(cluster.getNodes());
+
+    verifyRows(2 * ROW_COUNT);
+    CommandResult cell = runCommand("get", TABLE, TEXT_KEY);
+    verify(cell.output.contains("flushed,kept"), "the appended cell is wrong: %s", cell);
+    verifyWindowCovers(runCommand("list-losses"), afterLoss, beforeLoss);
+  }
+
+  /** The owner saves rows without a coordinator, and then every replica loses them. */
+  void loseWritesThatMetadataLacks() {
+    List<LocalNode> followers = servers.subList(1, 3);
+    run.holdFault(3_000, 3_000); // The committed LSN reaches metadata.
+    Map<LocalNode, Path> disks = Maps.toMap(followers, cluster::copyDisk);
+    cluster.kill(cluster.getCoordinators());
+    Instant firstWrite = Instant.now();
+    for (int index = ROW_COUNT; index < ROW_COUNT + 12; index++) {
+      saveRows(cluster, index, index + 1);
+      run.holdFault(1_000, 1_000);
+    }
+    Instant lastWrite = Instant.now();
+    cluster.kill(servers);
+    cluster.eraseDisk(servers.get(0));
+    disks.forEach(cluster::restoreDisk);
+    cluster.start(cluster.getNodes());
+    verifyRecoveryWaitsFor(servers.subList(0, 1));
+
+    String[] command = {"declare-lost", cluster.getAddress(servers.get(0))};
+    verifyWindowCovers(runCommand(command), firstWrite, lastWrite);
+    runConfirmedCommand(command);
+    verifyRows(ROW_COUNT);
+  }
+
   /** Each disk is emptied as soon as the status is healthy again. */
   void emptyEachDiskWhenHealthy() {
     for (LocalNode server : Lists.reverse(servers)) {
@@ -128,6 +198,54 @@ final class ReplicaFaults {
     waitUntilHealthy();
     restartEmpty(servers.get(0));
     verifyRows(ROW_COUNT);
+  }
+
+  private static void verifyWindowCovers(
+      CommandResult report, Instant latestStart, Instant earliestEnd) {
+    Matcher window = WINDOW_PATTERN.matcher(report.output);
+    verify(
+        window.find()
+            && Instant.parse(window.group(1)).isBefore(latestStart)
+            && Instant.parse(window.group(2)).isAfter(earliestEnd),
+        "the window must start before %s and end after %s, but the report is %s",
+        latestStart,
+        earliestEnd,
+        report);
+  }
+
+  private void appendText(String suffix) {
+    CommandResult result = runCommand("append", TABLE, TEXT_KEY, "text=" + suffix);
+    verify(result.exitCode == 0, "the append failed: %s", result);
+  }
+
+  /** Saves small groups, which cause no flush, until the log has left the given segment. */
+  private void fillSegment(Set<Path> files) {
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      for (int index = 1; ; index++) {
+        String value = "filler-" + index + ".";
+        CompletableFuture<?> unused =
+            client.write(
+                new Put(TABLE, "filler".getBytes(UTF_8)).add("value", value.getBytes(UTF_8)));
+        client.flush();
+        if (Integer.bitCount(index) == 1 && Collections.disjoint(findLogFiles(value), files)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private Set<Path> findLogFiles(String content) {
+    return servers.stream()
+        .flatMap(server -> cluster.findInLogs(server, content.getBytes(UTF_8)).keySet().stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static void deleteFile(Path file) {
+    try {
+      Files.delete(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean areAllIncompleteLogsReported() {
@@ -169,7 +287,7 @@ final class ReplicaFaults {
     CommandResult result = runCommand("wait-replicated", "--timeout=3min");
     verify(result.exitCode == 0, "wait-replicated failed: %s", result);
     try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
-      for (int index = 0; index < ROW_COUNT; index++) {
+      for (int index = 0; index < Math.max(ROW_COUNT, expectedCount); index++) {
         byte[] value =
             client.get(TABLE, createKey(index)).map(row -> row.getValue("value")).orElse(null);
         verify(

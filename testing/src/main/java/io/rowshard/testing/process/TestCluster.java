@@ -2,6 +2,7 @@ package io.rowshard.testing.process;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
@@ -211,7 +213,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** Copies a running node's disk while the node is paused, like a snapshot of its volume. */
   public Path copyDisk(LocalNode node) {
-    Path copy = cluster.getDirectory().resolve(node + "-copy");
+    Path copy =
+        callUnchecked(() -> Files.createTempDirectory(cluster.getDirectory(), node + "-copy-"))
+            .resolve("disk");
     pause(node);
     callUnchecked(() -> copyDirectory(node.getDataDirectory(), copy));
     resume(node);
@@ -231,22 +235,34 @@ public final class TestCluster implements AutoCloseable {
 
   /** Flips one bit of {@code content} in each of the node's log replicas that hold it. */
   void corruptLogs(LocalNode node, byte[] content) {
-    int corruptCount = 0;
-    try (DirectoryStream<Path> logs = Files.newDirectoryStream(node.getDataDirectory(), "*.log")) {
-      for (Path log : logs) {
-        int offset = Bytes.indexOf(Files.readAllBytes(log), content);
-        if (offset >= 0) {
+    Map<Path, Integer> offsets = findInLogs(node, content);
+    checkState(!offsets.isEmpty(), "no log replica of %s holds the content", node);
+    offsets.forEach(
+        (log, offset) -> {
           try (FileChannel file =
               FileChannel.open(log, StandardOpenOption.WRITE, StandardOpenOption.SYNC)) {
-            corruptCount +=
-                file.write(ByteBuffer.wrap(new byte[] {(byte) (content[0] ^ 1)}), offset);
+            file.write(ByteBuffer.wrap(new byte[] {(byte) (content[0] ^ 1)}), offset);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
           }
+        });
+  }
+
+  /** Returns the first offset of {@code content} in each log replica that holds it. */
+  Map<Path, Integer> findInLogs(LocalNode node, byte[] content) {
+    Map<Path, Integer> offsets = new HashMap<>();
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(node.getDataDirectory(), "*.log")) {
+      for (Path log : logs) {
+        try {
+          offsets.put(log, Bytes.indexOf(Files.readAllBytes(log), content));
+        } catch (NoSuchFileException e) {
+          offsets.put(log, -1); // The running server has recycled the file.
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    checkState(corruptCount > 0, "no log replica of %s holds the content", node);
+    return Maps.filterValues(offsets, offset -> offset >= 0);
   }
 
   public void restoreDisk(LocalNode node, Path copy) {

@@ -2,8 +2,11 @@ package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import io.rowshard.client.Put;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.node.http.StatusReport;
@@ -12,6 +15,7 @@ import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.TimeWindow;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedDisk.Snapshot;
@@ -178,12 +182,108 @@ class ReplicaEvidenceScenarioTest {
     waitUntilHealthy();
   }
 
+  @Test
+  void acceptanceDoesNotCoverALaterDeclaration() {
+    simulation.runFor(Duration.ofSeconds(2));
+    restartDamaged(owner, Damage.OLD_COPY);
+    followers.forEach(server -> restart(server, SimulatedDisk::erase));
+    assertRecoveryWaitsFor(followers);
+    declareLost(followers);
+    assertUnavailable();
+    // The recovery needs the owner's replica, so it cannot finish before that is lost too.
+    followers.forEach(server -> scenario.network.block(server.getMachine(), owner.getMachine()));
+    simulation.await(admin.acceptDataLoss(simulation.await(admin.findDataLoss())));
+
+    restart(owner, SimulatedDisk::erase);
+    scenario.network.heal();
+    assertUnavailable();
+    declareLost(owner);
+
+    assertUnavailable();
+    simulation.await(admin.acceptDataLoss(simulation.await(admin.findDataLoss())));
+    waitUntilHealthy();
+    assertThat(simulation.await(admin.listAcceptedLosses())).hasSize(2);
+  }
+
+  @Test
+  void lostSegmentLosesOnlyItsOwnWritesAndTheReportIsKept() {
+    scenario.flushTable();
+    long flushMillis = getNowMillis();
+    scenario.save(Scenario.createAppend("<lost>"));
+    long lossMillis = getNowMillis();
+    // 16 groups fill a segment.
+    for (int i = 0; i < 20; i++) {
+      scenario.save(Scenario.createPut("later"));
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    long laterMillis = getNowMillis();
+    scenario.save(Scenario.createAppend("c"));
+    for (int index = 0; index < 100; index++) {
+      scenario.save(new Put(Scenario.TABLE, Scenario.toBytes("key" + index)).add("c", new byte[1]));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    owner.getMachine().cutPower();
+    servers.forEach(server -> deleteLogWith(server, "<lost>"));
+    owner.start();
+    assertUnavailable();
+    declareLost(servers);
+    assertUnavailable();
+
+    LossReport report = simulation.await(admin.findDataLoss());
+    assertThat(report.getWindow().getStartMillis()).isBetween(flushMillis - 3_000, lossMillis);
+    assertThat(report.getWindow().getEndMillis()).isBetween(lossMillis, laterMillis);
+    assertThat(report.getRanges(0).getWindow()).isEqualTo(report.getWindow());
+    assertThat(simulation.await(admin.listAcceptedLosses())).isEmpty();
+    simulation.await(admin.acceptDataLoss(report));
+    waitUntilHealthy();
+
+    restart(scenario.getOwner(), disk -> {}); // No cache hides what the recovery has flushed.
+    assertThat(scenario.readText("list")).isEqualTo("abc");
+    for (int index = 0; index < 100; index++) {
+      assertThat(
+              simulation.await(
+                  scenario.observer.get(Scenario.TABLE, Scenario.toBytes("key" + index))))
+          .isPresent();
+    }
+    scenario.cluster.findActiveCoordinator().kill();
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    assertThat(simulation.await(admin.listAcceptedLosses()))
+        .extracting(LossReport::getRangesList)
+        .containsExactly(report.getRangesList());
+  }
+
+  @Test
+  void declarationShowsAllWritesThatTheOwnerSavedWithoutACoordinator() {
+    simulation.runFor(Duration.ofSeconds(3));
+    followers.forEach(server -> oldDisks.put(server, getDisk(server).createSnapshot()));
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    long cutMillis = getNowMillis();
+    for (int second = 0; second < 12; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      scenario.save(Scenario.createAppend("c"));
+    }
+    long lastWriteMillis = getNowMillis();
+    restart(owner, SimulatedDisk::erase);
+    followers.forEach(server -> restartDamaged(server, Damage.OLD_COPY));
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    assertRecoveryWaitsFor(List.of(owner));
+
+    TimeWindow window = simulation.await(admin.previewReplicaLoss(getAddress(owner))).getWindow();
+    declareLost(owner);
+
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+    assertThat(window.getStartMillis()).isBetween(cutMillis - 3_000, cutMillis);
+    assertThat(window.getEndMillis()).isGreaterThan(lastWriteMillis);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rangeContinuesWithoutALostRunOnceTheLossIsAccepted(boolean restarted) {
+    long keptMillis = getNowMillis();
     scenario.flushTable();
     List<String> oldRuns = listFiles(owner, ".run");
     scenario.save(Scenario.createAppend("c"));
+    long lostMillis = getNowMillis();
     scenario.flushTable();
     for (Node server : servers) {
       listFiles(server, ".run").stream()
@@ -198,6 +298,8 @@ class ReplicaEvidenceScenarioTest {
 
     LossReport report = simulation.await(admin.findDataLoss());
     assertThat(report.getRanges(0).getRunCount()).isEqualTo(1);
+    assertThat(report.getWindow().getStartMillis()).isCloseTo(keptMillis, within(500L));
+    assertThat(report.getWindow().getEndMillis()).isCloseTo(lostMillis, within(500L));
     assertThatThrownBy(
             () -> simulation.await(admin.acceptDataLoss(LossReport.getDefaultInstance())))
         .hasMessageContaining("no longer those of the report");
@@ -336,6 +438,13 @@ class ReplicaEvidenceScenarioTest {
         .forEach(name -> getDisk(server).flipBit(name, 2 * Disk.BLOCK_BYTES));
   }
 
+  private static void deleteLogWith(Node server, String text) {
+    SimulatedDisk disk = getDisk(server);
+    listFiles(server, ".log").stream()
+        .filter(name -> Bytes.indexOf(disk.readFile(name), Scenario.toBytes(text)) >= 0)
+        .forEach(disk::deleteFile);
+  }
+
   private static void restart(Node server, Consumer<SimulatedDisk> change) {
     server.getMachine().cutPower();
     change.accept(getDisk(server));
@@ -355,7 +464,17 @@ class ReplicaEvidenceScenarioTest {
   }
 
   private void declareLost(Node server) {
-    simulation.await(admin.declareReplicasLost(getAddress(server)));
+    declareLost(List.of(server));
+  }
+
+  private void declareLost(List<Node> holders) {
+    simulation.await(
+        admin.declareReplicasLost(
+            holders.stream().map(ReplicaEvidenceScenarioTest::getAddress).toArray(String[]::new)));
+  }
+
+  private long getNowMillis() {
+    return scenario.clientMachine.findProcess().getWallClockMillis();
   }
 
   private StatusReport getStatus() {

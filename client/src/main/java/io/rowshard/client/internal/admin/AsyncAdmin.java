@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -254,25 +255,34 @@ public final class AsyncAdmin {
         .thenAccept(unused -> {});
   }
 
-  public CompletableFuture<LossReport> previewReplicaLoss(String serverAddress) {
-    return runDeclareLost("previewReplicaLoss", serverAddress, /* confirmed= */ false);
+  public CompletableFuture<LossReport> previewReplicaLoss(String... serverAddresses) {
+    return runDeclareLost("previewReplicaLoss", serverAddresses, /* confirmed= */ false);
   }
 
-  public CompletableFuture<Void> declareReplicasLost(String serverAddress) {
-    return runDeclareLost("declareReplicasLost", serverAddress, /* confirmed= */ true)
+  public CompletableFuture<Void> declareReplicasLost(String... serverAddresses) {
+    return runDeclareLost("declareReplicasLost", serverAddresses, /* confirmed= */ true)
         .thenAccept(unused -> {});
   }
 
   public CompletableFuture<LossReport> findDataLoss() {
     return runReplicaCommand(
-        "findDataLoss",
-        ReplicaCommand.newBuilder().setAcceptLoss(ReplicaCommand.AcceptLoss.getDefaultInstance()));
+            "findDataLoss",
+            ReplicaCommand.newBuilder()
+                .setAcceptLoss(ReplicaCommand.AcceptLoss.getDefaultInstance()))
+        .thenApply(AdminResponse::getLossReport);
   }
 
   public CompletableFuture<Void> acceptDataLoss(LossReport report) {
     ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
     command.getAcceptLossBuilder().setFingerprint(report.getFingerprint());
     return runReplicaCommand("acceptDataLoss", command).thenAccept(unused -> {});
+  }
+
+  public CompletableFuture<List<LossReport>> listAcceptedLosses() {
+    return runReplicaCommand(
+            "listAcceptedLosses",
+            ReplicaCommand.newBuilder().setListAcceptedLosses(Empty.getDefaultInstance()))
+        .thenApply(AdminResponse::getAcceptedLossesList);
   }
 
   public CompletableFuture<ClusterStatus> getClusterStatus() {
@@ -387,14 +397,17 @@ public final class AsyncAdmin {
   }
 
   private CompletableFuture<LossReport> runDeclareLost(
-      String verb, String serverAddress, boolean confirmed) {
-    Address target = Address.parse(serverAddress);
+      String verb, String[] serverAddresses, boolean confirmed) {
+    checkArgument(serverAddresses.length > 0, "serverAddresses is empty");
+    List<String> targets =
+        Arrays.stream(serverAddresses).map(Address::parse).map(Address::toString).toList();
     ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
-    command.getDeclareLostBuilder().setServerAddress(target.toString()).setConfirmed(confirmed);
-    return runReplicaCommand(verb + " of server=" + target, command);
+    command.getDeclareLostBuilder().addAllServerAddresses(targets).setConfirmed(confirmed);
+    return runReplicaCommand(verb + " of servers=" + targets, command)
+        .thenApply(AdminResponse::getLossReport);
   }
 
-  private CompletableFuture<LossReport> runReplicaCommand(
+  private CompletableFuture<AdminResponse> runReplicaCommand(
       String description, ReplicaCommand.Builder command) {
     return runOperation(
         description,
@@ -404,7 +417,7 @@ public final class AsyncAdmin {
           }
           operation.await(
               callCoordinator(operation, AdminRequest.newBuilder().setReplicaCommand(command)),
-              response -> operation.complete(response.getLossReport()));
+              operation::complete);
         });
   }
 
