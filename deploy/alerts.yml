@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} log segments or runs have no intact replica"
 
+      - alert: RowshardFilesMisplaced
+        expr: rowshard_coordinator_files_misplaced > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} log segments or runs are on fewer racks than are available"
+
       - alert: RowshardReplicasMissing
         expr: rowshard_coordinator_replicas_missing + rowshard_coordinator_replicas_corrupt > 0
         for: 1m

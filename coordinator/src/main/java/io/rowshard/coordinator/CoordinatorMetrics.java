@@ -109,6 +109,11 @@ public final class CoordinatorMetrics {
         unused -> replicas.getUnreadableFileCount());
     createGauge(
         registry,
+        "files.misplaced",
+        "Files on fewer racks than are available",
+        unused -> replicas.getMisplacedFileCount());
+    createGauge(
+        registry,
         "recoveries.blocked",
         "Closed logs that cannot be recovered",
         unused -> replicas.getBlockedRecoveriesCount());

@@ -43,8 +43,8 @@ public interface ReplicatedLog {
   void release(long lsn);
 
   /**
-   * Returns an LSN that the server should flush past and release, or 0. Segments up to it have lost
-   * a replica, must leave a server, or are too many or too old.
+   * Returns an LSN that the server should flush past and release, or 0. Segments up to it lack a
+   * replica or a rack, must leave a server, or are too many or too old.
    */
   long getRequiredFlushLsn();
 

@@ -44,11 +44,12 @@ public interface RunFiles {
 
   /**
    * Returns whether {@code file} should be copied to a new file: a replica is missing or corrupt,
-   * or its server has been down too long or is being decommissioned. This does no I/O itself, but
-   * may start checks that a later call reflects. Call it for each run every few seconds.
+   * or its server has been down too long or is being decommissioned, or a copy would span more
+   * racks. This does no I/O itself, but may start checks that a later call reflects. Call it for
+   * each run every few seconds.
    */
   boolean needsRepair(FileInfo file);
 
-  /** Returns whether fewer than three machines have space for a new run because disks are full. */
+  /** Returns whether full disks leave too few machines or racks for a new run. */
   boolean isClusterFull();
 }

@@ -9,6 +9,7 @@ import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.simulator.Simulation;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,79 @@ class RackLossTest {
     log.assertComplete(simulation.await(log.recover(cluster.getServer(2), 0), ofMillis(200)));
   }
 
+  @Test
+  void ownerThatIsCutOffPlacesNoFileInItsOwnRack() {
+    TestLog log = openLog(3);
+    partitionRack(1, 3);
+    log.append(1000);
+    simulation.runFor(ofSeconds(7));
+    CompletableFuture<FileInfo> run = startRun(log);
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(log.committedLsn).isLessThan(log.lastLsn);
+    assertThat(run).isNotCompleted();
+    assertThat(log.manifest.getSegmentsList()).allMatch(segment -> countRacks(segment) > 1);
+    simulation.getNetwork().heal();
+    log.awaitCommit();
+  }
+
+  @Test
+  void logInTwoRacksWaitsForTheEvictionOfALostRack() {
+    TestLog log = openLog(2);
+    partitionRack(0, 2);
+    log.append(1000);
+    simulation.runFor(ofSeconds(7));
+    assertThat(log.committedLsn).isLessThan(log.lastLsn);
+
+    setRackLive(0, 2, false);
+
+    simulation.runUntil(() -> log.committedLsn == log.lastLsn, ofMillis(200));
+  }
+
+  @Test
+  void filesInOneRackAreReplacedWhenAnotherRackReturns() {
+    TestLog log = openLog(2);
+    setRackLive(0, 2, false);
+    log.commitGroups(100);
+    FileInfo run = writeRun(log);
+    assertThat(log.writer.getRunFiles().needsRepair(run)).isFalse();
+
+    setRackLive(0, 2, true);
+    simulation.runFor(ofMillis(200));
+
+    assertThat(log.manifest.getSegmentsList())
+        .filteredOn(segment -> !segment.getSealed())
+        .isNotEmpty()
+        .allMatch(
+            segment ->
+                segment.getReplicasList().stream().anyMatch(each -> each.getServerId() % 2 == 0));
+    assertThat(log.writer.getRunFiles().needsRepair(run)).isTrue();
+    simulation.runUntil(() -> log.log.getRequiredFlushLsn() == log.lastLsn, ofSeconds(6));
+  }
+
+  @Test
+  void filesInTwoRacksAreRepairedOnlyOnceTheThirdResponds() {
+    TestLog log = openLog(3);
+    partitionRack(0, 3);
+    log.commitGroups(100);
+    FileInfo run = writeRun(log);
+    simulation.runFor(ofSeconds(20));
+    assertThat(log.writer.getRunFiles().needsRepair(run)).isFalse();
+    assertThat(log.log.getRequiredFlushLsn()).isZero();
+
+    simulation.getNetwork().heal();
+
+    simulation.runUntil(() -> log.log.getRequiredFlushLsn() == log.lastLsn, ofSeconds(15));
+    assertThat(log.writer.getRunFiles().needsRepair(run)).isTrue();
+    assertThat(log.writer.getRunFiles().needsRepair(writeRun(log))).isFalse();
+  }
+
+  private void setRackLive(int rackIndex, int rackCount, boolean live) {
+    cluster.servers.stream()
+        .filter(server -> server.serverId % rackCount == rackIndex)
+        .forEach(server -> server.publish(info -> info.setLive(live)));
+  }
+
   private TestLog openLog(int rackCount) {
     for (Server server : cluster.servers) {
       server.publish(info -> info.setRack("rack" + server.serverId % rackCount));
@@ -92,13 +166,23 @@ class RackLossTest {
   private static List<Long> listRackCounts(TestLog log, long lsn) {
     return log.manifest.getSegmentsList().stream()
         .filter(segment -> segment.getSealed() && segment.getLastLsn() > lsn)
-        .map(SegmentInfo::getReplicasList)
-        .map(replicas -> replicas.stream().map(each -> each.getServerId() % 3).distinct().count())
+        .map(RackLossTest::countRacks)
         .toList();
   }
 
+  private static long countRacks(SegmentInfo segment) {
+    return segment.getReplicasList().stream()
+        .map(each -> each.getServerId() % 3)
+        .distinct()
+        .count();
+  }
+
   private FileInfo writeRun(TestLog log) {
+    return simulation.await(startRun(log));
+  }
+
+  private CompletableFuture<FileInfo> startRun(TestLog log) {
     var content = log.owner.process.getNetwork().getAllocator().ioBuffer().writeZero(100);
-    return simulation.await(log.writer.getRunFiles().createWriter().finish(content));
+    return log.writer.getRunFiles().createWriter().finish(content);
   }
 }

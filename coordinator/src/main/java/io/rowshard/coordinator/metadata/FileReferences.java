@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,13 @@ public final class FileReferences {
   private final Long2IntOpenHashMap countsByFile = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap pinCountsByFile = new Long2IntOpenHashMap();
   private final Int2ObjectMap<LongSet> fileIdsByServer = new Int2ObjectOpenHashMap<>();
+  private final MisplacedFiles misplacedFiles;
   private @Nullable Listener listener;
   private List<FileInfo> unreferencedFiles = new ArrayList<>();
+
+  FileReferences(MisplacedFiles misplacedFiles) {
+    this.misplacedFiles = misplacedFiles;
+  }
 
   public static List<FileInfo> listFiles(RangeManifest manifest) {
     List<FileInfo> files = new ArrayList<>(listRunFiles(manifest));
@@ -53,21 +59,36 @@ public final class FileReferences {
   }
 
   /** Replaces one manifest's references. A file in both lists stays referenced throughout. */
-  void replaceFiles(List<FileInfo> oldFiles, List<FileInfo> newFiles) {
+  private void replaceFiles(
+      List<FileInfo> oldFiles,
+      List<FileInfo> newFiles,
+      Consumer<FileInfo> onAdded,
+      Consumer<FileInfo> onRemoved) {
     for (FileInfo file : newFiles) {
       if (countsByFile.addTo(file.getFileId(), 1) == 0) {
         addReplicas(file);
+        onAdded.accept(file);
       }
     }
     for (FileInfo file : oldFiles) {
       if (decrementCount(countsByFile, file)) {
         removeReplicas(file);
+        onRemoved.accept(file);
       }
     }
   }
 
+  void replaceManifest(LogManifest oldManifest, LogManifest newManifest) {
+    replaceFiles(listFiles(oldManifest), listFiles(newManifest), file -> {}, file -> {});
+    misplacedFiles.replaceManifest(oldManifest, newManifest);
+  }
+
   void replaceManifest(RangeManifest oldManifest, RangeManifest newManifest) {
-    replaceFiles(listRunFiles(oldManifest), listRunFiles(newManifest));
+    replaceFiles(
+        listRunFiles(oldManifest),
+        listRunFiles(newManifest),
+        misplacedFiles::addRun,
+        misplacedFiles::removeRun);
     newManifest.getPinnedFilesList().forEach(file -> pinCountsByFile.addTo(file.getFileId(), 1));
     oldManifest.getPinnedFilesList().forEach(file -> decrementCount(pinCountsByFile, file));
   }
@@ -111,6 +132,11 @@ public final class FileReferences {
   /** Returns the files that a server must hold. Callers must not change the set. */
   public LongSet getFileIds(int serverId) {
     return fileIdsByServer.computeIfAbsent(serverId, unused -> new LongOpenHashSet());
+  }
+
+  /** Returns the number of files on fewer racks than are available. Their owners repair them. */
+  public int countMisplacedFiles() {
+    return misplacedFiles.countFiles();
   }
 
   boolean isReferenced(long fileId) {

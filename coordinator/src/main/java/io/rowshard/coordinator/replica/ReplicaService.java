@@ -100,6 +100,7 @@ public final class ReplicaService {
     return ReplicaStatus.newBuilder()
         .setCounts(sum)
         .setUnreadableFileCount(auditor.getUnreadableFileCount())
+        .setMisplacedFileCount(metadata.getFiles().countMisplacedFiles())
         .addAllBlockedRecoveries(blockedRecoveries.listRecoveries())
         .build();
   }
@@ -151,6 +152,10 @@ public final class ReplicaService {
       if (!Replicas.areAllVerified(counts)) {
         return "server " + server + " has " + Replicas.describeCounts(counts);
       }
+    }
+    int misplacedFileCount = metadata.getFiles().countMisplacedFiles();
+    if (misplacedFileCount > 0) {
+      return "the cluster has " + Replicas.describeMisplacedFiles(misplacedFileCount);
     }
     List<Address> coordinators = missingCoordinators.get();
     return coordinators.isEmpty()

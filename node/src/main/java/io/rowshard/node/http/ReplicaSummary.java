@@ -72,6 +72,9 @@ public record ReplicaSummary(
     if (status.getUnreadableFileCount() > 0) {
       problems.add(status.getUnreadableFileCount() + " files without an intact replica");
     }
+    if (status.getMisplacedFileCount() > 0) {
+      problems.add(Replicas.describeMisplacedFiles(status.getMisplacedFileCount()));
+    }
     if (status.getBlockedRecoveriesCount() > 0) {
       problems.add("recovery of " + status.getBlockedRecoveriesCount() + " logs blocked");
     }

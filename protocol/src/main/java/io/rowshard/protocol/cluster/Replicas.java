@@ -22,6 +22,14 @@ public final class Replicas {
             counts.getTotalCount());
   }
 
+  public static String describeMisplacedFiles(int fileCount) {
+    return fileCount + " files on fewer racks than are available";
+  }
+
+  public static List<Integer> listServerIds(List<SegmentReplica> replicas) {
+    return replicas.stream().map(SegmentReplica::getServerId).toList();
+  }
+
   /** Returns the value of {@code FileInfo.incarnation_hash}. */
   public static int hashIncarnations(LongStream incarnations) {
     return Long.hashCode(incarnations.sum());

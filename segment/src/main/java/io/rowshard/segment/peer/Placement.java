@@ -4,18 +4,18 @@ import static java.util.Comparator.comparingInt;
 
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.protocol.proto.ServerInfo.State;
 import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +38,8 @@ public final class Placement {
   /** One replica that will not respond is worse than any number that may be late. */
   private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * SUSPECT_PENALTY;
 
-  /** What is known about the available servers, for one version of the map. */
-  private record Topology(
-      @Nullable ServerInfo local,
-      List<ServerInfo> successors,
-      int machineCount,
-      int machineWithSpaceCount) {}
+  /** What is derived from one version of the map. */
+  private record View(Topology topology, @Nullable ServerInfo local, List<ServerInfo> successors) {}
 
   private final SegmentContext context;
   private final ClusterMap map;
@@ -52,7 +48,7 @@ public final class Placement {
   private final SilentRacks silentRacks;
   private final Int2LongMap downSinceNanos = new Int2LongOpenHashMap();
   private int localServerId;
-  private @Nullable Topology topology;
+  private @Nullable View view;
 
   public Placement(SegmentContext context, ClusterMap map) {
     this.context = context;
@@ -64,11 +60,11 @@ public final class Placement {
 
   public void setLocalServerId(int serverId) {
     localServerId = serverId;
-    topology = null;
+    view = null;
   }
 
   public void onServersChanged() {
-    topology = null;
+    view = null;
     downSinceNanos.keySet().removeIf(this::isLive);
   }
 
@@ -104,15 +100,25 @@ public final class Placement {
     return !rack.isEmpty() && !rack.equals(getRack(localServerId));
   }
 
-  /** A server without a label counts as a rack of its own. */
   public int countRacks(List<SegmentReplica> replicas) {
-    Set<String> racks = new HashSet<>();
-    int rackCount = 0;
-    for (SegmentReplica replica : replicas) {
-      String rack = getRack(replica.getServerId());
-      rackCount += rack.isEmpty() || racks.add(rack) ? 1 : 0;
-    }
-    return rackCount;
+    return getTopology().countRacks(Replicas.listServerIds(replicas));
+  }
+
+  /** Returns whether {@code replicas} lie in one rack although another one is available. */
+  public boolean isBelowMinRackCount(List<SegmentReplica> replicas) {
+    return countRacks(replicas) < getTopology().getMinRackCount();
+  }
+
+  /** Returns whether {@code replicas} span fewer racks than are available. */
+  public boolean isMisplaced(List<SegmentReplica> replicas) {
+    return countRacks(replicas) < getTopology().getTargetRackCount();
+  }
+
+  /** Returns whether a file is misplaced, and a run that is written now would span more racks. */
+  public boolean canIncreaseRackCount(List<Integer> serverIds) {
+    int rackCount = getTopology().countRacks(serverIds);
+    return rackCount < getTopology().getTargetRackCount()
+        && rackCount < countRacks(chooseRunReplicas(0, IntList.of()));
   }
 
   public List<Integer> getLateServerIds() {
@@ -124,7 +130,15 @@ public final class Placement {
     return getPenalty(serverId) >= SUSPECT_PENALTY;
   }
 
-  /** Returns the replicas of a new segment, or an empty list if three machines are not left. */
+  /** Returns whether a call to a server failed recently. */
+  public boolean hasFailed(int serverId) {
+    return failedServers.contains(serverId);
+  }
+
+  /**
+   * Returns the replicas of a new segment, or an empty list unless three machines are left that
+   * span {@link Topology#getMinRackCount} racks.
+   */
   public List<SegmentReplica> chooseLogReplicas(int rotation, IntPredicate isExcluded) {
     return chooseEligibleServers(rotation, server -> !isExcluded.test(server.getServerId()));
   }
@@ -153,7 +167,7 @@ public final class Placement {
     for (SegmentReplica replica : replicas) {
       ServerInfo server = map.getServer(replica.getServerId());
       if (server == null
-          || !isAvailable(server)
+          || !Topology.isAvailable(server)
           || server.getIncarnation() != replica.getIncarnation()) {
         return true;
       }
@@ -178,7 +192,7 @@ public final class Placement {
    */
   public boolean needsEvacuation(int serverId) {
     ServerInfo server = map.getServer(serverId);
-    if (server != null && (isLeaving(server) || server.getDeclaredLost())) {
+    if (server != null && (Topology.isLeaving(server) || server.getDeclaredLost())) {
       return true;
     }
     if (isLive(serverId)) {
@@ -190,16 +204,19 @@ public final class Placement {
   }
 
   public boolean hasDiskSpaceForRun() {
-    return getTopology().machineWithSpaceCount >= REPLICA_COUNT;
+    return getTopology().hasDiskSpaceForRun();
   }
 
   public boolean isClusterFull() {
-    return !hasDiskSpaceForRun() && getTopology().machineCount >= REPLICA_COUNT;
+    return getTopology().isClusterFull();
   }
 
-  /** Relaxes its preferences step by step: first distinct racks, and only then healthy servers. */
+  /**
+   * Relaxes its preferences step by step: first distinct racks, and only then healthy servers. The
+   * minimum rack count is never relaxed, because a server that is cut off suspects all other racks.
+   */
   private List<SegmentReplica> chooseEligibleServers(int rotation, Predicate<ServerInfo> eligible) {
-    Topology current = getTopology();
+    View current = getView();
     List<ServerInfo> ring = current.successors;
     int start =
         ring.isEmpty() ? 0 : Math.floorMod(2 * rotation, Math.min(SCATTER_WIDTH, ring.size()));
@@ -209,7 +226,7 @@ public final class Placement {
         for (int i = -1; i < ring.size() && chosen.size() < REPLICA_COUNT; i++) {
           ServerInfo server = i < 0 ? current.local : ring.get((start + i) % ring.size());
           if (server != null
-              && isIndependent(server, chosen, distinctRacks)
+              && isIndependent(server, chosen, distinctRacks || needsAnotherRack(chosen))
               && eligible.test(server)
               && getPenalty(server.getServerId()) <= limit) {
             chosen.add(server);
@@ -227,15 +244,18 @@ public final class Placement {
       return SILENT_RACK_PENALTY;
     }
     ServerInfo server = map.getServer(serverId);
-    boolean active = server != null && server.getState() == State.ACTIVE && !server.getDiskFull();
+    boolean active = server != null && Topology.acceptsNewFiles(server);
     boolean suspect = lateServers.contains(serverId) || failedServers.contains(serverId);
     return (active ? 0 : INACTIVE_PENALTY) + (suspect ? SUSPECT_PENALTY : 0);
   }
 
   private Topology getTopology() {
-    if (topology == null) {
-      List<ServerInfo> available =
-          map.getServers().stream().filter(Placement::isAvailable).toList();
+    return getView().topology;
+  }
+
+  private View getView() {
+    if (view == null) {
+      List<ServerInfo> available = map.getServers().stream().filter(Topology::isAvailable).toList();
       // The order is a hash of the IDs, because consecutive IDs often share a rack.
       int localPosition = HashCommon.murmurHash3(localServerId);
       List<ServerInfo> successors =
@@ -249,44 +269,31 @@ public final class Placement {
                               + Integer.MIN_VALUE))
               .toList();
       ServerInfo local = map.getServer(localServerId);
-      topology =
-          new Topology(
-              local != null && isAvailable(local) ? local : null,
-              successors,
-              countMachines(available, server -> true),
-              countMachines(available, server -> !server.getDiskFull()));
+      view =
+          new View(
+              new Topology(map.getServers()),
+              local != null && Topology.isAvailable(local) ? local : null,
+              successors);
     }
-    return topology;
+    return view;
   }
 
-  /** Counts up to the number of replicas. */
-  private static int countMachines(List<ServerInfo> servers, Predicate<ServerInfo> filter) {
-    return (int)
-        servers.stream()
-            .filter(filter)
-            .map(ServerInfo::getMachine)
-            .distinct()
-            .limit(REPLICA_COUNT)
-            .count();
+  /** Returns whether only the last replica is left to reach the minimum rack count. */
+  private boolean needsAnotherRack(List<ServerInfo> chosen) {
+    return chosen.size() == REPLICA_COUNT - 1
+        && getTopology().getMinRackCount() > 1
+        && getTopology().areInSameRack(chosen.get(0).getServerId(), chosen.get(1).getServerId());
   }
 
-  private static boolean isIndependent(
-      ServerInfo server, List<ServerInfo> chosen, boolean distinctRacks) {
+  private boolean isIndependent(ServerInfo server, List<ServerInfo> chosen, boolean distinctRacks) {
     for (ServerInfo other : chosen) {
-      boolean sameRack = !server.getRack().isEmpty() && server.getRack().equals(other.getRack());
-      if (server.getMachine().equals(other.getMachine()) || (distinctRacks && sameRack)) {
+      if (server.getMachine().equals(other.getMachine())
+          || (distinctRacks
+              && getTopology().areInSameRack(server.getServerId(), other.getServerId()))) {
         return false;
       }
     }
     return true;
-  }
-
-  private static boolean isAvailable(ServerInfo server) {
-    return server.getLive() && !isLeaving(server);
-  }
-
-  private static boolean isLeaving(ServerInfo server) {
-    return server.getState() == State.DECOMMISSIONING || server.getState() == State.DECOMMISSIONED;
   }
 
   private static SegmentReplica toReplica(ServerInfo server) {

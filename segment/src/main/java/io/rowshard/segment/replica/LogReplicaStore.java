@@ -20,6 +20,8 @@ import io.rowshard.segment.format.SegmentContent;
 import io.rowshard.segment.peer.AppendRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -47,6 +49,10 @@ public final class LogReplicaStore implements Scrubber.Store {
   private final SegmentCache cache;
   private final Long2ObjectLinkedOpenHashMap<Replica> replicas =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The replicas that are being created, and have not been deleted in the meantime. */
+  private final LongSet pendingFileIds = new LongOpenHashSet();
+
   private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
   private boolean prewriting;
 
@@ -114,7 +120,7 @@ public final class LogReplicaStore implements Scrubber.Store {
   }
 
   public CompletableFuture<Empty> create(long fileId) throws IOException {
-    if (replicas.containsKey(fileId)) {
+    if (replicas.containsKey(fileId) || !pendingFileIds.add(fileId)) {
       throw new RpcException(
           Code.ALREADY_EXISTS, "segment " + ReplicaName.formatId(fileId) + " exists");
     }
@@ -129,6 +135,7 @@ public final class LogReplicaStore implements Scrubber.Store {
         .whenComplete(
             (appender, failure) -> {
               if (failure != null) {
+                pendingFileIds.remove(fileId);
                 disk.deleteFile(name);
                 if (freeFile != null) {
                   disk.deleteFile(freeFile);
@@ -138,7 +145,9 @@ public final class LogReplicaStore implements Scrubber.Store {
         .thenApply(
             appender -> {
               replicas.put(fileId, new Replica(name, appender));
-              if (!prewriting) {
+              if (!pendingFileIds.remove(fileId)) {
+                delete(fileId);
+              } else if (!prewriting) {
                 prewriteNextFile();
               }
               return Empty.getDefaultInstance();
@@ -190,7 +199,9 @@ public final class LogReplicaStore implements Scrubber.Store {
         .thenCompose(content -> encodePage(replica.name, content, request));
   }
 
+  /** Deletes a replica now or, if it is being created, as soon as it exists. */
   public void delete(long fileId) {
+    pendingFileIds.remove(fileId);
     Replica replica = replicas.remove(fileId);
     if (replica == null) {
       return;

@@ -15,6 +15,7 @@ import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.GroupPayload;
 import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.peer.Placement;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -179,13 +180,20 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     if (closed) {
       return;
     }
-    spares.removeSpares(healthMonitor::isDegraded);
+    Placement placement = writer.placement();
+    // Recovery must fence every spare, so one within a rack would block it after that rack's loss.
+    spares.removeSpares(
+        spare ->
+            healthMonitor.isDegraded(spare)
+                || placement.isBelowMinRackCount(spare.getReplicasList()));
     if (current == null) {
       tryRoll(NO_SERVER, /* allowFallback= */ true);
     } else if (healthMonitor.isDegraded(current.getInfo()) && trySwitch(NO_SERVER)) {
       context.metrics().failureSwitches.increment();
+    } else if (placement.isBelowMinRackCount(current.getReplicas())) {
+      tryRoll(NO_SERVER, /* allowFallback= */ true);
     } else if (spares.areAllSparesReady()
-        && writer.placement().countRacks(current.getReplicas()) < spares.countAvailableRacks()) {
+        && placement.countRacks(current.getReplicas()) < spares.countAvailableRacks()) {
       tryRoll(this::isOtherSuspect, /* allowFallback= */ false);
     }
     sendGroups();
@@ -407,6 +415,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, latenessPolicy, this);
     unsealedSegments.add(current);
     sealSegments();
+    catalog.markUsed(spare.getFileId(), writer.placement().isMisplaced(spare.getReplicasList()));
     scheduleBarrier();
   }
 }

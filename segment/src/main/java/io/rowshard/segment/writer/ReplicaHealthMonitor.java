@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -52,13 +53,19 @@ final class ReplicaHealthMonitor {
 
   /** Returns false while no copy could be written, however damaged the file is. */
   boolean needsRepair(FileInfo file) {
-    boolean needed = false;
+    boolean needed = placement.canIncreaseRackCount(file.getServerIdsList());
     for (int i = 0; i < file.getServerIdsCount(); i++) {
       int serverId = file.getServerIds(i);
       requestCheck(file.getFileId(), serverId);
       needed |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
     }
     return needed && placement.hasDiskSpaceForRun();
+  }
+
+  /** Returns whether a flush would protect the groups of a sealed segment better than it does. */
+  boolean needsRelease(SegmentInfo segment) {
+    return isDegraded(segment)
+        || placement.canIncreaseRackCount(Replicas.listServerIds(segment.getReplicasList()));
   }
 
   /** Returns whether a replica is damaged, or its process has ended or must give up its files. */

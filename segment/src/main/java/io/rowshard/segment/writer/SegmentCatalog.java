@@ -16,8 +16,8 @@ final class SegmentCatalog {
   private static final class Entry {
     SegmentInfo info;
 
-    /** When a replica was first seen to be lost, or 0. */
-    long lostSinceNanos;
+    /** When the segment was first seen to need a release, or 0. */
+    long degradedSinceNanos;
 
     Entry(SegmentInfo info) {
       this.info = info;
@@ -48,6 +48,13 @@ final class SegmentCatalog {
   CompletableFuture<Void> add(SegmentInfo spare, boolean urgent) {
     entries.put(spare.getFileId(), new Entry(spare));
     return registerManifest(urgent);
+  }
+
+  /** Records that the log has taken a spare. */
+  void markUsed(long fileId, boolean urgent) {
+    Entry entry = requireNonNull(entries.get(fileId));
+    entry.info = entry.info.toBuilder().setUsed(true).build();
+    context.loop().observe(registerManifest(urgent), registered -> {});
   }
 
   /** Removes a segment through which no group has committed or ever will. */
@@ -96,9 +103,10 @@ final class SegmentCatalog {
   }
 
   /**
-   * Computes the LSN that the server should flush past. That covers segments that lost a replica a
-   * while ago, which leaves the first seconds after a failure to recovery. It also covers the older
-   * half of too many segments, because small groups fill files without filling memtables.
+   * Computes the LSN that the server should flush past. That covers segments that have lacked a
+   * replica or a rack for a while, which leaves the first seconds after a failure to recovery. It
+   * also covers the older half of too many segments, because small groups fill files without
+   * filling memtables.
    */
   private void updateRequiredFlushLsn() {
     long nowNanos = context.getNowNanos();
@@ -109,11 +117,11 @@ final class SegmentCatalog {
         continue;
       }
       sealedCount++;
-      if (!healthMonitor.isDegraded(entry.info)) {
-        entry.lostSinceNanos = 0;
-      } else if (entry.lostSinceNanos == 0) {
-        entry.lostSinceNanos = nowNanos;
-      } else if (nowNanos - entry.lostSinceNanos >= context.config().reprotectDelayNanos()) {
+      if (!healthMonitor.needsRelease(entry.info)) {
+        entry.degradedSinceNanos = 0;
+      } else if (entry.degradedSinceNanos == 0) {
+        entry.degradedSinceNanos = nowNanos;
+      } else if (nowNanos - entry.degradedSinceNanos >= context.config().reprotectDelayNanos()) {
         requiredLsn = Math.max(requiredLsn, entry.info.getLastLsn());
       }
     }

@@ -62,6 +62,10 @@ final class SparePool {
   private static final class Spare {
     final SegmentInfo info;
     State state = State.CREATING;
+
+    /** The replicas that have been asked to create the file. */
+    final List<SegmentReplica> requestedReplicas = new ArrayList<>();
+
     int createdReplicaCount;
 
     Spare(SegmentInfo info) {
@@ -84,6 +88,10 @@ final class SparePool {
   private final List<Spare> spares = new ArrayList<>();
 
   private final LongArrayFIFOQueue recentTakeNanos = new LongArrayFIFOQueue();
+
+  /** The files whose registration is pending. Even abandoned ones stay on disk until it ends. */
+  private int unregisteredFileCount;
+
   private int rotation;
   private boolean paused;
   private boolean closed;
@@ -130,15 +138,14 @@ final class SparePool {
     }
     int targetCount = context.config().minSpareCount() + getDemandCount();
     int maxCount = targetCount + MAX_SURPLUS_COUNT;
-    Set<Spare> required = new HashSet<>(provideSpares(NO_SERVER, 1, targetCount, maxCount));
+    Set<Spare> required =
+        new HashSet<>(provideSpares(NO_SERVER, /* allowSilentRack= */ true, targetCount, maxCount));
     for (SegmentReplica replica : currentReplicas) {
-      required.addAll(provideSpares(serverId -> serverId == replica.getServerId(), 1, 1, maxCount));
+      required.addAll(provideAlternative(serverId -> serverId == replica.getServerId(), maxCount));
     }
     for (String rack : listRemoteRacks(currentReplicas)) {
-      // Recovery must fence every spare, so one within the local rack would block it after the
-      // loss of that rack.
       required.addAll(
-          provideSpares(serverId -> placement.getRack(serverId).equals(rack), 2, 1, maxCount));
+          provideAlternative(serverId -> placement.getRack(serverId).equals(rack), maxCount));
     }
     // A rack that returns turns the spares from its absence into fallbacks, which fill the pool.
     if (areAllSparesReady()) {
@@ -200,12 +207,17 @@ final class SparePool {
     return Math.max(0, recentTakeNanos.size() - 1);
   }
 
+  /** Provides one spare to switch to. One in a silent rack would be no alternative. */
+  private List<Spare> provideAlternative(IntPredicate isExcluded, int maxCount) {
+    return provideSpares(isExcluded, /* allowSilentRack= */ false, 1, maxCount);
+  }
+
   /**
    * Returns up to {@code targetCount} spares that are as good as a new one would be. It creates the
-   * missing ones, unless they would span fewer than {@code minRackCount} racks.
+   * missing ones, in a silent rack only if {@code allowSilentRack} is set.
    */
   private List<Spare> provideSpares(
-      IntPredicate isExcluded, int minRackCount, int targetCount, int maxCount) {
+      IntPredicate isExcluded, boolean allowSilentRack, int targetCount, int maxCount) {
     while (true) {
       List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, isExcluded);
       int penalty = placement.getPenalty(replicas);
@@ -216,8 +228,10 @@ final class SparePool {
               .filter(spare -> getPenalty(spare) <= penalty && countRacks(spare) >= rackCount)
               .limit(targetCount)
               .toList();
-      if (rackCount < minRackCount
-          || usable.size() == targetCount
+      if (usable.size() == targetCount
+          || replicas.isEmpty()
+          || (!allowSilentRack && replicas.stream().anyMatch(this::isInSilentRack))
+          || unregisteredFileCount >= maxCount
           || (spares.size() >= maxCount && !abandonWorseSpare(penalty))) {
         return usable;
       }
@@ -235,6 +249,10 @@ final class SparePool {
     return worst.isPresent();
   }
 
+  private boolean isInSilentRack(SegmentReplica replica) {
+    return placement.getSilentRacks().containsServer(replica.getServerId());
+  }
+
   private int countRacks(Spare spare) {
     return placement.countRacks(spare.info.getReplicasList());
   }
@@ -248,10 +266,27 @@ final class SparePool {
     Spare spare =
         new Spare(SegmentInfo.newBuilder().setFileId(fileId).addAllReplicas(replicas).build());
     spares.add(spare);
+    requestReplicas(spare);
+  }
+
+  /**
+   * Asks servers that failed recently first and one at a time, so that the retries for a dead
+   * server cost the others no file.
+   */
+  private void requestReplicas(Spare spare) {
+    List<SegmentReplica> remaining = new ArrayList<>(spare.info.getReplicasList());
+    remaining.removeAll(spare.requestedReplicas);
+    List<SegmentReplica> replicas =
+        remaining.stream()
+            .filter(replica -> placement.hasFailed(replica.getServerId()))
+            .findFirst()
+            .map(List::of)
+            .orElse(remaining);
+    spare.requestedReplicas.addAll(replicas);
     for (SegmentReplica replica : replicas) {
       CreateSegmentRequest request =
           CreateSegmentRequest.newBuilder()
-              .setFileId(fileId)
+              .setFileId(spare.info.getFileId())
               .setIncarnation(replica.getIncarnation())
               .build();
       writer
@@ -269,10 +304,19 @@ final class SparePool {
   private void onReplicaCreated(Spare spare) {
     if (closed
         || spare.state != State.CREATING
-        || ++spare.createdReplicaCount < Placement.REPLICA_COUNT) {
+        || ++spare.createdReplicaCount < spare.requestedReplicas.size()) {
       return;
     }
+    if (spare.createdReplicaCount < Placement.REPLICA_COUNT) {
+      requestReplicas(spare);
+    } else {
+      registerSpare(spare);
+    }
+  }
+
+  private void registerSpare(Spare spare) {
     spare.state = State.REGISTERING;
+    unregisteredFileCount++;
     int rackCount = countAvailableRacks();
     long healthyCount =
         spares.stream()
@@ -285,10 +329,11 @@ final class SparePool {
         .observe(
             catalog.add(spare.info, urgent || healthyCount == 0),
             registered -> {
+              unregisteredFileCount--;
               if (spare.state == State.REGISTERING) {
                 spare.state = State.READY;
-                context.loop().execute(onChange);
               }
+              context.loop().execute(onChange);
             });
     writer.fileIds().release(spare.info.getFileId());
   }
@@ -309,7 +354,7 @@ final class SparePool {
     spares.remove(spare);
     if (previousState == State.CREATING) {
       writer.fileIds().release(fileId);
-      writer.discardFile(fileId, spare.info.getReplicasList(), Traffic.LOG);
+      writer.discardFile(fileId, spare.requestedReplicas, Traffic.LOG);
     } else {
       catalog.remove(fileId);
     }

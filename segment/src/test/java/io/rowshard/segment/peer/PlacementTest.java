@@ -15,6 +15,7 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +79,58 @@ class PlacementTest {
 
     placement.getSilentRacks().recordResponse(map.getServer(12));
     assertThat(choose(0)).extracting(serverId -> serverId % 3).containsOnly(0, 1, 2);
+  }
+
+  @Test
+  void usesTwoRacksEvenIfAllOthersAreSilent() {
+    addServers(9, server -> server.setRack("rack" + server.getServerId() % 3));
+    List.of(2, 3, 5, 6, 8, 9).forEach(placement::reportFailure);
+
+    assertThat(choose(0).stream().map(serverId -> serverId % 3).distinct()).hasSize(2);
+    assertThat(placement.countRacks(placement.chooseRunReplicas(0, IntList.of()))).isEqualTo(2);
+    assertThat(placement.chooseLogReplicas(0, serverId -> serverId % 3 != 1)).isEmpty();
+    assertThat(placement.chooseRunReplicas(0, IntList.of(2, 3, 5, 6, 8, 9))).isEmpty();
+  }
+
+  @Test
+  void usesOneRackOnceAllOthersAreEvicted() {
+    addServers(
+        9,
+        server ->
+            server
+                .setRack("rack" + server.getServerId() % 3)
+                .setLive(server.getServerId() % 3 == 1));
+
+    assertThat(choose(0)).containsExactlyInAnyOrder(1, 4, 7);
+  }
+
+  @Test
+  void clusterIsFullWhenOnlyOneOfTwoRacksHasSpace() {
+    addServers(
+        4,
+        server ->
+            server
+                .setRack(server.getServerId() == 4 ? "full" : "free")
+                .setDiskFull(server.getServerId() == 4));
+
+    assertThat(placement.isClusterFull()).isTrue();
+    assertThat(choose(0)).contains(4);
+    assertThat(placement.chooseRunReplicas(0, IntList.of()))
+        .extracting(SegmentReplica::getServerId)
+        .contains(4);
+  }
+
+  @Test
+  void machineWithConflictingLabelsCountsAsOneRack() {
+    addServers(
+        4,
+        server ->
+            server
+                .setMachine("machine" + server.getServerId() % 3)
+                .setRack(server.getServerId() == 4 ? "b" : "a"));
+
+    assertThat(choose(0)).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(placement.canIncreaseRackCount(List.of(1, 2, 3))).isFalse();
   }
 
   @Test

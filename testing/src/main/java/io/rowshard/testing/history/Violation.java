@@ -32,6 +32,8 @@ public record Violation(Kind kind, String description) {
     LATE_OUTCOME("P5"),
     /** A server, range or client did not recover after the faults had ended. */
     NO_RECOVERY("P5"),
+    /** A file was placed in one rack although another one was available. */
+    TOO_FEW_RACKS("I1"),
     /** Committed metadata breaks a rule of epochs, logs or replica sets. */
     INVALID_METADATA("I11"),
     /** A file was deleted although metadata references it, then or later. */
@@ -46,7 +48,10 @@ public record Violation(Kind kind, String description) {
     LATE_EXPIRY("I15"),
     /** A read returned a cell that an earlier read had found expired. */
     EXPIRED_CELL_VISIBLE("I15"),
-    /** The status was healthy, or a wait for replicas ended, while a replica was missing. */
+    /**
+     * The status was healthy, or a wait for replicas ended, while a file lacked a replica or a
+     * rack.
+     */
     FALSE_HEALTH("I16"),
     /** One step of an event loop did too much work. */
     LONG_STEP("I17");

@@ -333,7 +333,7 @@ public final class ClusterSimulation {
     return null;
   }
 
-  /** Checks that repair restores three replicas of each run, and that all garbage is deleted. */
+  /** Checks that repair restores all replicas and racks, and that all garbage is deleted. */
   private @Nullable String findFileProblem() {
     Set<Replica> referencedReplicas = cluster.getMetadata().getReferencedReplicas();
     Set<Replica> storedReplicas = new HashSet<>();
@@ -350,7 +350,8 @@ public final class ClusterSimulation {
         return "a lost run replica is not repaired: " + replica;
       }
     }
-    return null;
+    Set<Long> misplacedFileIds = cluster.getMetadata().findMisplacedFiles().fileIds();
+    return misplacedFileIds.isEmpty() ? null : "these files still lack a rack: " + misplacedFileIds;
   }
 
   /** An idle process may hold the buffer of an empty group, its identity file and log replicas. */

@@ -206,6 +206,8 @@ final class FaultInjector {
           cutOff(server, cluster.getCoordinators(), duration.plusSeconds(3));
       case PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ true);
       case ONE_WAY_PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ false);
+      case RACK_PARTITION ->
+          partition(cluster.listRackMachines(server), duration, /* isSymmetric= */ true);
       case SLOW_NETWORK -> {
         SimulatedMachine slow = chooseMachine(machine);
         slow.setSendDelay(choices.chooseDuration(10, 5_000));

@@ -44,6 +44,8 @@ public enum FaultType {
   COORDINATORS_UNREACHABLE,
   PARTITION,
   ONE_WAY_PARTITION,
+  /** The servers of one rack reach only each other. */
+  RACK_PARTITION,
   SLOW_NETWORK,
   CONNECTION_RESETS,
   /** Connections from one machine silently stop delivering, which loses requests and replies. */

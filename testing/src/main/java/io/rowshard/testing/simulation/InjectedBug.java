@@ -14,6 +14,8 @@ enum InjectedBug {
   COMMIT_AFTER_TWO_REPLICAS,
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
+  FILE_IN_ONE_RACK,
+  MISPLACED_FILES_NOT_REPORTED,
   RESTARTED_REPLICA_TRUSTED,
   NO_READ_BARRIER,
   READ_OF_OPEN_GROUP,
@@ -58,6 +60,10 @@ enum InjectedBug {
           replaceUses(
               "server.write.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
+      case FILE_IN_ONE_RACK ->
+          replaceBody("protocol.cluster.Topology", "getMinRackCount", "return 1;");
+      case MISPLACED_FILES_NOT_REPORTED ->
+          replaceBody("coordinator.metadata.MisplacedFiles", "countFiles", "return 0;");
       case RESTARTED_REPLICA_TRUSTED ->
           replaceUses(
               "segment.replica.LogReplicaStore",

@@ -12,6 +12,7 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.simulation.CommittedMetadata.MisplacedFiles;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
 import java.time.Duration;
 import java.util.HashSet;
@@ -50,11 +51,13 @@ final class Operator {
   void pollStatus() {
     simulation.schedule(choices.chooseDuration(200, 2_000), this::pollStatus);
     Set<Replica> missingBefore = findMissingReplicas();
+    MisplacedFiles misplacedBefore = cluster.getMetadata().findMisplacedFiles();
     admin
         .getClusterStatus()
         .thenAccept(
             status ->
-                simulation.schedule(Duration.ZERO, () -> handleStatus(status, missingBefore)));
+                simulation.schedule(
+                    Duration.ZERO, () -> handleStatus(status, missingBefore, misplacedBefore)));
   }
 
   /**
@@ -73,20 +76,27 @@ final class Operator {
    */
   @Nullable String findReplicationProblem() {
     Set<Replica> missingBefore = findMissingReplicas();
+    MisplacedFiles misplacedBefore = cluster.getMetadata().findMisplacedFiles();
     try {
       simulation.await(admin.waitUntilReplicated());
     } catch (CompletionException e) {
       return String.valueOf(e.getCause());
     }
     verifyNoneStaysMissing(missingBefore, "waitUntilReplicated has returned");
+    verifyNoneStaysMisplaced(misplacedBefore, "waitUntilReplicated has returned");
     return null;
   }
 
-  private void handleStatus(ClusterStatus status, Set<Replica> missingBefore) {
+  private void handleStatus(
+      ClusterStatus status, Set<Replica> missingBefore, MisplacedFiles misplacedBefore) {
+    cluster
+        .getCounts()
+        .add("check.status.with_misplaced_file", misplacedBefore.fileIds().isEmpty() ? 0 : 1);
     cluster.getCounts().add("check.status.with_missing_replica", missingBefore.isEmpty() ? 0 : 1);
     if (StatusReport.create(status).problems().isEmpty()) {
       cluster.getCounts().increment("check.status.healthy");
       verifyNoneStaysMissing(missingBefore, "the status is healthy");
+      verifyNoneStaysMisplaced(misplacedBefore, "the status is healthy");
     }
     listServersWithLostReplicas(status).stream().filter(Node::isRetired).forEach(this::declareLost);
   }
@@ -99,6 +109,16 @@ final class Operator {
         "%s, but these are missing: %s",
         claim,
         missingThroughout);
+  }
+
+  private void verifyNoneStaysMisplaced(MisplacedFiles misplacedBefore, String claim) {
+    Set<Long> fileIds = misplacedBefore.retainUntil(cluster.getMetadata().findMisplacedFiles());
+    checkInvariant(
+        fileIds.isEmpty(),
+        Kind.FALSE_HEALTH,
+        "%s, but these files lack a rack: %s",
+        claim,
+        fileIds);
   }
 
   /** Omits servers that are not ready, since a coordinator cannot notice a crash at once. */

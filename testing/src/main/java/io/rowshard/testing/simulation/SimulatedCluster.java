@@ -1,8 +1,10 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.history.ViolationError.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.internal.CallbackDispatcher;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -61,6 +64,7 @@ final class SimulatedCluster {
   private final List<Node> coordinators = new ArrayList<>();
   private final List<Node> servers = new ArrayList<>();
   private final Map<String, Node> nodesByHost = new HashMap<>();
+  private final Map<SimulatedMachine, String> racksByMachine = new LinkedHashMap<>();
   private final Map<String, StartedServer> startedServersByHost = new HashMap<>();
   private final List<Counter> invalidCommitCounters = new ArrayList<>();
   private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
@@ -96,6 +100,7 @@ final class SimulatedCluster {
             .rack(rack);
     settings.server.accept(builder);
     ServerConfig config = builder.build();
+    racksByMachine.put(machine, rack);
     machine.getDisk().setInterceptor((operation, name) -> inspectDisk(machine, operation, name));
     return addNode(
         servers,
@@ -108,6 +113,14 @@ final class SimulatedCluster {
                     process,
                     StorageServer.start(
                         config, process, process.getNetwork(), process.getDisk(), registry))));
+  }
+
+  /** Returns the machines of the servers in the rack of {@code server}, including its own. */
+  List<SimulatedMachine> listRackMachines(Node server) {
+    String rack = requireNonNull(racksByMachine.get(server.getMachine()));
+    return rack.isEmpty()
+        ? List.of(server.getMachine())
+        : List.copyOf(Maps.filterValues(racksByMachine, rack::equals).keySet());
   }
 
   /** Starts a client with the default settings on a new machine. */

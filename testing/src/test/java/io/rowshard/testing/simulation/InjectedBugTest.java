@@ -12,6 +12,7 @@ import static io.rowshard.testing.simulation.FaultType.FOREIGN_DISK;
 import static io.rowshard.testing.simulation.FaultType.FRAME_LOSS;
 import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES;
 import static io.rowshard.testing.simulation.FaultType.MIXED_DISK_FAULTS;
+import static io.rowshard.testing.simulation.FaultType.RACK_PARTITION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
@@ -77,6 +78,8 @@ final class InjectedBugTest {
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
+      case FILE_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
+      case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case CLOCK_VOTE_AMONG_RESPONDERS -> Set.of(Kind.EARLY_EXPIRY);
@@ -105,6 +108,7 @@ final class InjectedBugTest {
       case CLOCK_VOTE_AMONG_RESPONDERS, LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
+      case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);

@@ -3,16 +3,25 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Row;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.node.http.StatusReport;
+import io.rowshard.simulator.SimulatedMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Rack labels, from the servers' settings to the files on their disks. */
 @ForEachSeed
 class RackScenarioTest {
   private static final List<String> RACKS = List.of("a", "a", "a", "b", "b", "b", "c", "c");
+
+  private static final List<String> NINE_SERVER_RACKS =
+      List.of("a", "a", "a", "b", "b", "b", "c", "c", "c");
 
   private final long seed;
 
@@ -44,5 +53,59 @@ class RackScenarioTest {
     assertThat(racksByFileId.values())
         .hasSizeGreaterThanOrEqualTo(RACKS.size())
         .allSatisfy(racks -> assertThat(racks).containsExactly("a", "b", "c"));
+  }
+
+  @Test
+  void briefPartitionDuringAFlushLeavesNoFileThatDependsOnOneRack() {
+    Scenario scenario = new Scenario(seed, NINE_SERVER_RACKS);
+    List<SimulatedMachine> rack = scenario.cluster.listRackMachines(scenario.getOwner());
+    scenario.save(createAppend("a"));
+    CompletableFuture<?> flush = scenario.getAdmin().flushTable(Scenario.TABLE);
+    CompletableFuture<?> write = scenario.client.write(createAppend("b"));
+    cutOffServers(scenario, rack);
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    scenario.network.heal();
+    scenario.simulation.await(CompletableFuture.allOf(flush, write));
+
+    scenario.simulation.await(scenario.getAdmin().waitUntilReplicated());
+
+    assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isEmpty();
+    rack.forEach(SimulatedMachine::cutPower);
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+  }
+
+  @Test
+  void filesFromBeforeOtherRacksExistedAreReportedAndRepaired() {
+    Scenario scenario = new Scenario(seed, List.of("a", "a", "a"));
+    List<SimulatedMachine> rack = scenario.cluster.listRackMachines(scenario.getOwner());
+    scenario.save(createAppend("a"));
+    scenario.flushTable();
+    scenario.save(createAppend("b"));
+
+    List.of("b", "b", "c").forEach(scenario.cluster::addServer);
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(listProblems(scenario)).anyMatch(each -> each.contains("on fewer racks"));
+    scenario.simulation.await(scenario.getAdmin().waitUntilReplicated());
+    assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isEmpty();
+    assertThat(listProblems(scenario)).isEmpty();
+    rack.forEach(SimulatedMachine::cutPower);
+    ClientCore reader = scenario.cluster.addDefaultClient("reader");
+    Row row = scenario.simulation.await(reader.get(Scenario.TABLE, Scenario.KEY)).orElseThrow();
+    assertThat(row.getValue("list")).isEqualTo(Scenario.toBytes("ab"));
+  }
+
+  /** Clients and coordinators still reach {@code rack}, so that the flush starts. */
+  private static void cutOffServers(Scenario scenario, List<SimulatedMachine> rack) {
+    for (Node server : scenario.cluster.getServers()) {
+      if (!rack.contains(server.getMachine())) {
+        rack.forEach(machine -> scenario.network.block(machine, server.getMachine()));
+      }
+    }
+  }
+
+  private static List<String> listProblems(Scenario scenario) {
+    return StatusReport.create(scenario.simulation.await(scenario.getAdmin().getClusterStatus()))
+        .problems();
   }
 }

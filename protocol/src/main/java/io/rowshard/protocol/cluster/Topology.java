@@ -1,0 +1,112 @@
+package io.rowshard.protocol.cluster;
+
+import static io.rowshard.protocol.Limits.REPLICA_COUNT;
+
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerInfo.State;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machines and racks of one version of the cluster map, and what they require of a file's
+ * replicas. Servers place and repair files by these rules, and the coordinator reports by them.
+ * Immutable.
+ */
+public final class Topology {
+  /** A machine without a label is a rack of its own. */
+  private record Rack(String label, String machine) {
+    static Rack create(ServerInfo server) {
+      return new Rack(server.getRack(), server.getRack().isEmpty() ? server.getMachine() : "");
+    }
+  }
+
+  private final Map<Integer, Rack> racksByServerId = new HashMap<>();
+  private final int minRackCount;
+  private final int targetRackCount;
+  private final boolean hasEnoughMachines;
+  private final boolean hasDiskSpaceForRun;
+
+  public Topology(Collection<ServerInfo> servers) {
+    List<ServerInfo> available = servers.stream().filter(Topology::isAvailable).toList();
+    // If the servers of one machine disagree, the lowest label counts, so that every rack that is
+    // counted can receive a replica.
+    Map<String, Rack> racksByMachine = new HashMap<>();
+    for (ServerInfo server : available) {
+      racksByMachine.merge(
+          server.getMachine(),
+          Rack.create(server),
+          (first, second) -> first.label.compareTo(second.label) <= 0 ? first : second);
+    }
+    for (ServerInfo server : servers) {
+      racksByServerId.put(
+          server.getServerId(),
+          racksByMachine.getOrDefault(server.getMachine(), Rack.create(server)));
+    }
+    List<ServerInfo> withSpace = available.stream().filter(each -> !each.getDiskFull()).toList();
+    minRackCount = Math.min(2, countServerRacks(available));
+    int preferredRackCount =
+        countServerRacks(available.stream().filter(Topology::acceptsNewFiles).toList());
+    targetRackCount = Math.max(minRackCount, Math.min(REPLICA_COUNT, preferredRackCount));
+    hasEnoughMachines = racksByMachine.size() >= REPLICA_COUNT;
+    hasDiskSpaceForRun =
+        withSpace.stream().map(ServerInfo::getMachine).distinct().count() >= REPLICA_COUNT
+            && countServerRacks(withSpace) >= minRackCount;
+  }
+
+  /** Returns whether a server can receive a replica, if only as a last resort. */
+  public static boolean isAvailable(ServerInfo server) {
+    return server.getLive() && !isLeaving(server);
+  }
+
+  /** Returns whether a server must give up its files. */
+  public static boolean isLeaving(ServerInfo server) {
+    return server.getState() == State.DECOMMISSIONING || server.getState() == State.DECOMMISSIONED;
+  }
+
+  /** Returns whether a server is neither draining nor full. */
+  public static boolean acceptsNewFiles(ServerInfo server) {
+    return server.getState() == State.ACTIVE && !server.getDiskFull();
+  }
+
+  /**
+   * Returns the fewest racks that a new file may span. It is 2 until the servers of all racks but
+   * one are evicted or leaving, however late or full they are.
+   */
+  public int getMinRackCount() {
+    return minRackCount;
+  }
+
+  /** Returns the number of racks below which a file with data is misplaced, and is repaired. */
+  public int getTargetRackCount() {
+    return targetRackCount;
+  }
+
+  public int countRacks(List<Integer> serverIds) {
+    Set<@Nullable Rack> racks = new HashSet<>();
+    serverIds.forEach(serverId -> racks.add(racksByServerId.get(serverId)));
+    return racks.size();
+  }
+
+  public boolean areInSameRack(int firstServerId, int secondServerId) {
+    Rack rack = racksByServerId.get(firstServerId);
+    return rack != null && rack.equals(racksByServerId.get(secondServerId));
+  }
+
+  public boolean hasDiskSpaceForRun() {
+    return hasDiskSpaceForRun;
+  }
+
+  /** Returns whether only full disks prevent the placement of a run. */
+  public boolean isClusterFull() {
+    return hasEnoughMachines && !hasDiskSpaceForRun;
+  }
+
+  private int countServerRacks(List<ServerInfo> servers) {
+    return countRacks(servers.stream().map(ServerInfo::getServerId).toList());
+  }
+}

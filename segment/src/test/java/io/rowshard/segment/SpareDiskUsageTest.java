@@ -1,0 +1,60 @@
+package io.rowshard.segment;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.segment.TestCluster.Server;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No garbage collection runs in these tests, as in a cluster without a coordinator. */
+class SpareDiskUsageTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void deadServerThatIsNotEvictedCostsTheOthersNoFile(int serverCount) {
+    TestCluster cluster = new TestCluster(serverCount);
+    TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
+    log.metadataAvailable = false;
+    log.getHolders(log.getFirstSegment()).get(1).process.kill();
+    log.append(1000);
+    cluster.simulation.runFor(ofSeconds(2));
+    List<String> fileNames = List.copyOf(log.owner.getDisk().listFiles());
+
+    cluster.simulation.runFor(ofSeconds(30));
+
+    assertThat(log.owner.getDisk().listFiles()).containsExactlyInAnyOrderElementsOf(fileNames);
+  }
+
+  @Test
+  void spareThatIsDiscardedDuringItsCreationIsDeleted() {
+    TestCluster cluster = new TestCluster(3);
+    cluster.getServer(2).getDisk().setExtraLatency(ofMillis(50));
+    cluster.getServer(3).process.kill();
+
+    cluster.openLog(cluster.getServer(1));
+    cluster.simulation.runFor(ofSeconds(5));
+
+    assertThat(cluster.getServer(1).service.listFiles()).isEmpty();
+    assertThat(cluster.getServer(2).service.listFiles()).isEmpty();
+  }
+
+  @Test
+  void sparesThatCannotBeRegisteredStayBounded() {
+    TestCluster cluster = new TestCluster(3);
+    TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
+    log.metadataAvailable = false;
+    Server follower = cluster.getServer(2);
+
+    for (int restartCount = 0; restartCount < 30; restartCount++) {
+      follower.restart();
+      cluster.simulation.runFor(ofSeconds(1));
+    }
+
+    assertThat(log.owner.service.listFiles()).hasSizeLessThan(20);
+    log.metadataAvailable = true;
+    log.commitGroups(1);
+  }
+}
