@@ -61,3 +61,26 @@ Reading its persistence code for other such gaps found these:
 
 Cutting a log is safe even if the damage is not a torn write, because the result is an old disk. `PowerLossTest` covers the
 torn files and the epoch; the added syncs have no test of their own.
+
+## A leader that answers votes but cannot lead
+
+With commit 0793b80, the test that blocks the leader's thread elected nobody within 60 s in 3 of 8 runs; it had been narrowed to pass. On real
+processes, dropping one standby's packets to the replication port, and the other's 1.5 s later, had the same effect. ZooKeeper's votes use their own
+port and thread. So each standby saw the leader and the other standby agree, rejoined, and waited for the 30 s that a snapshot may take.
+
+| Option | Result |
+|---|---|
+| Shorter timeouts for connecting (0.75 s) and for each read of a synchronization (5 s) | Kept, but not enough: the same member has the highest zxid or ID, and wins again. |
+| Rank a failed leader lower | Unsafe, because a quorum's votes must select the highest zxid. |
+| The failed leader abstains | It learns of a cut port only after 2.5 s. |
+| A standby discards its former leader's messages for 1.5 s | Any message resets the timer that repeats a vote, so a discarded vote may never be repeated. |
+| A standby delays them instead (chosen) | Equivalent to a slow network, so safe. It costs 1.5 s if the former leader is needed for the quorum. |
+| The event loop watches the leader's tick, and resigns (chosen) | Also needed: a blocked leader would keep its term, and its servers. |
+
+The rejected options were decided by reading. No further ZooKeeper class is extended. A new leader also wrote and synced a snapshot before it accepted
+a follower, which a 5 s timeout could not bound. It now syncs its log, which holds the same state.
+
+The first version took 1.3, 2.7 and 4.8 s in the case of the dropped packets. One standby had received the other's vote while it still followed, and its own
+repeated votes kept the other from repeating. A member now answers each changed vote with its own.
+
+Not covered: a leader that reaches its standbys but no server keeps its term.

@@ -48,6 +48,24 @@ candidate's metadata, since the voter's own list may be old. The cost: if a coor
 restart, an operator must start the third coordinator. A batch that only unknown or evicted servers saw can still be missed while they are
 unreachable.
 
+## Versions are not ordered across branches
+
+Old metadata does not name servers that joined later, so the survey cannot ask them. With commit 0793b80 it became active in 7 of 7 runs. A request with a
+higher version made it step down, but its first commit in the new epoch had a higher zxid still, and passed from then on.
+
+| Option | Result |
+|---|---|
+| Stay down after the first higher version | The first commit usually precedes the first request. |
+| Require the version's epoch in the history | A disk restored within one epoch has that epoch. |
+| Record each epoch's last version, and test membership (chosen) | Exact for the last 1,024 epochs. Epochs that ended before the upgrade have no recorded end. |
+| Store the contradiction in the metadata or a file | Survives restarts, but needs a command to clear it. Servers repeat their versions several times a second anyway. |
+
+Resigning is too late, because the known servers act on the old metadata within milliseconds, and then no branch has every version. So standbys
+record the versions in requests, by cluster, and elections use them. Heartbeats and retries now carry the current version too. Two restarted members
+listen for 2.5 s first. Evidence can arrive after a member has raised its vote, which ZooKeeper never lowers, so the round then restarts.
+
+A term also took the `DataTree` before its claim, and a snapshot can replace that tree. It now takes it afterwards, and requires the claim's zxid in it.
+
 ## What the random test found
 
 | Seed | Finding |

@@ -100,7 +100,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
                     .map(config.coordinators()::get)
                     .toList());
     drainer = new Drainer(metadata, assigner);
-    healthMonitor = new HealthMonitor(loop, config, metadata, assigner, drainer);
+    healthMonitor =
+        new HealthMonitor(loop, config, metadata, committer, metrics, assigner, drainer);
     balancer = new Balancer(loop, config, metadata, assigner);
     membership =
         new MembershipService(
@@ -173,22 +174,19 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
-    if (membership.validateRegistration(request, responder)
-        && verifyVersion(request.getHighestMetadataVersion(), responder)) {
+    if (membership.validateRegistration(request, responder)) {
       membership.handleRegister(request, responder);
     }
   }
 
   void handleWatch(WatchRequest request, Responder<WatchResponse> responder) {
-    if (verifyVersion(request.getHighestMetadataVersion(), responder)
-        && verifyLogId(request.getLogId(), responder)) {
+    if (verifyLogId(request.getLogId(), responder)) {
       watches.handleWatch(request, responder);
     }
   }
 
   void handleCommit(CommitRequest request, Responder<CommitResponse> responder) {
-    if (verifyVersion(request.getHighestMetadataVersion(), responder)
-        && verifyLogId(request.getLogId(), responder)) {
+    if (verifyLogId(request.getLogId(), responder)) {
       commits.handleCommit(request, responder);
     }
   }
@@ -200,25 +198,15 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void handleFindGarbage(FileIdList request, Responder<FileIdList> responder) {
-    if (verifyVersion(request.getHighestMetadataVersion(), responder)) {
-      commits.handleFindGarbage(request, responder);
-    }
+    commits.handleFindGarbage(request, responder);
   }
 
   void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
     admin.handleAdmin(request, responder);
   }
 
-  /** Steps down if a server has seen later metadata, as after an unnoticed change of term. */
-  private boolean verifyVersion(long serverVersion, Responder<?> responder) {
-    if (serverVersion <= committer.getCommittedVersion()) {
-      return true;
-    }
-    Coordinator.failAsStandby(responder);
-    stepDown.accept(
-        "a server has seen metadata_version=%d, but this coordinator has only %d"
-            .formatted(serverVersion, committer.getCommittedVersion()));
-    return false;
+  long getCommittedVersion() {
+    return committer.getCommittedVersion();
   }
 
   /** A log from a later term must not be reported as closed. */

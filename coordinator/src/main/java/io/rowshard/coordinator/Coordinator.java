@@ -9,8 +9,13 @@ import io.rowshard.coordinator.metadata.MetadataLoader;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.MetricsSnapshot;
+import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.GetMetricsResponse;
+import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ReadClockResponse;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
@@ -20,6 +25,7 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,12 +91,23 @@ public final class Coordinator {
   }
 
   private void registerMethods(MeterRegistry registry) {
-    registerActiveMethod(Methods.REGISTER, ActiveCoordinator::handleRegister);
-    registerActiveMethod(Methods.WATCH, ActiveCoordinator::handleWatch);
-    registerActiveMethod(Methods.COMMIT, ActiveCoordinator::handleCommit);
-    registerActiveMethod(Methods.HEARTBEAT, ActiveCoordinator::handleHeartbeat);
-    registerActiveMethod(Methods.FIND_GARBAGE, ActiveCoordinator::handleFindGarbage);
-    registerActiveMethod(Methods.ADMIN, ActiveCoordinator::handleAdmin);
+    registerActiveMethod(
+        Methods.REGISTER,
+        RegisterRequest::getHighestMetadataVersion,
+        ActiveCoordinator::handleRegister);
+    registerActiveMethod(
+        Methods.WATCH, WatchRequest::getHighestMetadataVersion, ActiveCoordinator::handleWatch);
+    registerActiveMethod(
+        Methods.COMMIT, CommitRequest::getHighestMetadataVersion, ActiveCoordinator::handleCommit);
+    registerActiveMethod(
+        Methods.HEARTBEAT,
+        HeartbeatRequest::getHighestMetadataVersion,
+        ActiveCoordinator::handleHeartbeat);
+    registerActiveMethod(
+        Methods.FIND_GARBAGE,
+        FileIdList::getHighestMetadataVersion,
+        ActiveCoordinator::handleFindGarbage);
+    registerActiveMethod(Methods.ADMIN, request -> 0, ActiveCoordinator::handleAdmin);
     rpcServer.register(
         Methods.READ_CLOCK,
         (request, responder) ->
@@ -111,10 +128,13 @@ public final class Coordinator {
                     .build()));
   }
 
-  private <Q, R> void registerActiveMethod(Method<Q, R> method, ActiveHandler<Q, R> handler) {
+  /** {@code versionGetter} returns the highest metadata version that the caller has acted on. */
+  private <Q, R> void registerActiveMethod(
+      Method<Q, R> method, ToLongFunction<Q> versionGetter, ActiveHandler<Q, R> handler) {
     rpcServer.register(
         method,
         (request, responder) -> {
+          checkServerVersion(responder.getCallerClusterId(), versionGetter.applyAsLong(request));
           ActiveTerm current = activeTerm;
           if (current == null) {
             failAsStandby(responder);
@@ -123,6 +143,17 @@ public final class Coordinator {
             current.coordinator().finishCall();
           }
         });
+  }
+
+  /** Ends the term if its metadata lacks {@code version}, as after an unnoticed change of term. */
+  private void checkServerVersion(String clusterId, long version) {
+    store.reportServerVersion(clusterId, version);
+    ActiveTerm current = activeTerm;
+    if (current != null && version > current.coordinator().getCommittedVersion()) {
+      stepDown(
+          "a server has seen metadata_version=%d, but this coordinator has only %d"
+              .formatted(version, current.coordinator().getCommittedVersion()));
+    }
   }
 
   public static void failAsStandby(Responder<?> responder) {
@@ -150,8 +181,9 @@ public final class Coordinator {
   }
 
   private void startTerm(MetadataStore.Activation activation, Metadata metadata, long startNanos) {
-    if (closed) {
+    if (closed || activation.term().getEndFuture().isDone()) {
       activation.term().close();
+      loop.schedule(ACQUIRE_RETRY_DELAY_NANOS, this::acquireTerm);
       return;
     }
     ActiveCoordinator coordinator =

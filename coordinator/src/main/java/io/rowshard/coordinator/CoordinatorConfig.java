@@ -21,6 +21,8 @@ import java.util.List;
  * @param balancingEnabled whether ranges move to even out count, load and disk use
  * @param silenceTimeoutNanos how long a server may send no heartbeat, or its log may stall
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
+ * @param serverRetryCycleNanos how long a server may take to call every coordinator; an election
+ *     without all coordinators waits this long after a start
  * @param slowTimeoutNanos how long a server may be slow before its ranges move
  * @param quarantineNanos how long a server that was silent or slow receives no range; each
  *     repetition doubles it
@@ -42,6 +44,7 @@ public record CoordinatorConfig(
     boolean balancingEnabled,
     long silenceTimeoutNanos,
     long startupGraceNanos,
+    long serverRetryCycleNanos,
     long slowTimeoutNanos,
     long quarantineNanos,
     long openTimeoutNanos,
@@ -70,6 +73,8 @@ public record CoordinatorConfig(
         .balancingEnabled(true)
         .silenceTimeoutNanos(MILLISECONDS.toNanos(1500))
         .startupGraceNanos(SECONDS.toNanos(10))
+        // A server waits up to 2 s for a coordinator that is silent.
+        .serverRetryCycleNanos(MILLISECONDS.toNanos(2500))
         .slowTimeoutNanos(SECONDS.toNanos(10))
         .quarantineNanos(SECONDS.toNanos(10))
         // An attempt that times out takes 5 s, and heartbeats report it with jitter. With an equal
@@ -105,6 +110,8 @@ public record CoordinatorConfig(
     Builder silenceTimeoutNanos(long value);
 
     Builder startupGraceNanos(long value);
+
+    Builder serverRetryCycleNanos(long value);
 
     Builder slowTimeoutNanos(long value);
 

@@ -14,6 +14,8 @@ import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeUpdate;
@@ -226,6 +228,42 @@ class CommitTest {
     assertThat(response).isNotCompleted();
     assertThat(cluster.getCount("commits.invalid")).isZero();
     assertThat(readFileIds()).containsExactly(unusedFileId);
+  }
+
+  @Test
+  void manifestWithAnUnknownServerIsInvalid() {
+    owner.addRun(rangeId, List.of(99));
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.getCount("commits.invalid")).isOne();
+    assertThat(readFileIds()).isEmpty();
+  }
+
+  @Test
+  void heartbeatOfAServerWithLaterMetadataEndsTheTerm() {
+    CompletableFuture<HeartbeatResponse> response =
+        cluster.call(
+            Methods.HEARTBEAT,
+            HeartbeatRequest.newBuilder()
+                .setLogId(owner.getLogId())
+                .setHighestMetadataVersion(1 << 30)
+                .build());
+    cluster.runForSeconds(1);
+    assertThat(response).isNotDone();
+  }
+
+  @Test
+  void evictionIsReportedOnlyOnceItHasCommitted() {
+    cluster.addServer();
+    cluster.runForSeconds(2);
+    cluster.store.mode = InMemoryMetadata.Mode.DELAYED;
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(5);
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    cluster.store.mode = InMemoryMetadata.Mode.NORMAL;
+    cluster.runForSeconds(1);
+    assertThat(cluster.getCount("evictions")).isOne();
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.CoordinatorMetrics;
+import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
@@ -23,6 +25,8 @@ public final class HealthMonitor {
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final CoordinatorMetrics metrics;
   private final Assigner assigner;
   private final Drainer drainer;
   private HealthPolicy.State state = HealthPolicy.State.INITIAL;
@@ -31,11 +35,15 @@ public final class HealthMonitor {
       EventLoop loop,
       CoordinatorConfig config,
       Metadata metadata,
+      GroupCommitter committer,
+      CoordinatorMetrics metrics,
       Assigner assigner,
       Drainer drainer) {
     this.loop = loop;
     this.config = config;
     this.metadata = metadata;
+    this.committer = committer;
+    this.metrics = metrics;
     this.assigner = assigner;
     this.drainer = drainer;
   }
@@ -101,20 +109,30 @@ public final class HealthMonitor {
   private void applyActions(List<Action> actions) {
     // All logs close before any range is assigned, so that no failed server receives another's.
     List<Server> evictedServers = new ArrayList<>();
+    List<String> descriptions = new ArrayList<>();
     for (Action action : actions) {
       if (action instanceof Action.Evict evict) {
         Server server = requireNonNull(metadata.getServer(evict.serverId()));
-        LOG.warn(
-            "Evicting server {}: cause={} log_id={} range_count={}",
-            server,
-            evict.cause(),
-            server.registration.getLogId(),
-            server.getRanges().size());
+        descriptions.add(
+            "%s: cause=%s log_id=%d range_count=%d"
+                .formatted(
+                    server,
+                    evict.cause(),
+                    server.registration.getLogId(),
+                    server.getRanges().size()));
         evictedServers.add(server);
       } else if (action instanceof Action.Shed shed) {
         drainer.shedRanges(requireNonNull(metadata.getServer(shed.serverId())), shed.rangeLimit());
       }
     }
     assigner.evictServers(evictedServers);
+    // A coordinator that is cut off finds every server silent, but its evictions never take effect.
+    descriptions.forEach(
+        description -> committer.runAfterCommit(() -> reportEviction(description)));
+  }
+
+  private void reportEviction(String description) {
+    LOG.warn("Evicting server {}", description);
+    metrics.evictions.increment();
   }
 }

@@ -64,6 +64,13 @@ public interface MetadataStore {
   default void setElectionListener(ElectionListener listener) {}
 
   /**
+   * Reports that a server has acted on {@code version}. If a restored disk has removed that version
+   * from the store, the current term's end future completes before this returns, and so does that
+   * of each later term that lacks it. A store that cannot lose a batch ignores this.
+   */
+  default void reportServerVersion(String clusterId, long version) {}
+
+  /**
    * Waits until this coordinator is elected, then starts a term. After an {@link
    * java.io.IOException} the caller tries again.
    */

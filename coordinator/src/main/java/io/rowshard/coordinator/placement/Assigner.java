@@ -107,7 +107,6 @@ public final class Assigner {
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
     rangesByServer.forEach(this::spreadRanges);
-    metrics.evictions.increment(servers.size());
   }
 
   private void spreadRanges(List<Range> ranges) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
@@ -43,6 +44,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
   private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
 
   private final Consumer<IOException> failureHandler;
+  private final AtomicBoolean skipsSnapshot = new AtomicBoolean();
   private volatile long snapshotBytes;
   private volatile long syncedLogBytes;
   private volatile @Nullable IOException failure;
@@ -74,6 +76,14 @@ final class DurableSnapLog extends FileTxnSnapLog {
   }
 
   /**
+   * Replaces the next snapshot with a sync of the log, which holds the same state. A new leader
+   * would write all metadata to its disk before it accepts a follower.
+   */
+  void skipNextSnapshot() {
+    skipsSnapshot.set(true);
+  }
+
+  /**
    * Writes a snapshot. ZooKeeper requests a sync only for a snapshot that it has received from the
    * leader, which is verified first and then replaces all other files.
    */
@@ -81,6 +91,10 @@ final class DurableSnapLog extends FileTxnSnapLog {
   public synchronized File save(
       DataTree tree, ConcurrentHashMap<Long, Integer> sessionTimeouts, boolean receivedFromLeader)
       throws IOException {
+    if (skipsSnapshot.getAndSet(false) && !receivedFromLeader) {
+      commit();
+      return findMostRecentSnapshot();
+    }
     if (receivedFromLeader) {
       verifyReceivedTree(tree);
       rollLog();

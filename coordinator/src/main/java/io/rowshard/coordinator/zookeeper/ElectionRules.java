@@ -1,15 +1,17 @@
 package io.rowshard.coordinator.zookeeper;
 
 import static java.util.Objects.requireNonNull;
+import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 
 import com.google.common.collect.Iterables;
 import io.rowshard.protocol.proto.MemberSummary;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.Vote;
-import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,14 @@ record ElectionRules(
 
   /** Returns whether servers acted on another branch of the history than this member's. */
   boolean isOwnHistoryAbandoned() {
-    return isAbandoned(getOwnSummary(), ownEpoch);
+    return isAbandoned(ownId, ownEpoch);
+  }
+
+  /** Returns whether a member reached {@code epoch} without a version that a server acted on. */
+  boolean isAbandoned(long memberId, long epoch) {
+    MemberSummary member = summaries.get(memberId);
+    return member != null
+        && listMissingVersions(member).anyMatch(version -> getEpochFromZxid(version) < epoch);
   }
 
   /**
@@ -36,38 +45,54 @@ record ElectionRules(
     MemberSummary candidate = summaries.get(candidateId);
     return candidate != null
         && (!own.getClusterIdCommitted() || own.getClusterId().equals(candidate.getClusterId()))
-        && !isAbandoned(candidate, candidateEpoch)
-        && (!hasSkipped(candidate, candidateEpoch, own.getMetadataVersion())
+        && !isAbandoned(candidateId, candidateEpoch)
+        // This member's last batch may be uncommitted, so only its epoch counts.
+        && (!EpochHistory.fromSummary(candidate)
+                .hasSkippedEpoch(getEpochFromZxid(own.getMetadataVersion()), candidateEpoch)
             || isOwnHistoryAbandoned());
   }
 
   /**
-   * Returns why a member that has not synchronized since it read its disk must not accept {@code
-   * vote} as the result of an election, or null if it may.
+   * Returns why this member must not accept {@code vote} as the result of an election, or null if
+   * it may. Its own state counts as evidence only if {@code isSynchronized}.
    */
-  @Nullable String findObjection(Vote vote, boolean othersFormQuorum) {
-    if (othersFormQuorum && vote.getState() != ServerState.LOOKING) {
-      // The election is over. Its vote holds the zxid of that time, which servers have passed.
+  @Nullable String findObjection(Vote vote, boolean othersFormQuorum, boolean isSynchronized) {
+    MemberSummary candidate = summaries.get(vote.getId());
+    if (candidate == null) {
+      return "it has not described its metadata";
+    }
+    OptionalLong missingVersion = listMissingVersions(candidate).max();
+    if (missingVersion.isPresent()) {
+      return "its metadata lacks metadata_version=%d, on which a server has acted; start the coordinator that has it"
+          .formatted(missingVersion.getAsLong());
+    }
+    if (isSynchronized) {
       return null;
     }
-    MemberSummary candidate = summaries.get(vote.getId());
-    if (candidate == null || !isEligible(vote.getId(), vote.getPeerEpoch())) {
+    if (othersFormQuorum && vote.getState() != ServerState.LOOKING) {
+      // The election is over. Joining discards each batch that its winner lacks.
+      return EpochHistory.fromSummary(candidate)
+              .containsVersion(getOwnSummary().getMetadataVersion())
+          ? null
+          : findUnqueriedServer();
+    }
+    if (!isEligible(vote.getId(), vote.getPeerEpoch())) {
       return "its metadata does not continue the history of this coordinator and of the servers";
     }
     if (candidate.getMetadataVersion() == 0
         && summaries.values().stream().anyMatch(MemberSummary::getDamaged)) {
       return "it has no usable metadata, and a coordinator has damaged metadata";
     }
-    // A member that synchronized in an epoch has every transaction of the earlier epochs.
-    long version = Math.max(vote.getZxid(), ZxidUtils.makeZxid(vote.getPeerEpoch(), 0));
-    if (version < evidence.getHighestVersion()) {
-      return "it has metadata_version=%d, but a server has acted on metadata_version=%d"
-          .formatted(candidate.getMetadataVersion(), evidence.getHighestVersion());
-    }
-    if (!listServers(getOwnSummary()).allMatch(evidence::wasQueried)) {
-      return "the servers have not been queried yet";
-    }
-    return othersFormQuorum ? null : findMissingEvidence(candidate);
+    String objection = findUnqueriedServer();
+    return objection != null || othersFormQuorum ? objection : findMissingEvidence(candidate);
+  }
+
+  private @Nullable String findUnqueriedServer() {
+    return listServers(getOwnSummary())
+        .filter(server -> !evidence.wasQueried(server))
+        .map("server %s has not been queried yet"::formatted)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -92,7 +117,9 @@ record ElectionRules(
       return "only %d of %d servers have confirmed that it is current; start a majority of them or every coordinator"
           .formatted(answerCount, serverCount);
     }
-    return null;
+    return evidence.everyCallerReported()
+        ? null
+        : "servers that it does not know have not had time to report their versions";
   }
 
   static Stream<String> listServers(MemberSummary member) {
@@ -104,12 +131,7 @@ record ElectionRules(
     return requireNonNull(summaries.get(ownId));
   }
 
-  private boolean isAbandoned(MemberSummary member, long epoch) {
-    return hasSkipped(member, epoch, evidence.getHighestVersion());
-  }
-
-  private static boolean hasSkipped(MemberSummary member, long epoch, long version) {
-    return new EpochHistory(member.getEpochsList())
-        .hasSkipped(ZxidUtils.getEpochFromZxid(version), epoch);
+  private LongStream listMissingVersions(MemberSummary member) {
+    return evidence.listMissingVersions(EpochHistory.fromSummary(member));
   }
 }

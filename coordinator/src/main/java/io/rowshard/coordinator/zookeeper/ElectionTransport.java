@@ -8,12 +8,12 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends a {@link MemberSummary} with each election message, and discards the messages of members
  * that hold another cluster's metadata. Such a member never learns of a leader, and gets no vote.
+ *
+ * <p>It also keeps a leader that cannot lead out of the election: one that has resigned sends
+ * nothing, and the messages of one that this member has just lost are delayed.
  */
 final class ElectionTransport extends QuorumCnxManager {
   private static final Logger LOG = LoggerFactory.getLogger(ElectionTransport.class);
@@ -31,19 +34,26 @@ final class ElectionTransport extends QuorumCnxManager {
   /** ZooKeeper's public methods take and return messages, but their content has no accessor. */
   private static final VarHandle MESSAGE_BUFFER = findMessageBuffer();
 
-  private final QuorumPeer peer;
-  private final Supplier<MemberSummary> summarySupplier;
+  private final GuardedQuorumPeer peer;
   private final Map<Long, MemberSummary> peerSummaries;
   private final Consumer<IOException> failureHandler;
+  private final Map<Long, ByteString> sentVotes = new HashMap<>(); // Its lock keeps sends in order.
+
+  // The remaining fields are confined to the thread that receives.
+  private final Map<Long, ByteString> receivedNotifications = new HashMap<>();
   private boolean failed;
+
+  /** A former leader's latest message. ZooKeeper may never repeat it, so it is not discarded. */
+  private @Nullable Message delayedMessage;
+
+  private long delayedSenderId;
 
   /**
    * Stores each other member's latest summary in {@code peerSummaries}. Calls {@code
    * failureHandler} if a quorum of them belongs to another cluster than this member's directory.
    */
   ElectionTransport(
-      QuorumPeer peer,
-      Supplier<MemberSummary> summarySupplier,
+      GuardedQuorumPeer peer,
       Map<Long, MemberSummary> peerSummaries,
       Consumer<IOException> failureHandler) {
     // The last argument only moves each handshake off the accepting thread, so that one idle
@@ -59,7 +69,6 @@ final class ElectionTransport extends QuorumCnxManager {
         HANDSHAKE_THREAD_COUNT,
         true);
     this.peer = peer;
-    this.summarySupplier = summarySupplier;
     this.peerSummaries = peerSummaries;
     this.failureHandler = failureHandler;
   }
@@ -74,19 +83,56 @@ final class ElectionTransport extends QuorumCnxManager {
   }
 
   @Override
-  public void toSend(Long memberId, ByteBuffer notification) {
+  public void toSend(Long memberId, ByteBuffer buffer) {
+    ByteString notification = ByteString.copyFrom(buffer.clear());
+    synchronized (sentVotes) {
+      if (peer.getPeerState() == ServerState.LOOKING) {
+        sentVotes.put(memberId, notification);
+      } else {
+        sentVotes.remove(memberId);
+      }
+      sendNotification(memberId, notification);
+    }
+  }
+
+  /**
+   * Answers a member whose vote has changed, because it may have received this member's while it
+   * still followed. ZooKeeper repeats a vote only after a silence, which that member's repetitions
+   * prevent.
+   */
+  private void repeatVote(long memberId) {
+    synchronized (sentVotes) {
+      ByteString vote = sentVotes.get(memberId);
+      if (vote != null && peer.getPeerState() == ServerState.LOOKING) {
+        sendNotification(memberId, vote);
+      }
+    }
+  }
+
+  private void sendNotification(long memberId, ByteString notification) {
+    if (peer.hasResigned()) {
+      return;
+    }
     ElectionMessage message =
         ElectionMessage.newBuilder()
             .setSenderId(peer.getMyId())
-            .setSummary(summarySupplier.get())
-            .setNotification(ByteString.copyFrom(notification.clear()))
+            .setSummary(peer.getSummary())
+            .setNotification(notification)
             .build();
     super.toSend(memberId, ByteBuffer.wrap(message.toByteArray()));
   }
 
   @Override
   public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
-    Message received = super.pollRecvQueue(timeout, unit);
+    Message delayed = delayedMessage;
+    if (delayed != null && !peer.isFormerLeader(delayedSenderId)) {
+      delayedMessage = null;
+      return delayed;
+    }
+    Message received =
+        delayed == null
+            ? super.pollRecvQueue(timeout, unit)
+            : super.pollRecvQueue(peer.getTickTime(), TimeUnit.MILLISECONDS);
     if (received == null) {
       return null;
     }
@@ -97,10 +143,25 @@ final class ElectionTransport extends QuorumCnxManager {
       LOG.warn("Ignoring an invalid election message: {}", e.getMessage());
       return null;
     }
-    if (message.getSenderId() != peer.getMyId() && !admitMessage(message)) {
+    long senderId = message.getSenderId();
+    ByteString notification = message.getNotification();
+    if (senderId != peer.getMyId()) {
+      if (!admitMessage(message)) {
+        return null;
+      }
+      if (!notification.equals(receivedNotifications.put(senderId, notification))) {
+        repeatVote(senderId);
+      }
+    }
+    MESSAGE_BUFFER.set(received, ByteBuffer.wrap(notification.toByteArray()));
+    if (senderId == delayedSenderId) {
+      delayedMessage = null;
+    }
+    if (peer.isFormerLeader(senderId)) {
+      delayedMessage = received;
+      delayedSenderId = senderId;
       return null;
     }
-    MESSAGE_BUFFER.set(received, ByteBuffer.wrap(message.getNotification().toByteArray()));
     return received;
   }
 
@@ -109,7 +170,7 @@ final class ElectionTransport extends QuorumCnxManager {
     if (!peer.getView().containsKey(senderId)) {
       return false;
     }
-    MemberSummary own = summarySupplier.get();
+    MemberSummary own = peer.getSummary();
     MemberSummary sender = message.getSummary();
     MemberSummary previous = peerSummaries.put(senderId, sender);
     boolean hasNotification = !message.getNotification().isEmpty();
@@ -120,7 +181,7 @@ final class ElectionTransport extends QuorumCnxManager {
     }
     if (hasNotification) {
       // Members of a quorum send only replies, and the sender must learn why it cannot join.
-      toSend(senderId, ByteBuffer.allocate(0));
+      sendNotification(senderId, ByteString.EMPTY);
     }
     if (previous == null || !previous.getClusterId().equals(sender.getClusterId())) {
       LOG.error(

@@ -38,7 +38,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
   private static final int TICK_MILLIS = 250;
   private static final int SILENCE_TICKS = 10;
-  private static final int SYNCHRONIZATION_TICKS = 120;
   private static final int SESSION_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_CLIENT_COUNT = 8;
   private static final int DEFAULT_BACKLOG = -1;
@@ -110,7 +109,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MILLIS);
     peer.setSyncLimit(SILENCE_TICKS);
-    peer.setInitLimit(SYNCHRONIZATION_TICKS);
     peer.setMinSessionTimeout(SESSION_TIMEOUT_MILLIS);
     peer.setMaxSessionTimeout(SESSION_TIMEOUT_MILLIS);
   }

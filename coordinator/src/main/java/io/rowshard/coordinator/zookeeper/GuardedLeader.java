@@ -8,7 +8,7 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
 
-/** A leader that proposes a unique epoch, and gives up soon if its voters have disappeared. */
+/** A leader that proposes a unique epoch, and detects that it has no voters or sends no pings. */
 final class GuardedLeader extends Leader {
   private static final long FOLLOWER_CONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -16,6 +16,9 @@ final class GuardedLeader extends Leader {
   private final Object waitLock = new Object();
   private boolean waiting; // Guarded by waitLock, like waitStartNanos.
   private long waitStartNanos;
+  private int lastTick = -1; // Confined to the event loop, like missedTickCount.
+  private int missedTickCount;
+  private volatile boolean resigned;
 
   GuardedLeader(QuorumPeer peer, LeaderZooKeeperServer server) throws IOException {
     super(peer, server);
@@ -86,6 +89,22 @@ final class GuardedLeader extends Leader {
         peer.interrupt();
       }
     }
+  }
+
+  /** Returns for how many calls the loop that sends pings has not advanced. Called once a tick. */
+  int countMissedTicks() {
+    int tick = peer.getTick();
+    missedTickCount = tick == lastTick ? missedTickCount + 1 : 0;
+    lastTick = tick;
+    return missedTickCount;
+  }
+
+  void markResigned() {
+    resigned = true;
+  }
+
+  boolean hasResigned() {
+    return resigned;
   }
 
   /**

@@ -46,13 +46,26 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** A leader sends two pings in each tick. */
   private static final int LEADER_SILENCE_TICKS = 3;
 
+  /** Bounds a follower's whole synchronization, which may include a snapshot. */
+  private static final int SYNCHRONIZATION_TICKS = 120;
+
+  /** Bounds each read of a follower that synchronizes. A new leader first syncs two files. */
+  private static final int SYNCHRONIZATION_READ_TICKS = 20;
+
+  /** Allows another follower to end its attempt to connect, and the two to hold an election. */
+  private static final int FORMER_LEADER_DELAY_TICKS = 2 * LEADER_SILENCE_TICKS;
+
+  private static final long NO_MEMBER = 0;
+
   private final VerifiedDatabase database;
   private final EventLoop loop;
   private final Network network;
   private final Runnable stateListener;
   private final Consumer<IOException> failureHandler;
   private final Map<Long, MemberSummary> peerSummaries = new ConcurrentHashMap<>();
+  private final ReportedVersions reportedVersions;
   private volatile MemberSummary summary = MemberSummary.getDefaultInstance();
+  private volatile long formerLeaderId = NO_MEMBER;
 
   // These describe the attempt to follow the last election's winner, on this member's thread.
   private boolean requestsSnapshot;
@@ -64,16 +77,20 @@ final class GuardedQuorumPeer extends QuorumPeer {
    */
   GuardedQuorumPeer(
       VerifiedDatabase database,
+      ReportedVersions reportedVersions,
       EventLoop loop,
       Network network,
       Runnable stateListener,
       Consumer<IOException> failureHandler)
       throws SaslException {
     this.database = database;
+    this.reportedVersions = reportedVersions;
     this.loop = loop;
     this.network = network;
     this.stateListener = stateListener;
     this.failureHandler = failureHandler;
+    setInitLimit(SYNCHRONIZATION_TICKS);
+    setConnectToLearnerMasterLimit(LEADER_SILENCE_TICKS);
   }
 
   /** Reads the database and repairs the epoch files. Precedes {@link #start}. */
@@ -91,7 +108,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /** Returns whether this member belongs to a quorum that has a leader. */
   boolean isInQuorum() {
-    return getZabState() == ZabState.BROADCAST;
+    return getZabState() == ZabState.BROADCAST && !hasResigned();
   }
 
   boolean isLeading() {
@@ -134,13 +151,31 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /** Causes an election, which starts with a verification of the database. */
   void resignLeadership() {
+    Leader currentLeader = leader;
     ZooKeeperServer server = getActiveServer();
-    if (server != null) {
+    if (server != null && server.isRunning()) {
+      if (currentLeader instanceof GuardedLeader guarded) {
+        guarded.markResigned();
+      }
       // The leader notices the error state within half a tick, and shuts down on its own thread.
       server
           .getZooKeeperServerListener()
           .notifyStopping(getName(), ExitCode.UNEXPECTED_ERROR.getValue());
+      stateListener.run();
     }
+  }
+
+  /** Returns whether this member has resigned, but its thread has not stopped leading yet. */
+  boolean hasResigned() {
+    return leader instanceof GuardedLeader guarded && guarded.hasResigned();
+  }
+
+  /**
+   * Returns whether this member has just lost {@code memberId} as its leader, and lets the others
+   * vote first. A leader that answers votes but cannot replicate would otherwise win each election.
+   */
+  boolean isFormerLeader(long memberId) {
+    return memberId == formerLeaderId && getPeerState() == ServerState.LOOKING;
   }
 
   // A follower receives a snapshot if it reports the zxid and the epoch of an empty database.
@@ -195,12 +230,25 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
-    if (state == ZabState.BROADCAST) {
+    if (state == ZabState.DISCOVERY) {
+      prepareSynchronization();
+    } else if (state == ZabState.BROADCAST) {
       database.markSynchronized();
       shortenLeaderTimeout();
     }
     super.setZabState(state);
     stateListener.run();
+  }
+
+  /** ZooKeeper has one limit for the leader's whole wait and for each read of a follower. */
+  private void prepareSynchronization() {
+    boolean isCandidate = getPeerState() == ServerState.LEADING;
+    // In an ensemble of more than three, a follower also waits for another's synchronization.
+    boolean waitsForOthers = isCandidate || getView().size() > 3;
+    setInitLimit(waitsForOthers ? SYNCHRONIZATION_TICKS : SYNCHRONIZATION_READ_TICKS);
+    if (isCandidate) {
+      database.getFiles().skipNextSnapshot();
+    }
   }
 
   /**
@@ -224,32 +272,48 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected synchronized void setLeader(@Nullable Leader newLeader) {
+    if (newLeader == null) {
+      setZabState(ZabState.ELECTION); // Otherwise one that resigned would briefly lead again.
+    }
     super.setLeader(newLeader);
-    if (newLeader instanceof GuardedLeader candidate) {
-      loop.execute(() -> monitorCandidate(candidate));
+    if (newLeader instanceof GuardedLeader guarded) {
+      loop.execute(() -> monitorLeader(guarded));
     }
   }
 
-  private void monitorCandidate(GuardedLeader candidate) {
-    if (candidate.equals(leader) && !isInQuorum()) {
-      candidate.endWaitWithoutQuorum();
-      loop.schedule(MILLISECONDS.toNanos(getTickTime()), () -> monitorCandidate(candidate));
+  private void monitorLeader(GuardedLeader guarded) {
+    if (!guarded.equals(leader) || guarded.hasResigned()) {
+      return;
     }
+    if (!isInQuorum()) {
+      guarded.endWaitWithoutQuorum();
+    } else if (guarded.countMissedTicks() >= LEADER_SILENCE_TICKS) {
+      LOG.warn(
+          "Resigning: the leader's thread has sent no ping for {} ms",
+          LEADER_SILENCE_TICKS * getTickTime());
+      resignLeadership();
+    }
+    loop.schedule(MILLISECONDS.toNanos(getTickTime()), () -> monitorLeader(guarded));
   }
 
   @Override
   protected Election createElectionAlgorithm(int algorithm) {
-    ElectionTransport transport =
-        new ElectionTransport(this, this::getSummary, peerSummaries, failureHandler);
+    ElectionTransport transport = new ElectionTransport(this, peerSummaries, failureHandler);
     transport.listener.start();
     GuardedElection election = new GuardedElection(transport);
     election.start();
     return election;
   }
 
+  /** Ends a round whose ranking new evidence has changed. No member lowers its vote in a round. */
+  private static final class AbandonedCandidateException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
     private ServerSurvey survey = createSurvey();
+    private ServerVersions roundEvidence = survey.getEvidence();
     private volatile String delayReason = NO_QUORUM;
 
     GuardedElection(ElectionTransport transport) {
@@ -258,6 +322,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     @Override
     public @Nullable Vote lookForLeader() throws InterruptedException {
+      if (database.isTruncationRefused() && !requestsSnapshot) {
+        formerLeaderId = NO_MEMBER; // This member left, to return with a request for a snapshot.
+      }
       requestsSnapshot = false;
       maxReportedEpoch = Long.MAX_VALUE;
       delayReason = NO_QUORUM;
@@ -275,13 +342,36 @@ final class GuardedQuorumPeer extends QuorumPeer {
         if (!database.isSynchronized()) {
           current.start();
         }
-        loop.execute(() -> scheduleWarning(current));
-        Vote result = super.lookForLeader();
+        loop.execute(() -> scheduleTimers(current));
+        Vote result = runRounds();
+        formerLeaderId = NO_MEMBER;
         if (result != null && result.getId() != getMyId()) {
           prepareToFollow(result.getId());
         }
         return result;
       }
+    }
+
+    private @Nullable Vote runRounds() throws InterruptedException {
+      while (true) {
+        roundEvidence = survey.getEvidence();
+        try {
+          return super.lookForLeader();
+        } catch (AbandonedCandidateException e) {
+          LOG.debug("Starting another round of the election", e);
+        }
+      }
+    }
+
+    private void scheduleTimers(ServerSurvey electionSurvey) {
+      scheduleWarning(electionSurvey);
+      loop.schedule(
+          MILLISECONDS.toNanos((long) FORMER_LEADER_DELAY_TICKS * getTickTime()),
+          () -> {
+            if (!electionSurvey.isClosed()) {
+              formerLeaderId = NO_MEMBER;
+            }
+          });
     }
 
     private void scheduleWarning(ServerSurvey electionSurvey) {
@@ -297,10 +387,15 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     private ServerSurvey createSurvey() {
       return new ServerSurvey(
-          loop, network, summary.getClusterId(), () -> List.copyOf(collectSummaries().values()));
+          loop,
+          network,
+          summary.getClusterId(),
+          reportedVersions,
+          () -> List.copyOf(collectSummaries().values()));
     }
 
     private void prepareToFollow(long leaderId) {
+      formerLeaderId = leaderId;
       requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();
       MemberSummary winner = peerSummaries.get(leaderId);
       if (winner != null && winner.getLeadingEpoch() > 0) {
@@ -309,9 +404,12 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
 
     private ElectionRules createRules() {
+      return createRules(survey.getEvidence());
+    }
+
+    private ElectionRules createRules(ServerVersions evidence) {
       try {
-        return new ElectionRules(
-            getMyId(), getCurrentEpoch(), collectSummaries(), survey.getEvidence());
+        return new ElectionRules(getMyId(), getCurrentEpoch(), collectSummaries(), evidence);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -330,12 +428,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
     /** A candidate cannot lead without followers that accepted the result. */
     @Override
     protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
+      ElectionRules rules = createRules();
+      if (candidate.getState() == ServerState.LOOKING
+          && rules.isAbandoned(candidate.getId(), candidate.getPeerEpoch())
+          && !createRules(roundEvidence).isAbandoned(candidate.getId(), candidate.getPeerEpoch())) {
+        throw new AbandonedCandidateException();
+      }
       Map<Long, Vote> otherVotes = Maps.filterKeys(votes, voterId -> voterId != getMyId());
       boolean othersFormQuorum = super.getVoteTracker(otherVotes, candidate).hasAllQuorums();
       String objection =
-          database.isSynchronized()
-              ? null
-              : createRules().findObjection(candidate, othersFormQuorum);
+          rules.findObjection(candidate, othersFormQuorum, database.isSynchronized());
       delayReason =
           objection == null
               ? NO_QUORUM

@@ -87,11 +87,20 @@ final class MetadataTree {
     return readStat(VERSION).getMzxid();
   }
 
+  /** Returns the zxid of the transaction that started the latest term. */
+  long readTermZxid() {
+    return readStat(TERM).getMzxid();
+  }
+
+  EpochHistory readHistory() {
+    return EpochHistory.decode(readNode(EPOCHS), readVersion());
+  }
+
   MemberSummary readSummary() {
     MemberSummary.Builder summary =
         MemberSummary.newBuilder()
             .setMetadataVersion(readVersion())
-            .addAllEpochs(EpochHistory.decode(readNode(EPOCHS)).epochs());
+            .addAllEpochs(readHistory().entries());
     try {
       byte[] cluster = readNode(MetadataKeys.CLUSTER);
       if (cluster != null) {

@@ -29,6 +29,7 @@ final class ServerSurvey implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final String clusterId;
+  private final ReportedVersions reports;
   private final Supplier<List<MemberSummary>> summariesSupplier;
   private final Map<String, Long> versions = new ConcurrentHashMap<>();
   private final Set<String> pendingServers = new HashSet<>(); // Confined to the event loop.
@@ -39,15 +40,19 @@ final class ServerSurvey implements AutoCloseable {
       EventLoop loop,
       Network network,
       String clusterId,
+      ReportedVersions reports,
       Supplier<List<MemberSummary>> summariesSupplier) {
     this.loop = loop;
     this.network = ClusterNetwork.createForNode(network, clusterId);
     this.clusterId = clusterId;
+    this.reports = reports;
     this.summariesSupplier = summariesSupplier;
   }
 
   ServerVersions getEvidence() {
-    return new ServerVersions(Map.copyOf(versions));
+    boolean everyCallerReported = reports.hasEveryCallerReported();
+    return new ServerVersions(
+        Map.copyOf(versions), reports.listVersions(clusterId), everyCallerReported);
   }
 
   void start() {

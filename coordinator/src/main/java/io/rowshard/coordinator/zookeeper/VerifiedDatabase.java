@@ -119,6 +119,10 @@ final class VerifiedDatabase extends ZKDatabase {
     synchronizedWithLeader = true;
   }
 
+  boolean isTruncationRefused() {
+    return truncationRefused;
+  }
+
   /**
    * Returns whether the leader's cached transactions cannot update this database. A zxid that
    * starts an epoch names no transaction, so the leader would only assume that its history has it.

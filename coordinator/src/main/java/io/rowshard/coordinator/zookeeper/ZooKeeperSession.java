@@ -16,9 +16,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
@@ -48,25 +50,30 @@ final class ZooKeeperSession {
   private final ZooKeeper client;
   private final MetadataTree tree;
   private final int chunkBytes;
+  private final int termNumber;
+  private final long startVersion;
+  private final EpochHistory history;
   private MetadataDigest digest = MetadataDigest.verifyNodes(Map.of());
-  private int termNumber;
-  private long startVersion;
   private boolean failed;
 
-  /** A transaction ends with the write that reaches {@code chunkBytes}. */
-  ZooKeeperSession(ZooKeeper client, MetadataTree tree, int chunkBytes) {
+  private ZooKeeperSession(ZooKeeper client, MetadataTree tree, Stat term, int chunkBytes) {
     this.chunkBytes = chunkBytes;
     this.client = client;
     this.tree = tree;
+    termNumber = term.getVersion();
+    startVersion = tree.readVersion();
+    history = tree.readHistory().startEpoch(ZxidUtils.getEpochFromZxid(term.getMzxid()));
   }
 
   /**
-   * Ends every earlier term, and completes or discards the batch that it left staged.
+   * Ends every earlier term. {@link #recoverEntries} must be the session's first call.
    *
-   * @return every entry
-   * @throws DamagedMetadataException before any change of state, if the digest does not match
+   * @param treeSupplier returns the member's current tree, which a received snapshot replaces
+   * @param chunkBytes a transaction ends with the write that reaches this size
    */
-  Map<String, ByteString> claimTerm() throws KeeperException, InterruptedException {
+  static ZooKeeperSession claimTerm(
+      ZooKeeper client, Supplier<MetadataTree> treeSupplier, int chunkBytes)
+      throws IOException, KeeperException, InterruptedException {
     if (client.exists(ROOT, false) == null) {
       client.multi(
           List.of(ROOT, TERM, VERSION, ENTRIES, STAGED).stream()
@@ -74,13 +81,25 @@ final class ZooKeeperSession {
               .toList());
     }
     Stat term = client.setData(TERM, NO_DATA, ANY_VERSION);
-    termNumber = term.getVersion();
-    startVersion = tree.readVersion();
+    MetadataTree tree = treeSupplier.get();
+    long treeZxid = tree.readTermZxid();
+    if (treeZxid != term.getMzxid()) {
+      throw new IOException(
+          "this term started at zxid=0x%x, but the local database's at zxid=0x%x"
+              .formatted(term.getMzxid(), treeZxid));
+    }
+    return new ZooKeeperSession(client, tree, term, chunkBytes);
+  }
+
+  /**
+   * Completes or discards the batch that an earlier term left staged.
+   *
+   * @return every entry
+   * @throws DamagedMetadataException before any change of state, if the digest does not match
+   */
+  Map<String, ByteString> recoverEntries() throws KeeperException, InterruptedException {
     Map<String, byte[]> nodes = readNodes();
     digest = MetadataDigest.verifyNodes(nodes);
-    EpochHistory history =
-        EpochHistory.decode(nodes.get(EPOCHS))
-            .withEpoch(ZxidUtils.getEpochFromZxid(term.getMzxid()));
     writeNodes(List.of(), createWrite(EPOCHS, history.encode()));
     finishStagedBatch(nodes);
 
@@ -90,6 +109,11 @@ final class ZooKeeperSession {
   /** Returns the version of the last batch before this term. */
   long getStartVersion() {
     return startVersion;
+  }
+
+  /** Returns the history up to the end of this term's epoch. Thread-safe. */
+  EpochHistory getHistory() {
+    return history;
   }
 
   /** Applies a committed batch to the entries in {@code nodes} too. */

@@ -4,8 +4,10 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
@@ -20,15 +22,20 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores metadata in an embedded ZooKeeper ensemble. The coordinator whose member leads the
  * ensemble acquires the term, so there is one election and no session timeout to wait for.
  */
 final class ZooKeeperStore implements MetadataStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
+
   private final EventLoop loop;
   private final EmbeddedZooKeeper zooKeeper;
   private final GuardedQuorumPeer peer;
+  private final ReportedVersions reportedVersions;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setNameFormat("metadata-store").setDaemon(true).build());
@@ -45,12 +52,18 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       CoordinatorConfig config, Path directory, boolean secure, EventLoop loop, Network network)
       throws IOException {
     this.loop = loop;
+    this.reportedVersions = new ReportedVersions(config.serverRetryCycleNanos());
     VerifiedDatabase database =
         new VerifiedDatabase(
             new DurableSnapLog(directory, this::onFatalFailure), this::onSnapshotSent);
     this.peer =
         new GuardedQuorumPeer(
-            database, loop, network, this::onPeerStateChanged, this::onFatalFailure);
+            database,
+            reportedVersions,
+            loop,
+            network,
+            this::onPeerStateChanged,
+            this::onFatalFailure);
     peer.setUncaughtExceptionHandler((thread, failure) -> onFatalFailure(failure));
     this.zooKeeper = new EmbeddedZooKeeper(peer, config, secure);
   }
@@ -67,6 +80,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     ZooKeeperStore store =
         new ZooKeeperStore(config, directory, credentials != null, loop, network);
     store.peer.loadDatabase();
+    store.reportedVersions.restartPeriod();
     store.zooKeeper.start();
     return store;
   }
@@ -142,23 +156,64 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   }
 
   @Override
+  public void reportServerVersion(String clusterId, long version) {
+    if (reportedVersions.addVersion(clusterId, version)) {
+      endTermIfStale();
+    }
+  }
+
+  /** Resigning lets a member that has the version win, and {@link ElectionRules} bars this one. */
+  private void endTermIfStale() {
+    ZooKeeperTerm term = currentTerm;
+    if (term == null || term.endFuture.isDone()) {
+      return;
+    }
+    for (long version : reportedVersions.listVersions(term.clusterId)) {
+      if (!term.session.getHistory().containsVersion(version)) {
+        LOG.warn(
+            "Resigning: the metadata lacks metadata_version={}, on which a server has acted",
+            version);
+        peer.resignLeadership();
+        term.endFuture.complete(null);
+        return;
+      }
+    }
+  }
+
+  @Override
   public CompletableFuture<Activation> acquireTerm() {
-    return leadership.thenCompose(unused -> submitCall(this::startTerm));
+    return leadership
+        .thenCompose(unused -> submitCall(this::startTerm))
+        .thenApply(
+            activation -> {
+              endTermIfStale();
+              return activation;
+            });
   }
 
   private Activation startTerm() throws IOException, KeeperException, InterruptedException {
-    ZooKeeperTerm term = new ZooKeeperTerm(zooKeeper.openSession());
-    currentTerm = term;
+    ZooKeeper client = zooKeeper.openSession();
     try {
-      // A loss of leadership before the assignment above ended no term.
-      if (!peer.isLeading()) {
-        throw new IOException("this member no longer leads the ensemble");
-      }
-      Map<String, ByteString> entries = term.session.claimTerm();
-      return new Activation(term, term.session.getStartVersion(), entries);
+      checkLeadership();
+      ZooKeeperSession session =
+          ZooKeeperSession.claimTerm(
+              client, peer.getDatabase()::getMetadataTree, EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
+      Map<String, ByteString> entries = session.recoverEntries();
+      ClusterRecord cluster =
+          ClusterRecord.parseFrom(entries.getOrDefault(MetadataKeys.CLUSTER, ByteString.EMPTY));
+      ZooKeeperTerm term = new ZooKeeperTerm(client, session, cluster.getClusterId());
+      currentTerm = term;
+      checkLeadership(); // A loss of leadership before the assignment above ended no term.
+      return new Activation(term, session.getStartVersion(), entries);
     } catch (IOException | KeeperException | InterruptedException | RuntimeException e) {
-      term.client.close();
+      client.close();
       throw e;
+    }
+  }
+
+  private void checkLeadership() throws IOException {
+    if (!peer.isLeading()) {
+      throw new IOException("this member no longer leads the ensemble");
     }
   }
 
@@ -187,27 +242,31 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
   @Override
   public void close() {
+    if (closed) {
+      return;
+    }
     closed = true;
     zooKeeper.close();
-    ZooKeeperTerm term = currentTerm;
-    if (term != null) {
-      executor.execute(term::closeSession);
-    }
+    executor.execute(
+        () -> {
+          ZooKeeperTerm term = currentTerm;
+          if (term != null) {
+            term.closeSession();
+          }
+        });
     executor.shutdown();
   }
 
   private final class ZooKeeperTerm implements Term {
     final ZooKeeper client;
     final ZooKeeperSession session;
+    final String clusterId;
     final CompletableFuture<Void> endFuture = new CompletableFuture<>();
 
-    ZooKeeperTerm(ZooKeeper client) {
+    ZooKeeperTerm(ZooKeeper client, ZooKeeperSession session, String clusterId) {
       this.client = client;
-      this.session =
-          new ZooKeeperSession(
-              client,
-              peer.getDatabase().getMetadataTree(),
-              EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
+      this.session = session;
+      this.clusterId = clusterId;
     }
 
     @Override

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.persistence.Util;
@@ -51,6 +52,11 @@ final class Ensemble implements AutoCloseable {
 
   final Queue<Throwable> aborts = new ConcurrentLinkedQueue<>();
   final NettyRuntime runtime = NettyRuntime.create("ensemble", aborts::add);
+
+  /** The servers of this class call no coordinator, so by default no election waits for that. */
+  UnaryOperator<CoordinatorConfig.Builder> configOverrides =
+      builder -> builder.serverRetryCycleNanos(0);
+
   private final Path directory;
   private final int firstPort = findFreeBlock();
   private final ZooKeeperStore[] stores = new ZooKeeperStore[3];
@@ -135,6 +141,17 @@ final class Ensemble implements AutoCloseable {
     }
   }
 
+  /** Delivers a request of a server that the metadata need not name, on the members' loop. */
+  void reportVersion(long version, int... indexes) throws IOException {
+    for (int index : indexes) {
+      runtime.call(
+          () -> {
+            stores[index].reportServerVersion(clusterId, version);
+            return index;
+          });
+    }
+  }
+
   /** The ports lie below the ephemeral range, so that no outgoing connection can take one. */
   private static int findFreeBlock() {
     return new Random()
@@ -171,7 +188,8 @@ final class Ensemble implements AutoCloseable {
                     new Address("127.0.0.1", firstPort + index * CoordinatorProcess.PORT_COUNT))
             .toList();
     for (int index : indexes) {
-      CoordinatorConfig config = CoordinatorConfig.builder(index, addresses).build();
+      CoordinatorConfig config =
+          configOverrides.apply(CoordinatorConfig.builder(index, addresses)).build();
       stores[index] =
           ZooKeeperStore.start(
               config, getDirectory(index), null, runtime.getEventLoop(), runtime.createNetwork());

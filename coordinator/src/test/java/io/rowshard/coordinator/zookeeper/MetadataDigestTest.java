@@ -30,7 +30,7 @@ class MetadataDigestTest {
     assertThat(MetadataDigest.verifyNodes(nodes).encode())
         .asHexString()
         .isEqualToIgnoringCase(DIGEST_HEX);
-    assertThat(EpochHistory.decode(nodes.get(MetadataTree.EPOCHS)).epochs())
+    assertThat(EpochHistory.decode(nodes.get(MetadataTree.EPOCHS), 0).entries())
         .containsExactly(7L, 16L);
   }
 

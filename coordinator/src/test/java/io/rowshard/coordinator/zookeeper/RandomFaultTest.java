@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The properties {@code ensemble.firstSeed} and {@code ensemble.seedCount} select other seeds. */
 class RandomFaultTest {
   static LongStream listSeeds() {
-    long firstSeed = Long.getLong("ensemble.firstSeed", 2);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("ensemble.seedCount", 1));
+    long firstSeed = Long.getLong("ensemble.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("ensemble.seedCount", 2));
   }
 
   @ParameterizedTest

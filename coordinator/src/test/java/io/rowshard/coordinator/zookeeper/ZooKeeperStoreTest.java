@@ -9,6 +9,8 @@ import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,20 +90,74 @@ class ZooKeeperStoreTest {
   }
 
   @Test
-  void followersReplaceALeaderThatSendsNoPingOrVote() throws Exception {
+  void followersReplaceALeaderThatSendsNoPing() throws Exception {
     int leaderIndex = ensemble.waitForLeader();
     GuardedQuorumPeer first = ensemble.getPeer((leaderIndex + 1) % 3);
     GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);
     assertThat(first.follower.getSocket().getSoTimeout()).isEqualTo(750);
 
-    // A paused process answers no vote either. Otherwise the first follower to time out would learn
-    // that the second still follows the leader, and rejoin it.
-    ensemble.getPeer(leaderIndex).getElectionAlg().shutdown();
     // The leader's thread takes this monitor before each round of pings.
     Object leader = ensemble.getPeer(leaderIndex).leader;
     synchronized (leader) {
       Ensemble.waitUntil(() -> first.isLeading() || second.isLeading());
     }
+  }
+
+  @Test
+  void leaderThatSendsNoPingEndsItsTermAndRejoins() throws Exception {
+    Activation activation = ensemble.acquireTerm();
+    int leaderIndex = ensemble.waitForLeader();
+    GuardedQuorumPeer silentPeer = ensemble.getPeer(leaderIndex);
+
+    Object leader = silentPeer.leader;
+    synchronized (leader) {
+      Ensemble.waitUntil(() -> activation.term().getEndFuture().isDone());
+      assertThat(silentPeer.isLeading()).isFalse();
+      ensemble.commit(ensemble.acquireTerm(), List.of(new Write("a", NEW)));
+    }
+
+    ensemble.waitForReplicas(Map.of("a", NEW), leaderIndex);
+  }
+
+  /** The leader still answers votes, and would win each election by its zxid or its ID. */
+  @Test
+  void followersReplaceALeaderWhoseReplicationPortIsUnreachable() throws Exception {
+    ensemble.acquireTerm();
+    int leaderIndex = ensemble.waitForLeader();
+    GuardedQuorumPeer first = ensemble.getPeer((leaderIndex + 1) % 3);
+    GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);
+    // The fourth server's port is unused.
+    InetSocketAddress closedPort =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), ensemble.getServerAddress(3).port());
+
+    for (GuardedQuorumPeer peer : List.of(first, second)) {
+      peer.getView().get(leaderIndex + 1L).addr = new MultipleAddresses(closedPort);
+      peer.follower.getSocket().close();
+    }
+
+    Ensemble.waitUntil(() -> first.isLeading() || second.isLeading());
+  }
+
+  @Test
+  @SuppressWarnings("try") // The client's close method is interruptible.
+  void termDoesNotStartFromAReplacedTree() throws Exception {
+    ensemble.commit(ensemble.acquireTerm(), List.of(new Write("a", OLD)));
+    int followerIndex = (ensemble.waitForLeader() + 1) % 3;
+    ensemble.waitForReplicas(Map.of("a", OLD), followerIndex);
+    MetadataTree oldTree = ensemble.getDatabase(followerIndex).getMetadataTree();
+    ensemble.stop(followerIndex);
+    ensemble.commit(ensemble.acquireTerm(), List.of(new Write("a", NEW)));
+
+    try (ZooKeeper client =
+        ensemble.getStore(ensemble.waitForLeader()).getZooKeeper().openSession()) {
+      assertThatThrownBy(
+              () -> ZooKeeperSession.claimTerm(client, () -> oldTree, 1 << 20).recoverEntries())
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("local database");
+    }
+
+    assertThat(ensemble.acquireTerm().entries()).isEqualTo(Map.of("a", NEW));
   }
 
   @Test
@@ -151,9 +208,9 @@ class ZooKeeperStoreTest {
       ByteString value = ByteString.copyFromUtf8("value-" + transactionCount).concat(padding);
       try (FailingClient client = new FailingClient(leader)) {
         ZooKeeperSession session =
-            new ZooKeeperSession(
-                client, leader.getPeer().getDatabase().getMetadataTree(), 5 * padding.size());
-        session.claimTerm();
+            ZooKeeperSession.claimTerm(
+                client, leader.getPeer().getDatabase()::getMetadataTree, 5 * padding.size());
+        session.recoverEntries();
         client.remainingCount = transactionCount;
         assertThatThrownBy(() -> session.commit(createWrites(15, value)))
             .isInstanceOf(KeeperException.class);

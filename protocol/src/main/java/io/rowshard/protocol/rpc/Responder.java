@@ -24,6 +24,11 @@ public final class Responder<R> {
     return peer.getIdentity();
   }
 
+  /** Returns the cluster that the caller's handshake names, or an empty string. */
+  public String getCallerClusterId() {
+    return peer.getClusterId();
+  }
+
   public RpcPeer getPeer() {
     return peer;
   }

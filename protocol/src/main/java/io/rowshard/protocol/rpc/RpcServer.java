@@ -81,6 +81,10 @@ public final class RpcServer {
       this.connection = connection;
     }
 
+    String getClusterId() {
+      return connection instanceof VerifiedConnection verified ? verified.getPeerClusterId() : "";
+    }
+
     @Override
     public void onFrame(ByteBuf frame) {
       if (Connection.isKeepAlive(frame)) {

@@ -58,6 +58,10 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     return new VerifiedConnection(network, null, self -> transport, acceptor);
   }
 
+  String getPeerClusterId() {
+    return peer == null ? "" : peer.getClusterId();
+  }
+
   void sendHandshake() {
     verified = peer != null && findMismatch(peer) == null;
     transport.send(

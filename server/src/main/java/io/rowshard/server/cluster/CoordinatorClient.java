@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,10 +81,13 @@ public final class CoordinatorClient {
     }
   }
 
-  /** Repeats a call until it succeeds, as long as {@code needed} holds. */
+  /**
+   * Repeats a call until it succeeds, as long as {@code needed} holds. Each attempt calls {@code
+   * requestFactory}, so that it carries the server's current metadata version.
+   */
   public <Q, R> void callUntilAnswered(
       Method<Q, R> method,
-      Q request,
+      Supplier<Q> requestFactory,
       long timeoutNanos,
       BooleanSupplier needed,
       Consumer<R> onResponse) {
@@ -92,7 +96,7 @@ public final class CoordinatorClient {
     }
     call(
         method,
-        request,
+        requestFactory.get(),
         timeoutNanos,
         onResponse,
         failure -> {
@@ -104,7 +108,7 @@ public final class CoordinatorClient {
           }
           loop.schedule(
               delayNanos,
-              () -> callUntilAnswered(method, request, timeoutNanos, needed, onResponse));
+              () -> callUntilAnswered(method, requestFactory, timeoutNanos, needed, onResponse));
         });
   }
 }

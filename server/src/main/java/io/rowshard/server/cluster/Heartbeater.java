@@ -83,6 +83,7 @@ public final class Heartbeater {
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
+            .setHighestMetadataVersion(identity.getMetadataVersion())
             .setLogStallMillis(toMillis(Math.max(log.getStallNanos(), identity.getStallNanos())))
             .setMaxWriteLatencyMillis(toMillis(metrics.takeMaxWriteLatencyNanos()))
             .addAllLateServerIds(segments.getLateServerIds())

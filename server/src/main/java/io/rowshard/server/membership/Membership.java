@@ -79,7 +79,7 @@ public final class Membership {
   public void register() {
     ServerConfig config = context.config();
     IdentityFile identity = context.identity();
-    RegisterRequest request =
+    RegisterRequest.Builder request =
         RegisterRequest.newBuilder()
             .setServer(
                 ServerInfo.newBuilder()
@@ -88,14 +88,12 @@ public final class Membership {
                     .setMachine(config.machine())
                     .setRack(config.rack())
                     .setIncarnation(incarnation))
-            .setToken(context.loop().getRandom().nextLong())
-            .setHighestMetadataVersion(identity.getMetadataVersion())
-            .build();
+            .setToken(context.loop().getRandom().nextLong());
     context
         .coordinator()
         .callUntilAnswered(
             Methods.REGISTER,
-            request,
+            () -> request.setHighestMetadataVersion(identity.getMetadataVersion()).build(),
             TIMEOUT_NANOS,
             () -> true,
             response -> {
@@ -139,22 +137,23 @@ public final class Membership {
       if (!isCurrent()) {
         return;
       }
-      WatchRequest request =
+      WatchRequest.Builder request =
           WatchRequest.newBuilder()
               .setLogId(logId)
               .setMapVersion(mapReceiver.getReceivedVersion())
               .setPendingMap(mapReceiver.hasPendingPages())
               .setAcceptsReferral(mapReceiver.acceptsReferral())
               .setAssignmentTag(assignmentTag)
-              .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS)
-              .setHighestMetadataVersion(context.identity().getMetadataVersion())
-              .build();
+              .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS);
       long timeoutNanos = MILLISECONDS.toNanos(request.getWaitMillis()) + TIMEOUT_NANOS;
       context
           .coordinator()
           .callUntilAnswered(
               Methods.WATCH,
-              request,
+              () ->
+                  request
+                      .setHighestMetadataVersion(context.identity().getMetadataVersion())
+                      .build(),
               timeoutNanos,
               this::isCurrent,
               response ->

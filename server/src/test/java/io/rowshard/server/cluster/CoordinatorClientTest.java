@@ -34,7 +34,7 @@ final class CoordinatorClientTest {
     try {
       client.callUntilAnswered(
           Methods.REGISTER,
-          RegisterRequest.getDefaultInstance(),
+          RegisterRequest::getDefaultInstance,
           SECONDS.toNanos(2),
           () -> true,
           response -> {});

@@ -64,6 +64,29 @@ final class CoordinatorFaults {
     loseCommittedMetadata(run, coordinator, node -> run.getCluster().restoreDisk(node, copy));
   }
 
+  /** Only a server that the old metadata does not name has acted on the lost commits. */
+  static void restoreDiskBeforeServerJoined(FaultRun run) {
+    TestCluster cluster = run.getCluster();
+    LocalNode current = cluster.waitForActiveCoordinator();
+    List<LocalNode> stale =
+        cluster.getCoordinators().stream().filter(node -> !node.equals(current)).toList();
+    List<LocalNode> knownServers = List.copyOf(cluster.getServers());
+    cluster.kill(knownServers);
+    cluster.kill(stale.get(0));
+    run.holdFault(1_000, 1_500);
+    Path copy = cluster.copyDisk(stale.get(1));
+    cluster.addServer();
+
+    cluster.kill(List.of(current, stale.get(1)));
+    cluster.restoreDisk(stale.get(1), copy);
+    cluster.launch(knownServers);
+    cluster.launch(stale);
+    checkNoCoordinatorBecomesActive(cluster, () -> run.holdFault(100, 200));
+
+    cluster.start(current);
+    cluster.waitUntilReady(cluster.getNodes());
+  }
+
   /**
    * A failover and a restart then handle far more metadata than one ZooKeeper transaction holds.
    */
@@ -182,6 +205,17 @@ final class CoordinatorFaults {
     cluster.kill(List.of(damaged, current));
     damageDisk.accept(damaged);
     cluster.launch(List.of(damaged, lagging));
+    checkNoCoordinatorBecomesActive(cluster, run::waitForWrites);
+
+    // The damaged coordinator catches up, and can then replace the only other current one.
+    cluster.start(current);
+    cluster.waitUntilReady(cluster.getCoordinators());
+    cluster.kill(current);
+    ServerFaults.killServer(run);
+    cluster.start(current);
+  }
+
+  private static void checkNoCoordinatorBecomesActive(TestCluster cluster, Runnable waitAction) {
     long endNanos = System.nanoTime() + ELECTION_OBSERVATION_TIME.toNanos();
     while (System.nanoTime() - endNanos < 0) {
       cluster
@@ -190,14 +224,7 @@ final class CoordinatorFaults {
               active -> {
                 throw new AssertionError(active + " became active without the committed metadata");
               });
-      run.waitForWrites();
+      waitAction.run();
     }
-
-    // The damaged coordinator catches up, and can then replace the only other current one.
-    cluster.start(current);
-    cluster.waitUntilReady(cluster.getCoordinators());
-    cluster.kill(current);
-    ServerFaults.killServer(run);
-    cluster.start(current);
   }
 }

@@ -49,6 +49,7 @@ enum FaultScenario {
   EMPTY_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithEmptyDisk),
   OLD_COORDINATOR_DISK(DIRECT, CoordinatorFaults::restartWithOldDisk),
   OLD_COORDINATOR_DISK_AFTER_SNAPSHOT(DIRECT, CoordinatorFaults::restoreDiskAfterSnapshot),
+  OLD_COORDINATOR_DISK_WITH_NEW_SERVER(DIRECT, CoordinatorFaults::restoreDiskBeforeServerJoined),
   RANDOM_COORDINATOR_FAULTS(DIRECT, CoordinatorFaults::injectRandomFaults),
   RESTART_WITH_60000_RANGES(DIRECT, CoordinatorFaults::restartWithManyRanges),
 
