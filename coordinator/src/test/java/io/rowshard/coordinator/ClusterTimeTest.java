@@ -38,6 +38,19 @@ final class ClusterTimeTest {
   }
 
   @Test
+  void setbackOfAllClocksIsReportedUntilCorrected() {
+    List<SimulatedMachine> machines = List.copyOf(cluster.simulation.getMachines());
+    machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(-1)));
+    cluster.runForSeconds(3);
+    assertThat(cluster.getStatus().getClocks().getSetbackMillis())
+        .isBetween(3_590_000L, 3_600_000L);
+
+    machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(1)));
+    cluster.runForSeconds(3);
+    assertThat(cluster.getStatus().getClocks().getSetbackMillis()).isZero();
+  }
+
+  @Test
   void newTermGivesNoInitialTimeUntilItHasCommittedTheExpiryTime() {
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder().setLogId(cluster.servers.get(0).getLogId()).build();
@@ -58,7 +71,7 @@ final class ClusterTimeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expiryStopsWithoutMajorityUntilLostServerIsRemoved(boolean isDeclaredLost) {
+  void expiryStopsWithoutMajorityUntilLostServersAreRemoved(boolean isDeclaredLost) {
     cluster.serverMachines.subList(0, 4).forEach(SimulatedMachine::cutPower);
     cluster.coordinatorMachines.get(2).cutPower();
     cluster.runForSeconds(10);
@@ -74,15 +87,24 @@ final class ClusterTimeTest {
                 .build());
     assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
 
-    String address = cluster.servers.get(0).getAddress();
+    // Five of nine machines then respond, but only three of six servers.
+    removeServer(1, /* isDeclaredLost= */ false);
+    assertThat(cluster.getStatus().getClocks().getMajorityMissing()).isTrue();
+    assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
+
+    removeServer(0, isDeclaredLost);
+    assertThat(
+            cluster.getActiveCoordinator().getWallClockMillis()
+                - cluster.readCluster().getExpiryTimeMillis())
+        .isBetween(0L, 700L);
+  }
+
+  private void removeServer(int index, boolean isDeclaredLost) {
+    String address = cluster.servers.get(index).getAddress();
     cluster.runCommand(
         isDeclaredLost
             ? AdminRequests.declareLost(address)
             : AdminRequests.setServerState(address, ServerInfo.State.DECOMMISSIONED));
     cluster.runForSeconds(1);
-    assertThat(
-            cluster.getActiveCoordinator().getWallClockMillis()
-                - cluster.readCluster().getExpiryTimeMillis())
-        .isBetween(0L, 700L);
   }
 }

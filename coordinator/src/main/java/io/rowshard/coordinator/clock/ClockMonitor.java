@@ -3,6 +3,7 @@ package io.rowshard.coordinator.clock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.coordinator.clock.ClockVote.Interval;
+import io.rowshard.coordinator.clock.ClockVote.Role;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
@@ -48,12 +49,13 @@ public final class ClockMonitor {
     this.loop = loop;
     this.metadata = metadata;
     this.channelFactory = channelFactory;
-    coordinators.forEach(address -> addSource(address, address.toString(), address.host()));
+    coordinators.forEach(
+        address -> addSource(Role.COORDINATOR, address, address.toString(), address.host()));
   }
 
-  private ClockSource addSource(Address address, String displayAddress, String machine) {
+  private ClockSource addSource(Role role, Address address, String displayAddress, String machine) {
     ClockSource source =
-        new ClockSource(loop, channelFactory.apply(address), displayAddress, machine);
+        new ClockSource(loop, channelFactory.apply(address), role, displayAddress, machine);
     sources.add(source);
     return source;
   }
@@ -83,6 +85,7 @@ public final class ClockMonitor {
     if (isVoter && !sourcesByServerId.containsKey(server.getServerId())) {
       ClockSource source =
           addSource(
+              Role.SERVER,
               Address.parse(server.getPeerAddress()),
               server.getClientAddress(),
               server.getMachine());
@@ -95,12 +98,35 @@ public final class ClockMonitor {
     voteNanos = loop.getMonotonicNanos();
     vote = new ClockVote();
     sources.forEach(
-        source -> vote.addProcess(source.getMachine(), source.findWallClock(voteNanos)));
+        source ->
+            vote.addProcess(
+                source.getRole(), source.getMachine(), source.findWallClock(voteNanos)));
     bounds = vote.computeBounds();
-    initialMillis =
-        bounds != null && bounds.isWithinTolerance()
-            ? (bounds.earliestMillis() + bounds.latestMillis()) / 2
-            : findInheritedMillis();
+    initialMillis = chooseInitialMillis();
+  }
+
+  /** Returns the time for a starting server from the most reliable source that has one, or 0. */
+  private long chooseInitialMillis() {
+    long certainMillis = vote.computeCertainMillis();
+    if (certainMillis != 0) {
+      return certainMillis;
+    }
+    long inheritedMillis = findInheritedMillis();
+    if (inheritedMillis != 0) {
+      return inheritedMillis;
+    }
+    // Clocks that are behind the committed expiry time are wrong, and their cells would expire
+    // early.
+    long serverMillis = vote.computeServerMajorityMillis();
+    return getSetbackMillis(serverMillis) > 0 ? 0 : serverMillis;
+  }
+
+  /**
+   * Returns how far {@code timeMillis} is behind a time that a majority has reached before, or 0.
+   */
+  private long getSetbackMillis(long timeMillis) {
+    long setbackMillis = metadata.getExpiryTimeMillis() - timeMillis;
+    return setbackMillis > ClockVote.TOLERANCE_MILLIS ? setbackMillis : 0;
   }
 
   /**
@@ -137,10 +163,12 @@ public final class ClockMonitor {
         ClockStatus.newBuilder()
             .setMachineCount(vote.getMachineCount())
             .setRespondingMachineCount(vote.getRespondingMachineCount())
-            .setMajorityMissing(bounds == null || !bounds.isWithinTolerance());
+            .setMajorityMissing(bounds == null || !bounds.isWithinTolerance())
+            .setSetbackMillis(bounds == null ? 0 : getSetbackMillis(bounds.latestMillis()));
+    Interval reference = initialMillis == 0 ? bounds : new Interval(initialMillis, initialMillis);
     for (ClockSource source : sources) {
       Interval reading = source.findWallClock(voteNanos);
-      long skewMillis = reading == null || bounds == null ? 0 : reading.getLeadMillis(bounds);
+      long skewMillis = reading == null || reference == null ? 0 : reading.getLeadMillis(reference);
       if (Math.abs(skewMillis) > ClockVote.TOLERANCE_MILLIS) {
         status
             .addSkewsBuilder()

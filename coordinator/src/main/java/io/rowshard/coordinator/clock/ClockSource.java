@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.coordinator.clock.ClockVote.Interval;
+import io.rowshard.coordinator.clock.ClockVote.Role;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadClockResponse;
@@ -30,18 +31,25 @@ final class ClockSource {
 
   private final EventLoop loop;
   private final RpcChannel channel;
+  private final Role role;
   private final String displayAddress;
   private String machine;
   private @Nullable Sample sample;
   private long nextSampleNanos;
 
   /** {@code machine} stands for the node's machine until the node names it. */
-  ClockSource(EventLoop loop, RpcChannel channel, String displayAddress, String machine) {
+  ClockSource(
+      EventLoop loop, RpcChannel channel, Role role, String displayAddress, String machine) {
     this.loop = loop;
     this.channel = channel;
+    this.role = role;
     this.displayAddress = displayAddress;
     this.machine = machine;
     nextSampleNanos = loop.getMonotonicNanos();
+  }
+
+  Role getRole() {
+    return role;
   }
 
   String getDisplayAddress() {
@@ -65,8 +73,7 @@ final class ClockSource {
           machine = response.getMachine();
           sample = new Sample(response, startNanos, loop.getMonotonicNanos());
         },
-        failure -> {}); // The previous sample expires, and status then counts the machine as
-    // missing.
+        failure -> {}); // The previous sample expires.
   }
 
   /**

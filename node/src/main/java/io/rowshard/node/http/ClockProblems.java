@@ -15,8 +15,13 @@ final class ClockProblems {
     List<String> problems = new ArrayList<>();
     if (clocks.getMajorityMissing()) {
       problems.add(
-          "no majority of the %d machines agrees on the time (%d respond), so expiry can stop and ranges may not open"
+          "no majority of the %d machines agrees on the time (%d respond), or no majority of the servers' machines does, so expiry can stop and ranges may not open"
               .formatted(clocks.getMachineCount(), clocks.getRespondingMachineCount()));
+    }
+    if (clocks.getSetbackMillis() > 0) {
+      problems.add(
+          "most clocks are %s behind a time that they had reached, so ranges can refuse writes for that long"
+              .formatted(formatMillis(clocks.getSetbackMillis())));
     }
     for (ClockStatus.Skew skew : clocks.getSkewsList()) {
       problems.add(
@@ -24,11 +29,14 @@ final class ClockProblems {
               .formatted(
                   skew.getAddress(),
                   skew.getMachine(),
-                  ValueType.formatQuantity(
-                      SECONDS.toNanos(Math.round(Math.abs(skew.getSkewMillis()) / 1e3)),
-                      ValueType.TIME_UNITS),
+                  formatMillis(Math.abs(skew.getSkewMillis())),
                   skew.getSkewMillis() > 0 ? "ahead" : "behind"));
     }
     return problems;
+  }
+
+  private static String formatMillis(long millis) {
+    return ValueType.formatQuantity(
+        SECONDS.toNanos(Math.round(millis / 1e3)), ValueType.TIME_UNITS);
   }
 }

@@ -23,10 +23,15 @@ final class HistoryChecker {
   private final List<WriteOperation> writes;
   private final List<ReadOperation> reads;
   private final List<Violation> violations;
+  private final boolean checksDeadlines;
   private final NavigableMap<RowId, RowHistory> rows = new TreeMap<>();
 
   HistoryChecker(
-      List<WriteOperation> writes, List<ReadOperation> reads, List<Violation> violations) {
+      List<WriteOperation> writes,
+      List<ReadOperation> reads,
+      List<Violation> violations,
+      boolean checksDeadlines) {
+    this.checksDeadlines = checksDeadlines;
     this.writes = writes;
     this.reads = reads;
     this.violations = new ArrayList<>(violations);
@@ -110,6 +115,9 @@ final class HistoryChecker {
         new RegisterChecker(row).check();
       } else {
         new AccumulatorChecker(row).check();
+      }
+      if (checksDeadlines) {
+        row.checkDeadlines();
       }
     } catch (ViolationException e) {
       Violation violation = e.getViolation();

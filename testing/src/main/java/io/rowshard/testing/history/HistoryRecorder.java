@@ -23,6 +23,7 @@ public final class HistoryRecorder {
   private long nextTick;
   private int sessionCount;
   private long savedWriteCount;
+  private boolean checksDeadlines = true;
 
   /** Creates an empty record. {@code clock} returns monotonic nanoseconds common to all clients. */
   public HistoryRecorder(LongSupplier clock) {
@@ -32,7 +33,12 @@ public final class HistoryRecorder {
 
   /** Checks everything recorded so far. A write that is still pending counts as a violation. */
   public synchronized CheckReport checkHistory() {
-    return new HistoryChecker(writes, reads, violations).check();
+    return new HistoryChecker(writes, reads, violations, checksDeadlines).check();
+  }
+
+  /** Permits writes to take effect after their deadlines, which hold only if most clocks do. */
+  public synchronized void permitLateWrites() {
+    checksDeadlines = false;
   }
 
   /** Returns how many writes have succeeded so far. */

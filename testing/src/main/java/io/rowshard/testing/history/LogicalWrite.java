@@ -1,11 +1,15 @@
 package io.rowshard.testing.history;
 
 import io.rowshard.client.WriteStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** All calls that issued one {@link RowWrite}: one, or several that share an idempotency key. */
 final class LogicalWrite {
+  /** The margin of 2 s that a client adds to a deadline, and the 2 s by which clocks may differ. */
+  private static final long DEADLINE_SLACK_NANOS = Duration.ofSeconds(4).toNanos();
+
   final RowWrite write;
 
   /** The calls that may have taken effect, in the order of their starts. */
@@ -35,6 +39,15 @@ final class LogicalWrite {
 
   long getBit() {
     return 1L << write.index();
+  }
+
+  /** Returns the time after which no call can take effect. */
+  long getDeadlineNanos() {
+    return DEADLINE_SLACK_NANOS
+        + candidates.stream()
+            .mapToLong(call -> call.startNanos + call.session.outcomeTimeoutNanos)
+            .max()
+            .orElse(0);
   }
 
   boolean isSaved() {

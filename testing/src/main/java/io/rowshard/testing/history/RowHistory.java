@@ -3,9 +3,11 @@ package io.rowshard.testing.history;
 import io.rowshard.testing.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -89,6 +91,33 @@ final class RowHistory {
         int index = Long.numberOfTrailingZeros(state.writeMask() & notAppliedMask);
         throw new ViolationException(
             Kind.NOT_APPLIED_VISIBLE, "write %d is visible to %s", index, observation);
+      }
+    }
+  }
+
+  /**
+   * Checks that no write becomes visible after a read that began after its deadline has missed it.
+   */
+  void checkDeadlines() throws ViolationException {
+    for (LogicalWrite write : getWrites()) {
+      long deadlineNanos = write.getDeadlineNanos();
+      Optional<Observation> miss =
+          observations.stream()
+              .filter(each -> each.operation() instanceof ReadOperation)
+              .filter(each -> each.operation().startNanos > deadlineNanos)
+              .filter(each -> !each.state().containsWrite(write.getIndex()))
+              .min(Comparator.comparingLong(each -> each.operation().endTick));
+      long missTick = miss.map(each -> each.operation().endTick).orElse(Operation.NEVER);
+      for (Observation observation : observations) {
+        if (observation.operation().startTick > missTick
+            && observation.state().containsWrite(write.getIndex())) {
+          throw new ViolationException(
+              Kind.LATE_WRITE,
+              "%s is absent after its deadline from %s, but visible to %s",
+              write,
+              miss.orElseThrow(),
+              observation);
+        }
       }
     }
   }

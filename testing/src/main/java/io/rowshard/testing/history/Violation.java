@@ -34,6 +34,8 @@ public record Violation(Kind kind, String description) {
     NO_RECOVERY("P5"),
     /** A file was placed in one rack although another one was available. */
     TOO_FEW_RACKS("I1"),
+    /** A write took effect long after its delivery timeout. */
+    LATE_WRITE("I8"),
     /** Committed metadata breaks a rule of epochs, logs or replica sets. */
     INVALID_METADATA("I11"),
     /** A file was deleted although metadata references it, then or later. */

@@ -54,6 +54,19 @@ final class ClockFaults {
     injectError(FaultType.WRONG_CLOCK, machine, error, duration);
   }
 
+  /** Runs {@code action} while the cluster time is {@code setback} behind. Runs the simulation. */
+  void runWithAllClocksBehind(Duration setback, Runnable action) {
+    wereMostClocksCorrect = false;
+    jumpAllClocks(setback.negated());
+    action.run();
+    jumpAllClocks(setback);
+  }
+
+  private void jumpAllClocks(Duration offset) {
+    cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
+    cluster.getSimulation().runFor(READING_LIFETIME);
+  }
+
   private void injectError(
       FaultType type, SimulatedMachine machine, Duration error, Duration duration) {
     Node node = cluster.findNode(machine.getHost());

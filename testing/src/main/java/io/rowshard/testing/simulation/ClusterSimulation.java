@@ -137,15 +137,17 @@ public final class ClusterSimulation {
         .setLatency(minLatency, minLatency.multipliedBy(choices.chooseInt(2, 8)));
     simulation.getNetwork().setSocketBufferBytes(choices.chooseInt(4 << 10, 256 << 10));
     int rackCount = choices.chooseCount(0, 4);
-    int serverCount = choices.chooseCount(5, 7);
-    List<Node> sharedMachines = choices.isChosen(0.5) ? cluster.getCoordinators() : List.of();
+    int serverCount = choices.chooseCount(5, 8);
+    List<Node> sharedMachines =
+        choices.isChosen(0.6) ? choices.chooseSubset(cluster.getCoordinators(), 0.9) : List.of();
+    boolean sharesNames = choices.isChosen(0.3);
     int firstSharingIndex = choices.chooseCount(0, 2);
     for (int index = 0; index < serverCount; index++) {
       String rack = rackCount == 0 ? "" : "rack-" + index % rackCount;
       int sharedIndex = Math.floorMod(index - firstSharingIndex, serverCount);
       Node server =
           sharedIndex < sharedMachines.size()
-              ? cluster.addServer(rack, sharedMachines.get(sharedIndex).getMachineName())
+              ? cluster.addServerBeside(sharedMachines.get(sharedIndex), rack, sharesNames)
               : cluster.addServer(rack);
       cluster.jumpWallClock(server.getMachine(), Duration.ofMillis(choices.chooseCount(-200, 200)));
     }
@@ -308,6 +310,9 @@ public final class ClusterSimulation {
   }
 
   private void verifyHistory() {
+    if (!faults.getClockFaults().wereMostClocksCorrect()) {
+      recorder.permitLateWrites();
+    }
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
     report.assertValid();

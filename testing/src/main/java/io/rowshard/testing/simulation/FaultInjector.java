@@ -109,12 +109,24 @@ final class FaultInjector {
     schedule.healAllFaults();
   }
 
-  /** Delivers the frames that are still held, after an idle period in which sessions expire. */
+  /**
+   * Delivers the frames that are still held, after an idle period in which sessions expire. If the
+   * clocks go back first, their deadlines have not passed, and only a range's floor refuses them.
+   */
   void deliverExpiredFrames() {
-    if (!heldFrameSources.isEmpty()) {
-      simulation.runFor(choices.chooseDuration(15_000, 45_000));
-      heldFrameSources.forEach(network::releaseHeldFrames);
-      simulation.runFor(Duration.ofSeconds(1));
+    if (heldFrameSources.isEmpty()) {
+      return;
+    }
+    simulation.runFor(choices.chooseDuration(15_000, 45_000));
+    Runnable delivery =
+        () -> {
+          heldFrameSources.forEach(network::releaseHeldFrames);
+          simulation.runFor(Duration.ofSeconds(1));
+        };
+    if (choices.isChosen(0.5)) {
+      clockFaults.runWithAllClocksBehind(Duration.ofMinutes(5), delivery);
+    } else {
+      delivery.run();
     }
   }
 
@@ -226,6 +238,8 @@ final class FaultInjector {
           heldFrameSources.add(source);
         }
       }
+      case LATE_FRAMES_OF_CRASHED_CLIENT ->
+          crashWithHeldFrames(choices.chooseElement(listClients(Role.WRITER)));
       case CLOCK_JUMP -> clockFaults.injectSmallError(chooseMachine(machine), duration);
       case WRONG_CLOCK ->
           injectWrongClocks(machine, duration.plusSeconds(choices.chooseCount(0, 8)));
@@ -276,7 +290,9 @@ final class FaultInjector {
     Set<SimulatedMachine> machines = new LinkedHashSet<>();
     machines.add(choices.isChosen(0.5) ? chooseCoordinator().getMachine() : chooseMachine(server));
     List<Node> candidates = choices.isChosen(0.5) ? cluster.getCoordinators() : cluster.getNodes();
-    choices.chooseSubset(candidates, 0.4).forEach(node -> machines.add(node.getMachine()));
+    choices
+        .chooseSubset(candidates, choices.isChosen(0.3) ? 1 : 0.4)
+        .forEach(node -> machines.add(node.getMachine()));
     machines.forEach(machine -> clockFaults.injectLargeError(machine, error, duration));
     if (choices.isChosen(0.5)) {
       List<Node> side =
@@ -377,6 +393,19 @@ final class FaultInjector {
   private void blockLink(SimulatedMachine source, SimulatedMachine target, Duration duration) {
     network.block(source, target);
     schedule.scheduleRepair(duration, () -> network.unblock(source, target));
+  }
+
+  private void crashWithHeldFrames(SimulatedClient client) {
+    frameFaults.put(client.getMachine(), new FrameFault(Verdict.HOLD, 1));
+    schedule.scheduleRepair(
+        choices.chooseDuration(200, 1_000),
+        () -> {
+          frameFaults.remove(client.getMachine());
+          client.restart();
+        });
+    schedule.scheduleRepair(
+        choices.chooseDuration(6_000, 20_000),
+        () -> network.releaseHeldFrames(client.getMachine()));
   }
 
   private void injectFrameFault(SimulatedMachine source, Verdict verdict, Duration duration) {

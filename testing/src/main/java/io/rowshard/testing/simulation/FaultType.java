@@ -52,6 +52,10 @@ public enum FaultType {
   FRAME_LOSS,
   /** Single connections stall, and deliver long after their requests were retried on others. */
   LATE_FRAMES,
+  /**
+   * A writer crashes, and its last requests arrive seconds later. No later write of it bars them.
+   */
+  LATE_FRAMES_OF_CRASHED_CLIENT,
   /** Any number of clocks are up to a minute ahead or 20 minutes behind. */
   CLOCK_JUMP,
   /**

@@ -22,6 +22,7 @@ enum InjectedBug {
   SESSIONS_NOT_FLUSHED,
   SESSIONS_NOT_REPLAYED,
   NO_EXPIRY_FLOOR,
+  NO_DEADLINE_CHECK,
   NO_PREFIX_RULE,
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
@@ -35,6 +36,7 @@ enum InjectedBug {
   NO_CLUSTER_CHECK,
   TABLE_CHANGE_NOT_AWAITED,
   CLOCK_VOTE_AMONG_RESPONDERS,
+  CLOCK_VOTE_BY_NAME,
   LOCAL_CLOCK_TIMESTAMPS,
   MISSING_REPLICA_IS_EVIDENCE,
   MISSING_REPLICAS_NOT_REPORTED;
@@ -87,6 +89,8 @@ enum InjectedBug {
               "$2 = new io.rowshard.server.session.RangeSessions(new byte[0], $3);");
       case NO_EXPIRY_FLOOR ->
           replaceBody("server.session.RangeSessions", "isExpired", "return false;");
+      case NO_DEADLINE_CHECK ->
+          prependCode("server.write.MutationApplier", "findRefusal", "$2 = true;");
       case NO_PREFIX_RULE ->
           replaceUses(
               "client.internal.write.WriteCall",
@@ -117,11 +121,12 @@ enum InjectedBug {
       case TABLE_CHANGE_NOT_AWAITED ->
           replaceBody("coordinator.service.TableChangeEnforcer", "findWaitReason", "return null;");
       case CLOCK_VOTE_AMONG_RESPONDERS ->
-          replaceUses(
+          prependCode("coordinator.clock.ClockVote", "addProcess", "if ($3 == null) return;");
+      case CLOCK_VOTE_BY_NAME ->
+          prependCode(
               "coordinator.clock.ClockVote",
-              "computeBounds",
-              "machines",
-              "$_ = readingsByMachine.keySet();");
+              "addProcess",
+              "$1 = io.rowshard.coordinator.clock.ClockVote.Role.SERVER;");
       case LOCAL_CLOCK_TIMESTAMPS ->
           replaceUses(
               "protocol.cluster.TimeEstimate",

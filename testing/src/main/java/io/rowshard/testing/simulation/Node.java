@@ -41,8 +41,9 @@ final class Node {
   }
 
   /**
-   * Returns the machine as the product knows it. A simulated machine runs one process, so two nodes
-   * share a machine by having the same name here, the same clock and the same power supply.
+   * Returns the physical machine, which the product may know under another name. A simulated
+   * machine runs one process, so two nodes share a machine by having the same name here, the same
+   * clock and the same power supply.
    */
   String getMachineName() {
     return machineName;

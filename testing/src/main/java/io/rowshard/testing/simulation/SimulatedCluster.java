@@ -85,18 +85,27 @@ final class SimulatedCluster {
 
   /** Starts a server on a new machine. {@code rack} may be empty. */
   Node addServer(String rack) {
-    return addServer(rack, "server-" + servers.size());
+    return addServer(rack, "server-" + servers.size(), "server-" + servers.size());
   }
 
-  /** Starts a server, which shares its machine with any node of the same {@code machineName}. */
-  Node addServer(String rack, String machineName) {
+  /**
+   * Starts a server on the machine of {@code coordinator}.
+   *
+   * @param sharesName whether both have the same {@code machine} setting, which by default differs
+   */
+  Node addServerBeside(Node coordinator, String rack, boolean sharesName) {
+    String machineName = coordinator.getMachineName();
+    return addServer(rack, machineName, sharesName ? machineName : "server-" + servers.size());
+  }
+
+  private Node addServer(String rack, String machineName, String machineSetting) {
     SimulatedMachine machine = simulation.addMachine("server-" + servers.size());
     ServerConfig.Builder builder =
         ServerConfig.builder(
                 machine.getAddress(CLIENT_PORT),
                 machine.getAddress(PEER_PORT),
                 coordinatorAddresses)
-            .machine(machineName)
+            .machine(machineSetting)
             .rack(rack);
     settings.server.accept(builder);
     ServerConfig config = builder.build();

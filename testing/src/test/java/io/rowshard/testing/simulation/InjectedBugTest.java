@@ -11,6 +11,7 @@ import static io.rowshard.testing.simulation.FaultType.FOREIGN_CLIENT;
 import static io.rowshard.testing.simulation.FaultType.FOREIGN_DISK;
 import static io.rowshard.testing.simulation.FaultType.FRAME_LOSS;
 import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES;
+import static io.rowshard.testing.simulation.FaultType.LATE_FRAMES_OF_CRASHED_CLIENT;
 import static io.rowshard.testing.simulation.FaultType.MIXED_DISK_FAULTS;
 import static io.rowshard.testing.simulation.FaultType.RACK_PARTITION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
@@ -82,7 +83,8 @@ final class InjectedBugTest {
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
-      case CLOCK_VOTE_AMONG_RESPONDERS -> Set.of(Kind.EARLY_EXPIRY);
+      case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
+      case CLOCK_VOTE_AMONG_RESPONDERS, CLOCK_VOTE_BY_NAME -> Set.of(Kind.EARLY_EXPIRY);
       case LOCAL_CLOCK_TIMESTAMPS -> Set.of(Kind.LATE_EXPIRY);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
       case MISSING_REPLICAS_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
@@ -105,7 +107,8 @@ final class InjectedBugTest {
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
-      case CLOCK_VOTE_AMONG_RESPONDERS, LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
+      case CLOCK_VOTE_AMONG_RESPONDERS, CLOCK_VOTE_BY_NAME, LOCAL_CLOCK_TIMESTAMPS ->
+          List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
@@ -118,6 +121,7 @@ final class InjectedBugTest {
           List.of(SERVER_KILL);
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
+      case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
       case NO_PREFIX_RULE,
           NEW_NONCE_ON_RETRY,
           UNKNOWN_REPORTED_AS_NOT_APPLIED,

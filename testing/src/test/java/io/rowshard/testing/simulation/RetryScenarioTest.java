@@ -124,6 +124,54 @@ class RetryScenarioTest {
 
   @ParameterizedTest
   @EnumSource
+  void putAfterItsDeadlineDoesNotOverwritePutOfAnotherClient(Transition transition) {
+    List<byte[]> requests = scenario.interceptRequests();
+    WriteException failure = scenario.awaitFailure(scenario.client.write(createPut("older")));
+    simulation.await(scenario.observer.write(createPut("newer")));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    runTransition(transition);
+
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);
+    assertThat(scenario.readText("value")).isEqualTo("newer");
+  }
+
+  /** The clocks jump past the deadline while the first attempt is unanswered. */
+  @Test
+  void duplicateAfterItsDeadlineGetsItsOutcome() {
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(5));
+    simulation.runFor(ROUND_TRIP_TIME);
+    advanceAllClocksPastDeadline();
+    scenario.dropRepliesAndHeal();
+
+    assertThat(simulation.await(increment).getLong("count")).isEqualTo(5);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+  }
+
+  @Test
+  void deadlineRefusalAfterUnansweredAttemptIsUnknown() {
+    scenario.interceptRequests();
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(5));
+    advanceAllClocksPastDeadline();
+    scenario.network.setFrameFilter(null);
+
+    WriteException failure = scenario.awaitFailure(increment);
+    assertThat(failure).hasMessageContaining("has passed");
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(simulation.await(scenario.client.resolve(failure)))
+        .isEqualTo(WriteStatus.NOT_APPLIED);
+  }
+
+  private void advanceAllClocksPastDeadline() {
+    Duration offset = Scenario.DELIVERY_TIMEOUT.multipliedBy(2);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void resolveFencesDelayedIncrement(Transition transition) {
     List<byte[]> requests = scenario.interceptRequests();
     WriteException failure = scenario.awaitFailure(scenario.client.write(createIncrement(5)));
@@ -154,8 +202,9 @@ class RetryScenarioTest {
 
     scenario
         .cluster
-        .getServers()
-        .forEach(server -> server.getMachine().jumpWallClock(Duration.ofMinutes(-2)));
+        .getNodes()
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(-2)));
+    simulation.runFor(Duration.ofSeconds(3));
     runTransition(transition);
 
     assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);

@@ -14,9 +14,11 @@ import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A minority's wrong clocks expire nothing early, refuse no write and leave no effect (I15). */
@@ -153,6 +155,65 @@ final class WrongClockScenarioTest {
     assertNothingExpired();
     wrongServers.forEach(server -> server.getMachine().jumpWallClock(Duration.ofDays(-offsetDays)));
     assertNewCellExpiresOnTime();
+  }
+
+  /** Two of five machines are wrong, and each runs a server and a coordinator under two names. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, -10, 40 * 86_400, -40 * 86_400})
+  void clusterRestartsWithTwoWrongMachinesOfFourNames(long offsetSeconds) {
+    List<Node> wrongNodes = listNodesOfSharedMachines(2);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    jumpClocks(wrongNodes, Duration.ofSeconds(offsetSeconds));
+    scenario.cluster.getNodes().forEach(Node::start);
+
+    assertNothingExpired();
+    jumpClocks(wrongNodes, Duration.ofSeconds(-offsetSeconds));
+    assertNewCellExpiresOnTime();
+  }
+
+  /** Three of seven machines are wrong, and have six of the ten names. */
+  @ParameterizedTest
+  @CsvSource({"40, false", "40, true", "-40, false", "-40, true"})
+  void threeWrongMachinesOfSixNamesRestart(int offsetDays, boolean restartsAllNodes) {
+    List<Node> addedServers =
+        List.of(scenario.cluster.addServer(""), scenario.cluster.addServer(""));
+    scenario.simulation.runUntil(() -> addedServers.stream().allMatch(scenario.cluster::isReady));
+    List<Node> wrongNodes = listNodesOfSharedMachines(3);
+    (restartsAllNodes ? scenario.cluster.getNodes() : wrongNodes).forEach(Node::kill);
+    jumpClocks(wrongNodes, Duration.ofDays(offsetDays));
+    wrongNodes.forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(20));
+    scenario.cluster.getNodes().forEach(Node::start);
+
+    assertNothingExpired();
+    jumpClocks(wrongNodes, Duration.ofDays(-offsetDays));
+    assertNewCellExpiresOnTime();
+  }
+
+  private List<Node> listNodesOfSharedMachines(int machineCount) {
+    return Stream.concat(
+            scenario.cluster.getCoordinators().stream().limit(machineCount),
+            scenario.cluster.getServers().stream().limit(machineCount))
+        .toList();
+  }
+
+  private static void jumpClocks(List<Node> nodes, Duration offset) {
+    nodes.forEach(node -> node.getMachine().jumpWallClock(offset));
+  }
+
+  /** As after a suspension, which stops the client's monotonic clock. */
+  @Test
+  void clientWhoseEstimateIsBehindSavesItsWritesInOrder() {
+    jumpClocks(scenario.cluster.getNodes(), Duration.ofMinutes(5));
+    scenario.simulation.runFor(Duration.ofSeconds(3));
+
+    Stream.of("a", "b", "c")
+        .map(suffix -> scenario.client.write(Scenario.createAppend(suffix)))
+        .toList()
+        .forEach(scenario.simulation::await);
+
+    assertThat(scenario.getCount("server.write.refusals")).isPositive();
+    assertThat(scenario.readText("list")).isEqualTo("abc");
   }
 
   /** Four of the eight machines are correct and running, which is no majority. */

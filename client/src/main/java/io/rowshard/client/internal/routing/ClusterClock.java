@@ -2,6 +2,7 @@ package io.rowshard.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.TimeEstimate;
 import io.rowshard.runtime.EventLoop;
@@ -12,11 +13,7 @@ public final class ClusterClock {
   /** Added to each deadline, so that the error of the estimate does not make a server refuse it. */
   private static final long DEADLINE_MARGIN_MILLIS = 2_000;
 
-  /** How far the clock must step back before deadlines follow it. */
-  private static final long MAX_LEAD_MILLIS = 60_000;
-
   private final TimeEstimate time;
-  private long lastDeadlineMillis;
   private long unansweredDeadlineMillis;
 
   ClusterClock(EventLoop loop) {
@@ -25,16 +22,14 @@ public final class ClusterClock {
 
   /** Records the cluster time in a reply, which is 0 if the server has not learned it yet. */
   public void addSample(long clusterTimeMillis, long roundTripNanos) {
-    if (clusterTimeMillis == 0) {
-      return;
-    }
-    if (time.isSet()) {
+    if (clusterTimeMillis != 0) {
       time.addMeasurement(clusterTimeMillis, clusterTimeMillis, roundTripNanos);
-    } else {
-      // A deadline that is too early can be refused, so the estimate starts at its upper bound.
-      long latestMillis = clusterTimeMillis + NANOSECONDS.toMillis(roundTripNanos);
-      time.addMeasurement(latestMillis, latestMillis, 0);
     }
+  }
+
+  /** Returns whether {@code deadlineMillis} is before the cluster time. */
+  public boolean hasPassed(long deadlineMillis) {
+    return deadlineMillis < time.getMillis();
   }
 
   /** Returns whether a server has reported the cluster time, which every deadline requires. */
@@ -43,12 +38,12 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns the fixed deadline of a write that expires in {@code remainingNanos}.
+   * Returns the deadline of a write that expires in {@code remainingNanos}.
    *
-   * <p>Deadlines never decrease, with one exception that keeps a client usable after the cluster's
-   * clock was far ahead: they may fall to the highest deadline of a write that a server could still
-   * receive. That is {@code predecessorMillis}, of the previous pending write to the range, or one
-   * given to {@link #recordUnanswered}.
+   * <p>It is not below that of an earlier write that a server could still apply: {@code
+   * predecessorMillis}, of the previous pending write to the range, or one given to {@link
+   * #recordUnanswered}. No other write raises it, because a server applies a write until its
+   * deadline, even after the client has reported it as unknown.
    */
   public long assignDeadline(long remainingNanos, long predecessorMillis) {
     long remainingMillis =
@@ -56,14 +51,10 @@ public final class ClusterClock {
             NANOSECONDS.toMillis(remainingNanos) + DEADLINE_MARGIN_MILLIS,
             Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
     long deadlineMillis = time.getMillis() + remainingMillis;
-    if (lastDeadlineMillis - deadlineMillis > MAX_LEAD_MILLIS) {
-      lastDeadlineMillis = 0;
-    }
-    lastDeadlineMillis = Math.max(lastDeadlineMillis, deadlineMillis);
-    return Math.max(lastDeadlineMillis, Math.max(predecessorMillis, unansweredDeadlineMillis));
+    return Longs.max(deadlineMillis, predecessorMillis, unansweredDeadlineMillis);
   }
 
-  /** Records the deadline of a write that finished while one of its attempts was unanswered. */
+  /** Records the deadline of a write that failed while one of its attempts was unanswered. */
   public void recordUnanswered(long deadlineMillis) {
     unansweredDeadlineMillis = Math.max(unansweredDeadlineMillis, deadlineMillis);
   }

@@ -36,7 +36,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   long sequence;
   long enqueueNanos;
 
-  /** The deadline on the servers' clock. Zero until the first attempt fixes it. */
+  /** The deadline in the cluster time. Zero until the first attempt. */
   long deadlineMillis;
 
   /** The table that the write was last routed to, or 0. Another may take its name. */

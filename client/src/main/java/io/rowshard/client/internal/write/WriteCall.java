@@ -67,13 +67,17 @@ final class WriteCall {
     int retriedCount = 0;
     PendingWrite write = queue.getHead();
     while (write != null && (queue.sentCount == 0 || hasCapacity(rangeLimitBytes))) {
+      long ageNanos = sendNanos - write.enqueueNanos;
       if (write.attemptCount == 0) {
-        long ageNanos = sendNanos - write.enqueueNanos;
         queueTimeNanos += ageNanos;
-        write.deadlineMillis =
-            clock.assignDeadline(context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
       } else {
         retriedCount++;
+      }
+      // An attempt that a server may have applied, or still may, fixes the deadline.
+      if (write.unansweredCount == 0
+          && (clock.hasPassed(write.deadlineMillis) || write.deadlineMillis < predecessorMillis)) {
+        write.deadlineMillis =
+            clock.assignDeadline(context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
       }
       predecessorMillis = write.deadlineMillis;
       writes.add(write);

@@ -123,6 +123,9 @@ final class WriteLedger {
 
   /** Gives up on a write. */
   void fail(PendingWrite write, ErrorCode code, String reason) {
+    if (write.unansweredCount > 0) {
+      clock.recordUnanswered(write.deadlineMillis);
+    }
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.UNKNOWN);
     } else if (write.unansweredCount == 0) {
@@ -224,10 +227,6 @@ final class WriteLedger {
     if (queue != null) {
       queue.remove(write);
     }
-    if (write.unansweredCount > 0) {
-      clock.recordUnanswered(write.deadlineMillis);
-    }
-
     if (write.previous == null) {
       oldest = write.next;
     } else {
