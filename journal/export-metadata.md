@@ -40,7 +40,8 @@ A record typed into an export has no metadata, so its counter became text again:
 | Copy a pipe to a temporary file, and read everything twice | `export - \| import -` would need disk space for the whole table. |
 | Read a regular file twice; from a pipe, inherit and stop at a contradiction | Built. A CSV file without the column is read once. |
 
-Encodings are not inherited. `cafe` is valid hex and valid text, so such a record is rejected.
+With a counter in each of 1 million records (100 MB), import took 11.1, 10.7 and 15.9 s in one pass, and 12.5, 13.5 and 14.4 s in two
+(alternating, on a heavily shared machine). Encodings are not inherited. `cafe` is valid hex and valid text, so such a record is rejected.
 
 ## What the property tests found
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
@@ -157,15 +158,15 @@ public record StatusReport(
     return server.getState().name().toLowerCase(Locale.ROOT);
   }
 
-  /** Counts the machines of those {@code servers} that can hold a new file and pass the filter. */
-  private static long countMachines(List<ServerStatus> servers, Predicate<ServerStatus> filter) {
-    return servers.stream()
-        .filter(server -> !isDown(server))
-        .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONING)
-        .filter(filter)
-        .map(server -> server.getServer().getMachine())
-        .distinct()
-        .count();
+  /** Applies the servers' own rule to the disks that {@code isDiskFull} selects. */
+  private static boolean isClusterFull(
+      List<ServerStatus> servers, Predicate<ServerStatus> isDiskFull) {
+    return new Topology(
+            Lists.transform(
+                servers,
+                server ->
+                    server.getServer().toBuilder().setDiskFull(isDiskFull.test(server)).build()))
+        .isClusterFull();
   }
 
   private static List<String> findProblems(ClusterStatus status) {
@@ -174,15 +175,18 @@ public record StatusReport(
             .filter(server -> server.getServer().getState() != ServerInfo.State.DECOMMISSIONED)
             .toList();
     List<String> problems = new ArrayList<>();
-    long machineCount = countMachines(servers, server -> true);
+    long machineCount =
+        servers.stream()
+            .filter(server -> !isDown(server) && Topology.isAvailable(server.getServer()))
+            .map(server -> server.getServer().getMachine())
+            .distinct()
+            .count();
     if (machineCount < Limits.REPLICA_COUNT) {
       problems.add(
           "writes need " + Limits.REPLICA_COUNT + " machines, but " + machineCount + " are up");
-    } else if (countMachines(servers, server -> !server.getServer().getDiskFull())
-        < Limits.REPLICA_COUNT) {
+    } else if (isClusterFull(servers, server -> server.getServer().getDiskFull())) {
       problems.add("the cluster is full, and writes fail");
-    } else if (countMachines(servers, server -> !server.getDiskRecentlyFull())
-        < Limits.REPLICA_COUNT) {
+    } else if (isClusterFull(servers, ServerStatus::getDiskRecentlyFull)) {
       problems.add("the cluster is nearly full, and writes can fail");
     }
     if (status.getUnavailableRangeCount() > 0) {

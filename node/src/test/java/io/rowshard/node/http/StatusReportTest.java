@@ -29,6 +29,17 @@ final class StatusReportTest {
   }
 
   @Test
+  void clusterIsFullIfOnlyOneRackHasSpace() {
+    assertThat(
+            findProblems(
+                createServer("a").setServerId(1).setRack("large"),
+                createServer("b").setServerId(2).setRack("large"),
+                createServer("c").setServerId(3).setRack("large"),
+                createServer("d").setServerId(4).setRack("small").setDiskFull(true)))
+        .containsExactly("the cluster is full, and writes fail", "1 of 4 servers disk full");
+  }
+
+  @Test
   void decommissionedServerIsNotCounted() {
     assertThat(
             findProblems(
