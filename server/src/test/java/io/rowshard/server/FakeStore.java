@@ -75,7 +75,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
-  public byte[] takeCheckpoint() {
+  public void cancelRead(long readId, PeerIdentity caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override public byte[] takeCheckpoint() {
     return new byte[0];
   }
 

@@ -27,6 +27,7 @@ public final class SimulatedMachine {
   private boolean isDroppingConnectRequests;
   private long wallClockOffsetMillis;
   private long sendDelayNanos;
+  private long extraTaskDelayNanos;
   private int nanosPerWorkUnit = DEFAULT_NANOS_PER_WORK_UNIT;
   private long maxStepWorkCount;
 
@@ -110,6 +111,18 @@ public final class SimulatedMachine {
   /** Sets the speed of the CPU. It matters only in a simulation that counts work. */
   public void setNanosPerWorkUnit(int nanos) {
     nanosPerWorkUnit = nanos;
+  }
+
+  /**
+   * Makes each task of {@link SimulatedProcess#execute} wait up to {@code maxDelay} longer. I/O
+   * events and timers do not wait, so they run between the steps of sliced work.
+   */
+  public void setExtraTaskDelay(Duration maxDelay) {
+    extraTaskDelayNanos = maxDelay.toNanos();
+  }
+
+  long getExtraTaskDelayNanos() {
+    return extraTaskDelayNanos;
   }
 
   /** Returns the longest step of any event loop on this machine, at the default CPU speed. */

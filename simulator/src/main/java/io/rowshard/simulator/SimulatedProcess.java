@@ -124,7 +124,7 @@ public final class SimulatedProcess implements EventLoop {
   public void execute(Runnable task) {
     long nowNanos = getNowNanos();
     if (lastExecuteNanos <= nowNanos) {
-      lastExecuteNanos = nowNanos + schedulingRandom.nextLong(MAX_EXECUTE_DELAY_NANOS);
+      lastExecuteNanos = nowNanos + schedulingRandom.nextLong(MAX_EXECUTE_DELAY_NANOS + machine.getExtraTaskDelayNanos());
     }
     simulation.scheduleAt(lastExecuteNanos, this, task);
   }

@@ -15,19 +15,19 @@ import io.rowshard.storage.memtable.MemtableSource;
 import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes a frozen memtable as a run, retrying until it succeeds or is cancelled, and frees it. */
+/** Writes a frozen memtable as a run, retrying until it succeeds or is cancelled. */
 final class Flush implements RunWriteJob.Plan {
   private static final Logger LOG = LoggerFactory.getLogger(Flush.class);
 
   private final RangeState state;
   private final Memtable memtable;
   private final byte[] checkpoint;
-  private final Consumer<Run> onSuccess;
+  private final CompletableFuture<Run> result = new CompletableFuture<>();
 
   /** The attempt in progress, or null between attempts. */
   private @Nullable RunWriteJob job;
@@ -36,17 +36,21 @@ final class Flush implements RunWriteJob.Plan {
 
   private boolean isCancelled;
 
-  Flush(RangeState state, Memtable memtable, byte[] checkpoint, Consumer<Run> onSuccess) {
+  Flush(RangeState state, Memtable memtable, byte[] checkpoint) {
     this.state = state;
     this.memtable = memtable;
     this.checkpoint = checkpoint;
-    this.onSuccess = onSuccess;
+    
   }
 
-  void startAttempt() {
-    if (isCancelled) {
-      return;
-    }
+  /** Returns the run. The future fails only after {@link #cancel}, once the memtable is unused. */
+  CompletableFuture<Run> start() {
+    startAttempt();
+    return result;
+  }
+
+  private void startAttempt() {
+    if (isCancelled) { return; }
     job =
         new RunWriteJob(
             state,
@@ -54,18 +58,14 @@ final class Flush implements RunWriteJob.Plan {
             EventLoop.Pool.FLUSH,
             VersionMerger.Mode.PARTIAL,
             state.engine.metrics().flush,
-            run -> {
-              memtable.release();
-              onSuccess.accept(run);
-            },
+            result::complete,
             this::handleFailure);
     job.start(completedFuture(checkpoint));
   }
 
   private void handleFailure(IOException failure) {
     job = null;
-    if (isCancelled) {
-      memtable.release();
+    if (isCancelled) { result.completeExceptionally(failure);
       return;
     }
     if (Integer.bitCount(++failureCount) == 1) {
@@ -82,8 +82,7 @@ final class Flush implements RunWriteJob.Plan {
 
   void cancel() {
     isCancelled = true;
-    if (job == null) {
-      memtable.release();
+    if (job == null) { result.completeExceptionally(state.tasks.describeClosure());
     } else {
       job.cancel();
     }

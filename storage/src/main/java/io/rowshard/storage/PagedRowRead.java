@@ -43,15 +43,13 @@ final class PagedRowRead {
     }
   }
 
-  /** A read ends if its client requests no new page for this long. */
-  static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  
 
-  /** As {@link #IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
+  /** As {@link RangeStore#READ_IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /**
-   * Shorter than a client's request timeout. A read that started after its client had given up
-   * would hold its memory until the idle timeout, and make the next client give up too.
+   * Shorter than a client's request timeout, so that memory goes to reads that a client still awaits.
    */
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
@@ -160,7 +158,7 @@ final class PagedRowRead {
     if (isLast || isCancelled) {
       end();
     } else {
-      long deadlineNanos = loop.getMonotonicNanos() + IDLE_TIMEOUT_NANOS;
+      long deadlineNanos = loop.getMonotonicNanos() + RangeStore.READ_IDLE_TIMEOUT_NANOS;
       timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
     }
     page.complete(new Page(isLast ? ColumnPage.NO_READ_ID : id, pageIndex, cells, examinedBytes));

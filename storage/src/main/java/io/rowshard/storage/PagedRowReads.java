@@ -19,7 +19,7 @@ final class PagedRowReads {
   private final RangeState state;
   private final RunPins pins;
   private final Map<Long, OpenRead> readsById = new LinkedHashMap<>();
-  private boolean isClosed;
+  
 
   PagedRowReads(RangeState state, RunPins pins) {
     this.state = state;
@@ -53,7 +53,7 @@ final class PagedRowReads {
               unpinRuns.run();
             });
     readsById.put(id, new OpenRead(caller, key, read));
-    if (isClosed) {
+    if (state.tasks.isClosed()) {
       read.cancel(); // A get or scan that was in progress may finish, but nothing can continue it.
     }
     return read.start();
@@ -81,8 +81,14 @@ final class PagedRowReads {
         : null;
   }
 
-  void close() {
-    isClosed = true;
+  void cancelRead(PeerIdentity caller, long readId) {
+    OpenRead open = readsById.get(readId);
+    if (open != null && open.caller.equals(caller)) {
+      open.read.cancel();
+    }
+  }
+
+  void cancelAllReads() {
     List.copyOf(readsById.values()).forEach(open -> open.read.cancel());
   }
 }

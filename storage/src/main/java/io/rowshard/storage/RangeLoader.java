@@ -27,7 +27,7 @@ final class RangeLoader {
   private final LoadScheduler scheduler;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
-  private boolean isClosed;
+  
 
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
@@ -94,15 +94,21 @@ final class RangeLoader {
       started.addLoad(load, round.addMutation(load.peekMutation(), load.costBytes));
     } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
 
+    long limitBytes = Math.min(remainingBytes, readAheadBytes);
+    state.engine.loop().observe(
+        state.tasks.runTask(() -> readCells(started, limitBytes)),
+        isTruncated -> finishRound(started, isTruncated));
+  }
+
+  private CompletableFuture<Boolean> readCells(Subscription started, long readAheadLimitBytes) {
+    LoadRound round = started.round;
     List<WriteBatch> batches = started.loads.stream().map(load -> load.batch).toList();
-    CompletableFuture<Boolean> reads =
-        ReadAhead.addLaterMutations(state, round, batches, Math.min(remainingBytes, readAheadBytes))
-            .thenCompose(
-                unused -> {
-                  memory.shrinkTo(round.getMemoryBytes());
-                  return round.readCells(scheduler.getLookupContext());
-                });
-    state.engine.loop().observe(reads, isTruncated -> finishRound(started, isTruncated));
+    return ReadAhead.addLaterMutations(state, round, batches, readAheadLimitBytes)
+        .thenCompose(
+            unused -> {
+              started.memory.shrinkTo(round.getMemoryBytes());
+              return round.readCells(scheduler.getLookupContext());
+            });
   }
 
   private void finishRound(Subscription finished, boolean isTruncated) {
@@ -117,20 +123,17 @@ final class RangeLoader {
     updateQueue();
   }
 
-  /** Fails the waiting loads. Those of a running round fail when its reads have ended. */
-  void close() {
-    isClosed = true;
+  /** Follows the store's closure. The loads of a running round fail when its reads have ended. */
+  void failWaitingLoads() {
     List<BatchLoad> loads = new ArrayList<>(waitingLoads);
     waitingLoads.clear();
     updateQueue();
     if (!loads.isEmpty()) {
-      state.engine.loop().execute(() -> loads.forEach(load -> load.fail(describeClosure())));
+      state.engine.loop().execute(() -> loads.forEach(load -> load.fail(state.tasks.describeClosure())));
     }
   }
 
-  private IOException describeClosure() {
-    return new IOException("range " + state.rangeId + " is closed");
-  }
+  
 
   /** A round and the open loads that use it. */
   private final class Subscription {
@@ -172,7 +175,7 @@ final class RangeLoader {
     }
 
     private void finishLoad(BatchLoad load) {
-      IOException failure = isClosed ? describeClosure() : load.findFailure();
+      IOException failure = state.tasks.isClosed() ? state.tasks.describeClosure() : load.findFailure();
       if (failure != null) {
         load.fail(failure);
       } else if (!memory.isExclusive()

@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layers of one range, from new to old: the active memtable, the one being flushed, and the
- * runs. Confined to the event loop.
+ * runs. It owns the memtables, which stay valid for every task of {@link #tasks}. Confined to the event loop.
  */
 final class RangeState {
   final EngineContext engine;
   final RunContext runContext;
   final RangeClock clock;
+  final TaskScope tasks;
   final long rangeId;
   final byte[] startKey;
 
@@ -51,6 +52,7 @@ final class RangeState {
     rangeId = range.getRangeId();
     startKey = range.getStartKey().toByteArray();
     endKey = range.getEndKey().toByteArray();
+    tasks = new TaskScope(rangeId, () -> getMemtables().forEach(Memtable::release));
     active = new Memtable(engine.chunks());
     clock = new RangeClock(engine.clock(), table);
     runs.forEach(run -> clock.advanceTo(run.getSummary()));

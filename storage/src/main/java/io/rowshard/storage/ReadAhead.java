@@ -11,8 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Adds the later mutations of waiting batches to a {@link LoadRound}, in bounded steps. */
 final class ReadAhead {
-  /** The mutations of one event loop task, by their cost and length: about 500 cells. */
-  private static final long STEP_BYTES = 256 << 10;
+  
 
   /** The cost of passing over a mutation that needs no cell, so that this work is bounded too. */
   private static final long SKIPPED_MUTATION_BYTES = 32;
@@ -43,7 +42,7 @@ final class ReadAhead {
 
   private CompletableFuture<Void> runStep() {
     for (long stepBytes = 0; !cursors.isEmpty(); ) {
-      if (stepBytes >= STEP_BYTES) {
+      if (stepBytes >= state.engine.config().readAheadStepBytes()) {
         return completedFuture(this).thenComposeAsync(ReadAhead::runStep, state.engine.loop());
       }
       WriteBatch cursor = cursors.element();

@@ -127,7 +127,7 @@ final class RunWriteJob {
         future,
         value -> {
           if (isCancelled) {
-            fail(new IOException("range " + state.rangeId + " was closed"));
+            fail(state.tasks.describeClosure());
           } else {
             next.accept(value);
           }

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
  * @param cacheBytes heap memory for Bloom filters, indexes, entries and blocks of runs
  * @param loadBytes heap memory for the cells that increments and appends read from runs; one
  *     mutation at a time may exceed it
+ * @param readAheadStepBytes the cost and length of the later mutations that one event loop task adds to a load; a cell counts as about 500 bytes
  * @param memtableChunkBytes the unit in which memtables take memory; a power of two
  * @param blockBytes the size of a run's data block before compression
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once
@@ -33,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 public record StorageConfig(
     long cacheBytes,
     long loadBytes,
+    int readAheadStepBytes,
     int memtableChunkBytes,
     int blockBytes,
     int partitionBytes,
@@ -50,6 +52,7 @@ public record StorageConfig(
   public StorageConfig {
     checkAtLeast("cacheBytes", cacheBytes, 0);
     checkAtLeast("loadBytes", loadBytes, 0);
+    checkAtLeast("readAheadStepBytes", readAheadStepBytes, 1);
     checkAtLeast("memtableChunkBytes", memtableChunkBytes, 1);
     checkAtLeast("blockBytes", blockBytes, 1);
     checkAtLeast("partitionBytes", partitionBytes, 1);
@@ -88,6 +91,7 @@ public record StorageConfig(
     return new AutoBuilder_StorageConfig_Builder()
         .cacheBytes(cacheBytes)
         .loadBytes(cacheBytes / 4)
+        .readAheadStepBytes(256 << 10)
         .memtableChunkBytes(16 << 10)
         .blockBytes(16 << 10)
         .partitionBytes(16 << 10)
@@ -110,6 +114,8 @@ public record StorageConfig(
     Builder cacheBytes(long value);
 
     Builder loadBytes(long value);
+
+    Builder readAheadStepBytes(int value);
 
     Builder memtableChunkBytes(int value);
 

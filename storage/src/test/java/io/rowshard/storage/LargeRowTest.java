@@ -160,7 +160,7 @@ class LargeRowTest {
     fixture.apply(deleteRow(ROW));
     fixture.flush();
 
-    fixture.simulation.runFor(Duration.ofNanos(PagedRowRead.IDLE_TIMEOUT_NANOS).minusSeconds(1));
+    fixture.simulation.runFor(Duration.ofNanos(RangeStore.READ_IDLE_TIMEOUT_NANOS).minusSeconds(1));
     assertSameCells(readPage(CALLER, ROW, readId, 1).cells(), second.cells());
     assertThat(fixture.store.getPinnedFiles()).isNotEmpty();
 
@@ -199,6 +199,18 @@ class LargeRowTest {
     assertThat(paged.isCompletedExceptionally()).isTrue();
 
     fixture.simulation.runFor(Duration.ofNanos(PagedRowRead.CONTENDED_IDLE_TIMEOUT_NANOS));
+    assertSameCells(fixture.get(ROW), expected);
+  }
+
+  @Test
+  void cancellationByItsCallerFreesMemoryOfRead() {
+    writeInterleavedRuns(1);
+    long readId = readFirstPage().readId();
+
+    fixture.store.cancelRead(readId, new PeerIdentity(CALLER.role(), "other"));
+    assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
+    fixture.store.cancelRead(readId, CALLER);
+
     assertSameCells(fixture.get(ROW), expected);
   }
 

@@ -1,5 +1,6 @@
 package io.rowshard.storage.memtable;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.storage.entry.ByteBuilder;
@@ -123,6 +124,7 @@ public final class Memtable {
   }
 
   public void add(Slice key, Slice version, Workspace workspace) {
+    checkRetained();
     int id = keys.findOrAdd(key, key.computeHash());
     if (id == headAddresses.size()) {
       headAddresses.add(NO_ADDRESS);
@@ -169,13 +171,19 @@ public final class Memtable {
 
   /** Returns the key's current versions, or null if it has none. */
   public @Nullable VersionChain findChain(EntryKey key) {
-    int id = keys.find(key.getBytes(), key.getHash());
+ int id = findKeyId(key);
     return id == KeyTable.NOT_FOUND
         ? null
         : new VersionChain(this, headAddresses.getLong(id), chainBytes.getInt(id));
   }
 
+  private int findKeyId(EntryKey key) {
+    checkRetained();
+    return keys.find(key.getBytes(), key.getHash());
+  }
+
   Slice readChain(long headAddress, Workspace workspace) {
+    checkRetained();
     workspace.clearVersions();
     int maxCopiedBytes = MAX_MERGED_VERSION_BYTES;
     for (long address = headAddress; address != NO_ADDRESS; address = workspace.previousAddress) {
@@ -230,7 +238,7 @@ public final class Memtable {
    */
   public boolean visitVersions(
       EntryKey key, Workspace workspace, Predicate<SeekableVersion> visitor) {
-    int id = keys.find(key.getBytes(), key.getHash());
+ int id = findKeyId(key);
     long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
     boolean isDone = false;
     for (; address != NO_ADDRESS && !isDone; address = workspace.previousAddress) {
@@ -262,16 +270,22 @@ public final class Memtable {
 
   /** Adds a reference, which {@link #release} removes. The creator holds the first one. */
   public Memtable retain() {
-    referenceCount++;
+    checkRetained();
+ referenceCount++;
     return this;
   }
 
   /** Removes a reference. The last one returns the memory to the pool. */
   public void release() {
-    if (--referenceCount == 0) {
+    checkRetained();
+ if (--referenceCount == 0) {
       arena.release();
       setMemoryBytes(0);
     }
+  }
+
+  private void checkRetained() {
+    checkState(referenceCount > 0, "a memtable is used after its release");
   }
 
   private void setMemoryBytes(long newMemoryBytes) {

@@ -28,6 +28,7 @@ final class FaultInjector {
 
   private static final int READ_BURST_COUNT = 10;
   private static final int READ_BURST_SIZE = 10;
+  private static final int WRITE_BURST_SIZE = 100;
 
   /** A barrier's frame is smaller than this, and a log group's is larger. */
   private static final int MAX_BARRIER_BYTES = 64;
@@ -249,6 +250,7 @@ final class FaultInjector {
         slow.setNanosPerWorkUnit(normalNanos * choices.chooseInt(10, 1_000));
         schedule.scheduleRepair(duration, () -> slow.setNanosPerWorkUnit(normalNanos));
       }
+      case SLOW_TASK_QUEUE -> slowTaskQueue(server, duration.plusSeconds(3));
       case FOREIGN_CLIENT -> requireNonNull(formerCluster).issueRequests();
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
       case CLIENT_PAUSE ->
@@ -372,6 +374,23 @@ final class FaultInjector {
           }
         }
       }
+    }
+  }
+
+  /**
+   * Bursts of writes start sliced loads, and an eviction closes the stores of {@code server} between
+   * two of their steps.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
+  private void slowTaskQueue(Node server, Duration duration) {
+    SimulatedMachine machine = server.getMachine();
+    machine.setExtraTaskDelay(choices.chooseDuration(20, 400));
+    schedule.scheduleRepair(duration, () -> machine.setExtraTaskDelay(Duration.ZERO));
+    if (choices.isChosen(0.7)) {
+      causeSuspicion(server, duration);
+      simulation.schedule(
+          choices.chooseDuration(300, 1_500),
+          () -> choices.chooseElement(listClients(Role.WRITER)).issueRequests(WRITE_BURST_SIZE));
     }
   }
 

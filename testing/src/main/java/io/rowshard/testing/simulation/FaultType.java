@@ -64,6 +64,8 @@ public enum FaultType {
   WRONG_CLOCK,
   /** Each step of a node takes up to 1,000 times as long. */
   SLOW_CPU,
+  /** I/O events and timers overtake a server's queued tasks, and its stores may close meanwhile. */
+  SLOW_TASK_QUEUE,
   /** A client of a cluster that used the same addresses before issues requests. */
   FOREIGN_CLIENT,
   CLIENT_CRASH,

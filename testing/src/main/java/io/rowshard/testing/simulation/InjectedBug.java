@@ -31,6 +31,7 @@ enum InjectedBug {
   FLUSHED_RECORDS_REPLAYED,
   LOG_RELEASED_EARLY,
   NO_RUN_CHECKSUM,
+  STORE_FREED_DURING_LOAD,
   NO_FILE_ID_FLOOR,
   COORDINATOR_REPLY_BEFORE_COMMIT,
   NO_CLUSTER_CHECK,
@@ -116,6 +117,8 @@ enum InjectedBug {
               "server.range.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
+      case STORE_FREED_DURING_LOAD ->
+          replaceUses("storage.RangeLoader", "startRound", "runTask", "$_ = (java.util.concurrent.CompletableFuture) $1.get();");
       case NO_CLUSTER_CHECK ->
           replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
       case TABLE_CHANGE_NOT_AWAITED ->

@@ -19,6 +19,7 @@ import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
+import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -51,8 +52,9 @@ final class InjectedBugTest {
       try {
         runner.runSeed(seed, faults);
       } catch (AssertionError caught) {
-        // Neither a node's abort nor a rewrite that does not link shows that a check works.
-        if (!Collections.disjoint(ViolationError.findKinds(caught), expectedKinds)) {
+        // Neither any other abort nor a rewrite that does not link shows that a check works.
+        if (!Collections.disjoint(ViolationError.findKinds(caught), expectedKinds)
+            || isExpectedAbort(bug, caught)) {
           CORRECT_RUNNER.runSeed(seed, faults);
 
           return;
@@ -64,8 +66,14 @@ final class InjectedBugTest {
             .formatted(MAX_SEED_COUNT, expectedKinds, bug));
   }
 
+  private static boolean isExpectedAbort(InjectedBug bug, AssertionError caught) {
+    return bug == InjectedBug.STORE_FREED_DURING_LOAD
+        && String.valueOf(caught.getMessage()).contains("a memtable is used after its release");
+  }
+
   private static Set<Kind> getExpectedViolations(InjectedBug bug) {
     return switch (bug) {
+      case STORE_FREED_DURING_LOAD -> Set.of();
       case NO_LOG_SYNC,
           COMMIT_AFTER_TWO_REPLICAS,
           REPLY_BEFORE_COMMIT,
@@ -128,6 +136,7 @@ final class InjectedBugTest {
           RELEASE_WITHOUT_FLUSH ->
           List.of(FRAME_LOSS);
       case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);
+ case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
           List.of(SLOW_METADATA, COORDINATOR_CRASH);
     };
