@@ -101,9 +101,8 @@ often held only one read, 19 of 300 seeds lost liveness: a read got its memory a
 the next client time out. In four of those seeds, 159 to 236 reads ended by the idle timeout.
 
 With a wait of 0.2 s, below the request timeout, 17 of the 19 pass. The other two had to finish a burst of reads within a delivery timeout
-of 1.0 and 2.9 s, and were refused over 1,000 times. A client whose deadline passes in the middle of a read still holds its memory for 2 s;
-a request that cancels a read is not built. The simulation now has pages from 256 bytes and 64 MiB for them, so only the storage tests
-cover contention. 600 seeds pass, of which 262 continue a read.
+of 1.0 and 2.9 s, and were refused over 1,000 times. We then gave the simulation larger pages and 64 MiB for them, which hid two faults.
+[read-admission.md](read-admission.md#paged-reads) has them.
 
 ## Scans over tombstones
 

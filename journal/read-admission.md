@@ -42,3 +42,23 @@ it; `ReadSchedulerTest` and `ReadOverloadScenarioTest` cover the behavior.
 
 The first client never watched the map after a refusal for overload. A simulated evicted server, which could confirm no barrier, refused
 forever, and its reader never left it (seed 521). The client now watches the map once refusals have lasted 2 s.
+
+## Paged reads
+
+The simulation had been relaxed to pages from 256 bytes and 64 MiB for paged reads. With its original settings (pages from 8 bytes, and half
+of a cache of 1 KiB to 1 MiB), seed 240 of 1-300 lost liveness: a read that its client had abandoned kept its memory for 2 s.
+
+| Option | Result |
+|---|---|
+| The client cancels by read ID | Not built. It never learns the ID if the first response is late, lost or refused. |
+| The client chooses the read ID | Not built. A late duplicate of a first request could open another snapshot under the same ID, and a prefetch has no request. |
+| A closed connection ends its reads | Not built. A request timeout closes the connection too, so a long read would start again after each one. |
+| Requests carry their deadline | Not built. It covers neither a lost first page nor a client that fails the read itself. |
+| Each request names its operation | Chosen. A request ends any read of its operation that it does not continue, and a failed operation sends `CancelRead`. |
+
+A crashed or paused client still holds its read for 2 s, and an unused prefetch for 1 s.
+
+We expected cancellation to be enough. Seed 254 of 1-600 still failed, from a priority inversion: reads that wait for paged memory hold
+response memory, so the holder's next page waited 200 ms for each of them, and was often refused. A page that continues an open read now skips
+the scheduler and the response pool. This is bounded, because the read has reserved memory for its page, and the exemption applies only on
+the same connection, after the previous response has left the process.

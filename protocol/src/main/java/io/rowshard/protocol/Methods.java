@@ -5,6 +5,7 @@ import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.CancelReadRequest;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
@@ -72,6 +73,15 @@ public final class Methods {
           Role.CLIENT,
           Codec.of(ScanRequest.parser()),
           Codec.RAW,
+          MAX_READ_REQUEST_BYTES);
+
+  public static final Method<CancelReadRequest, Empty> CANCEL_READ =
+      new Method<>(
+          9,
+          "CancelRead",
+          Role.CLIENT,
+          Codec.of(CancelReadRequest.parser()),
+          Codec.of(Empty.parser()),
           MAX_READ_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =

@@ -109,6 +109,11 @@ public final class StorageServer {
             server.dispatchRequest(
                 responder, host -> host.getReads().handleScan(request, responder)));
     clientRpc.register(
+        Methods.CANCEL_READ,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getReads().handleCancel(request, responder)));
+    clientRpc.register(
         MapService.METHOD,
         (request, responder) -> mapService.handleRequest(membership.getHost(), request, responder));
     clientRpc.register(

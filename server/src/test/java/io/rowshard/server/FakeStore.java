@@ -79,7 +79,8 @@ public final class FakeStore implements RangeStore {
     throw new UnsupportedOperationException();
   }
 
-  @Override public byte[] takeCheckpoint() {
+  @Override
+  public byte[] takeCheckpoint() {
     return new byte[0];
   }
 

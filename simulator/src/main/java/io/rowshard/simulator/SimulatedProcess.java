@@ -124,7 +124,10 @@ public final class SimulatedProcess implements EventLoop {
   public void execute(Runnable task) {
     long nowNanos = getNowNanos();
     if (lastExecuteNanos <= nowNanos) {
-      lastExecuteNanos = nowNanos + schedulingRandom.nextLong(MAX_EXECUTE_DELAY_NANOS + machine.getExtraTaskDelayNanos());
+      lastExecuteNanos =
+          nowNanos
+              + schedulingRandom.nextLong(
+                  MAX_EXECUTE_DELAY_NANOS + machine.getExtraTaskDelayNanos());
     }
     simulation.scheduleAt(lastExecuteNanos, this, task);
   }

@@ -40,7 +40,6 @@ final class Flush implements RunWriteJob.Plan {
     this.state = state;
     this.memtable = memtable;
     this.checkpoint = checkpoint;
-    
   }
 
   /** Returns the run. The future fails only after {@link #cancel}, once the memtable is unused. */
@@ -50,7 +49,9 @@ final class Flush implements RunWriteJob.Plan {
   }
 
   private void startAttempt() {
-    if (isCancelled) { return; }
+    if (isCancelled) {
+      return;
+    }
     job =
         new RunWriteJob(
             state,
@@ -65,7 +66,8 @@ final class Flush implements RunWriteJob.Plan {
 
   private void handleFailure(IOException failure) {
     job = null;
-    if (isCancelled) { result.completeExceptionally(failure);
+    if (isCancelled) {
+      result.completeExceptionally(failure);
       return;
     }
     if (Integer.bitCount(++failureCount) == 1) {
@@ -82,7 +84,8 @@ final class Flush implements RunWriteJob.Plan {
 
   void cancel() {
     isCancelled = true;
-    if (job == null) { result.completeExceptionally(state.tasks.describeClosure());
+    if (job == null) {
+      result.completeExceptionally(state.tasks.describeClosure());
     } else {
       job.cancel();
     }

@@ -43,13 +43,12 @@ final class PagedRowRead {
     }
   }
 
-  
-
   /** As {@link RangeStore#READ_IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /**
-   * Shorter than a client's request timeout, so that memory goes to reads that a client still awaits.
+   * Shorter than a client's request timeout, so that memory goes to reads that a client still
+   * awaits.
    */
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 

@@ -19,7 +19,6 @@ final class PagedRowReads {
   private final RangeState state;
   private final RunPins pins;
   private final Map<Long, OpenRead> readsById = new LinkedHashMap<>();
-  
 
   PagedRowReads(RangeState state, RunPins pins) {
     this.state = state;

@@ -27,7 +27,6 @@ final class RangeLoader {
   private final LoadScheduler scheduler;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
-  
 
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
@@ -95,9 +94,12 @@ final class RangeLoader {
     } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
 
     long limitBytes = Math.min(remainingBytes, readAheadBytes);
-    state.engine.loop().observe(
-        state.tasks.runTask(() -> readCells(started, limitBytes)),
-        isTruncated -> finishRound(started, isTruncated));
+    state
+        .engine
+        .loop()
+        .observe(
+            state.tasks.runTask(() -> readCells(started, limitBytes)),
+            isTruncated -> finishRound(started, isTruncated));
   }
 
   private CompletableFuture<Boolean> readCells(Subscription started, long readAheadLimitBytes) {
@@ -129,11 +131,12 @@ final class RangeLoader {
     waitingLoads.clear();
     updateQueue();
     if (!loads.isEmpty()) {
-      state.engine.loop().execute(() -> loads.forEach(load -> load.fail(state.tasks.describeClosure())));
+      state
+          .engine
+          .loop()
+          .execute(() -> loads.forEach(load -> load.fail(state.tasks.describeClosure())));
     }
   }
-
-  
 
   /** A round and the open loads that use it. */
   private final class Subscription {
@@ -175,7 +178,8 @@ final class RangeLoader {
     }
 
     private void finishLoad(BatchLoad load) {
-      IOException failure = state.tasks.isClosed() ? state.tasks.describeClosure() : load.findFailure();
+      IOException failure =
+          state.tasks.isClosed() ? state.tasks.describeClosure() : load.findFailure();
       if (failure != null) {
         load.fail(failure);
       } else if (!memory.isExclusive()

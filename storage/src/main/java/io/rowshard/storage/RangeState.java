@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layers of one range, from new to old: the active memtable, the one being flushed, and the
- * runs. It owns the memtables, which stay valid for every task of {@link #tasks}. Confined to the event loop.
+ * runs. It owns the memtables, which stay valid for every task of {@link #tasks}. Confined to the
+ * event loop.
  */
 final class RangeState {
   final EngineContext engine;

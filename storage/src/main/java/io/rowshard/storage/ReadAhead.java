@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Adds the later mutations of waiting batches to a {@link LoadRound}, in bounded steps. */
 final class ReadAhead {
-  
 
   /** The cost of passing over a mutation that needs no cell, so that this work is bounded too. */
   private static final long SKIPPED_MUTATION_BYTES = 32;

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * @param cacheBytes heap memory for Bloom filters, indexes, entries and blocks of runs
  * @param loadBytes heap memory for the cells that increments and appends read from runs; one
  *     mutation at a time may exceed it
- * @param readAheadStepBytes the cost and length of the later mutations that one event loop task adds to a load; a cell counts as about 500 bytes
+ * @param readAheadStepBytes the cost and length of the later mutations that one event loop task
+ *     adds to a load; a cell counts as about 500 bytes
  * @param memtableChunkBytes the unit in which memtables take memory; a power of two
  * @param blockBytes the size of a run's data block before compression
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once

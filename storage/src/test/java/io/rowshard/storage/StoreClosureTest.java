@@ -42,7 +42,8 @@ class StoreClosureTest {
     StoreFixture fixture = createStore();
     CompletableFuture<?> result = startTask(task, fixture);
     AtomicInteger checkCount = new AtomicInteger();
-    fixture.simulation.runUntil(() -> result.isDone() || checkCount.getAndIncrement() == eventCount);
+    fixture.simulation.runUntil(
+        () -> result.isDone() || checkCount.getAndIncrement() == eventCount);
     boolean wasRunning = !result.isDone();
 
     fixture.closeAndAssertNoLeak();
@@ -57,10 +58,13 @@ class StoreClosureTest {
     return wasRunning;
   }
 
-  /** Stores counters in two runs, the odd ones in the memtable too, and a large row in all three. */
+  /**
+   * Stores counters in two runs, the odd ones in the memtable too, and a large row in all three.
+   */
   private static StoreFixture createStore() {
     StoreFixture fixture =
-        new StoreFixture(1, StoreFixture.createSmallConfig(0).loadBytes(1 << 20).readAheadStepBytes(1).build());
+        new StoreFixture(
+            1, StoreFixture.createSmallConfig(0).loadBytes(1 << 20).readAheadStepBytes(1).build());
     for (int layer = 0; layer < 3; layer++) {
       for (int row = layer / 2; row < ROW_COUNT; row += 1 + layer / 2) {
         fixture.apply(put("row" + row, "n", encodeLong(row)));
@@ -78,14 +82,17 @@ class StoreClosureTest {
     return switch (task) {
       case LOAD -> {
         List<MutationView> increments =
-            IntStream.range(0, ROW_COUNT).mapToObj(row -> increment("row" + row, "n", 1).encode()).toList();
+            IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> increment("row" + row, "n", 1).encode())
+                .toList();
         RangeStore.Load load = store.startLoad(TestMutation.createBatch(increments));
         yield load.getCompletion().thenRun(load::close);
       }
       case GET -> fixture.getAsync(LARGE_ROW);
       case SCAN -> fixture.scanAsync("", "", ROW_COUNT, 1 << 20);
       case SPLIT_KEY -> store.findSplitKey();
-      case FLUSH_AND_COMPACTION -> store.flush(new byte[0]).thenCompose(flushed -> store.awaitCompactions());
+      case FLUSH_AND_COMPACTION ->
+          store.flush(new byte[0]).thenCompose(flushed -> store.awaitCompactions());
     };
   }
 }

@@ -20,6 +20,11 @@ public final class ColumnPage {
 
   private ColumnPage() {}
 
+  /** Returns the read ID of a well-formed page, without consuming it. */
+  public static long getReadId(ByteBuf page) {
+    return page.getLong(page.readerIndex());
+  }
+
   /** Appends everything before the cell block. */
   public static ByteBuf writeHeader(ByteBuf target, long readId, int pageIndex) {
     return target.writeLong(readId).writeInt(pageIndex);

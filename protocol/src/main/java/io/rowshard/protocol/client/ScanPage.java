@@ -17,8 +17,12 @@ import io.netty.buffer.ByteBuf;
  * resumes after it.
  */
 public final class ScanPage {
-  /** What the next request depends on. */
-  public record Summary(int rowCount, ByteString resumeKey, boolean endsInsideRow) {}
+  /**
+   * What the next request depends on.
+   *
+   * @param readId that of the column page, or {@link ColumnPage#NO_READ_ID} if there is none
+   */
+  public record Summary(int rowCount, ByteString resumeKey, long readId) {}
 
   private ScanPage() {}
 
@@ -30,7 +34,8 @@ public final class ScanPage {
       rows.skipBytes(keyLength + rows.readInt());
     }
     ByteBuf resumeKey = rows.readSlice(rows.readUnsignedShort());
-    return new Summary(rowCount, ByteString.copyFrom(resumeKey.nioBuffer()), rows.isReadable());
+    long readId = rows.isReadable() ? ColumnPage.getReadId(rows) : ColumnPage.NO_READ_ID;
+    return new Summary(rowCount, ByteString.copyFrom(resumeKey.nioBuffer()), readId);
   }
 
   /** Appends a row's header. The caller appends the key and the cell block. */

@@ -3,6 +3,7 @@ package io.rowshard.server.read;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
@@ -22,6 +23,7 @@ final class PagePrefetcher {
   static final long EXPIRY_NANOS = SECONDS.toNanos(1);
 
   private record Prefetch(
+      RangeStore store,
       ScanRequest request,
       PeerIdentity caller,
       CompletableFuture<ByteBuf> page,
@@ -88,13 +90,15 @@ final class PagePrefetcher {
     }
     ScanPage.Summary summary = ScanPage.readSummary(previousPage);
     int rowLimit = previous.getRowLimit() - summary.rowCount();
-    if (rowLimit > 0 && !summary.resumeKey().isEmpty() && !summary.endsInsideRow()) {
+    if (rowLimit > 0
+        && !summary.resumeKey().isEmpty()
+        && summary.readId() == ColumnPage.NO_READ_ID) {
       ScanRequest next =
           previous.toBuilder().setStartKey(summary.resumeKey()).setRowLimit(rowLimit).build();
       EventLoop.Timer expiry = loop.schedule(EXPIRY_NANOS, () -> discardPrefetch(scanId));
       client.reserveResponse(next.getByteLimit());
       prefetchesByScanId.put(
-          scanId, new Prefetch(next, caller, store.scan(next, caller), expiry, client));
+          scanId, new Prefetch(store, next, caller, store.scan(next, caller), expiry, client));
     }
   }
 
@@ -105,6 +109,7 @@ final class PagePrefetcher {
       loop.observe(
           prefetch.page,
           page -> {
+            prefetch.store.cancelRead(ScanPage.readSummary(page).readId(), prefetch.caller);
             page.release();
             prefetch.releaseMemory();
           },

@@ -1,9 +1,15 @@
 package io.rowshard.server.read;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.client.ColumnPage;
+import io.rowshard.protocol.client.ScanPage;
+import io.rowshard.protocol.proto.CancelReadRequest;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
@@ -37,12 +43,19 @@ public final class ReadProcessor {
   private static final long ALL_ROWS = -1L;
 
   private interface Evaluator {
-    CompletableFuture<ByteBuf> evaluate(RangeStore store, ClientAccount client);
+    CompletableFuture<ByteBuf> evaluate(
+        RangeStore store, ClientAccount client, ReadOperations.Request tracked);
   }
 
-  /** What a read addresses. {@code key} is its row, or the start of its page. */
+  /**
+   * What a read addresses.
+   *
+   * @param key its row, or the start of its page
+   * @param readId the paged read that it continues
+   */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
-  private record Target(long rangeId, int epoch, byte[] key, long rowMask) {}
+  private record Target(
+      long rangeId, int epoch, byte[] key, long rowMask, long operationId, long readId) {}
 
   private final EventLoop loop;
   private final Admission admission;
@@ -51,6 +64,7 @@ public final class ReadProcessor {
   private final LongSupplier snapshotBytes;
   private final ServerMetrics metrics;
   private final PagePrefetcher prefetcher;
+  private final ReadOperations operations;
 
   /**
    * The last size of recent responses that exceeded {@link #GET_COST_BYTES}. Another get of the
@@ -76,12 +90,20 @@ public final class ReadProcessor {
     this.snapshotBytes = snapshotBytes;
     this.metrics = metrics;
     prefetcher = new PagePrefetcher(loop, admission.getBudget().responses());
+    operations = new ReadOperations(loop);
   }
 
   public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
     byte[] key = request.getRowKey().toByteArray();
     long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-    Target target = new Target(request.getRangeId(), request.getEpoch(), key, rowMask);
+    Target target =
+        new Target(
+            request.getRangeId(),
+            request.getEpoch(),
+            key,
+            rowMask,
+            request.getOperationId(),
+            request.getReadId());
     int pageHash = Objects.hash(request.getRangeId(), request.getRowKey(), request.getPageIndex());
     int estimatedBytes =
         Objects.requireNonNullElse(largeResponseBytes.getIfPresent(pageHash), GET_COST_BYTES);
@@ -90,11 +112,12 @@ public final class ReadProcessor {
         responder,
         request.getSerializedSize(),
         estimatedBytes,
-        (store, client) ->
+        (store, client, tracked) ->
             store
                 .get(request, responder.getCaller())
                 .thenApply(
                     body -> {
+                      tracked.setReadId(ColumnPage.getReadId(body));
                       if (Math.max(estimatedBytes, body.capacity()) > GET_COST_BYTES) {
                         largeResponseBytes.put(pageHash, Math.max(GET_COST_BYTES, body.capacity()));
                       }
@@ -114,14 +137,32 @@ public final class ReadProcessor {
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
     ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
-    Target target = new Target(request.getRangeId(), request.getEpoch(), startKey, ALL_ROWS);
+    Target target =
+        new Target(
+            request.getRangeId(),
+            request.getEpoch(),
+            startKey,
+            ALL_ROWS,
+            request.getOperationId(),
+            ColumnPage.NO_READ_ID);
     submitRead(
         target,
         responder,
         request.getSerializedSize(),
         costBytes,
-        (store, client) ->
-            prefetcher.readPage(store, limitedRequest, responder.getCaller(), client));
+        (store, client, tracked) ->
+            prefetcher
+                .readPage(store, limitedRequest, responder.getCaller(), client)
+                .thenApply(
+                    body -> {
+                      tracked.setReadId(ScanPage.readSummary(body).readId());
+                      return body;
+                    }));
+  }
+
+  public void handleCancel(CancelReadRequest request, Responder<Empty> responder) {
+    operations.cancelOperation(responder.getCaller(), request.getOperationId());
+    responder.respond(Empty.getDefaultInstance());
   }
 
   private void submitRead(
@@ -134,18 +175,14 @@ public final class ReadProcessor {
     ClientAccount client = admission.getAccount(responder.getPeer());
     Range range = ranges.find(target.rangeId, target.epoch);
     if (range == null) {
-      failAsWrongOwner(target, responder);
+      responder.fail(Code.WRONG_OWNER, describeWrongOwner(target));
     } else {
-      admission
-          .getReadScheduler()
-          .submit(new Read(client, range, target, responder, requestBytes, costBytes, evaluator));
+      new Read(client, range, target, responder, requestBytes, costBytes, evaluator).start();
     }
   }
 
-  private static void failAsWrongOwner(Target target, Responder<ByteBuf> responder) {
-    responder.fail(
-        Code.WRONG_OWNER,
-        "this server does not own range " + target.rangeId + " in epoch " + target.epoch);
+  private static String describeWrongOwner(Target target) {
+    return "this server does not own range " + target.rangeId + " in epoch " + target.epoch;
   }
 
   /** One read, whose evaluation and barrier run concurrently. */
@@ -156,6 +193,7 @@ public final class ReadProcessor {
     private final int requestBytes;
     private final int estimatedBytes;
     private final Evaluator evaluator;
+    private final ReadOperations.Request tracked;
 
     /** The body, or nothing if there was no memory for it. */
     private CompletableFuture<Optional<ByteBuf>> result =
@@ -179,12 +217,29 @@ public final class ReadProcessor {
       this.requestBytes = requestBytes;
       this.estimatedBytes = estimatedBytes;
       this.evaluator = evaluator;
+      tracked = operations.addRequest(responder, target.operationId, range, target.readId);
+    }
+
+    /**
+     * A continuation skips admission. The reads that wait for its paged read's memory hold read
+     * slots and response memory, so it would otherwise wait for them in turn.
+     */
+    void start() {
+      if (tracked.isContinuation()) {
+        verify(runStep(Long.MAX_VALUE) == Status.DONE);
+      } else {
+        admission.getReadScheduler().submit(this);
+      }
+    }
+
+    private boolean admitsResponse(long byteCount) {
+      return tracked.isContinuation() || admission.admitsResponse(client, byteCount);
     }
 
     @Override
     protected Status runStep(long deadlineNanos) {
       if (range.getState() == Range.State.DROPPED) {
-        failAsWrongOwner(target, responder);
+        failAtOnce(Code.WRONG_OWNER, describeWrongOwner(target));
         return Status.DONE;
       }
       String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
@@ -192,16 +247,23 @@ public final class ReadProcessor {
         return holdDenial(denial);
       }
       if (!range.containsKey(target.key)) {
-        responder.fail(Code.INVALID_ARGUMENT, "the row key is outside " + range);
+        failAtOnce(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
-        responder.fail(Code.UNAVAILABLE, range.describeUnavailability());
-      } else if (!admission.admitsResponse(client, estimatedBytes)) {
+        failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
+      } else if (tracked.isAbandoned()) {
+        failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");
+      } else if (!admitsResponse(estimatedBytes)) {
         return Status.THROTTLED;
       } else {
         startEvaluation();
         holdResponse(target.rowMask);
       }
       return Status.DONE;
+    }
+
+    private void failAtOnce(Code code, String message) {
+      responder.fail(code, message);
+      tracked.finish();
     }
 
     @Override
@@ -211,13 +273,18 @@ public final class ReadProcessor {
 
     @Override
     protected void refuse() {
+      failAsOverloaded();
+      tracked.finish();
+    }
+
+    private void failAsOverloaded() {
       metrics.refusedReads.increment();
       admission.refuseAsOverloaded(responder, "reads are behind");
     }
 
     /** A former owner may lack a grant that has returned, so a denial needs a barrier too. */
     private Status holdDenial(String reason) {
-      if (!admission.admitsResponse(client, GET_COST_BYTES)) {
+      if (!admitsResponse(GET_COST_BYTES)) {
         return Status.THROTTLED;
       }
       resizeReservation(GET_COST_BYTES);
@@ -229,7 +296,7 @@ public final class ReadProcessor {
     private void startEvaluation() {
       long previousSnapshotBytes = snapshotBytes.getAsLong();
       resizeReservation(estimatedBytes);
-      CompletableFuture<ByteBuf> evaluation = evaluator.evaluate(range.getStore(), client);
+      CompletableFuture<ByteBuf> evaluation = evaluator.evaluate(range.getStore(), client, tracked);
       resizeReservation(
           estimatedBytes + Math.max(0, snapshotBytes.getAsLong() - previousSnapshotBytes));
       admission.occupyReadSlot(evaluation);
@@ -247,8 +314,7 @@ public final class ReadProcessor {
     /** Replaces the estimate with the real size, or drops a body for which there is no memory. */
     private Optional<ByteBuf> reserveBody(ByteBuf body) {
       resizeReservation(0);
-      boolean isAdmitted =
-          body.capacity() <= estimatedBytes || admission.admitsResponse(client, body.capacity());
+      boolean isAdmitted = body.capacity() <= estimatedBytes || admitsResponse(body.capacity());
       resizeReservation(Math.max(GET_COST_BYTES, isAdmitted ? body.capacity() : 0));
       if (!isAdmitted) {
         body.release();
@@ -278,7 +344,7 @@ public final class ReadProcessor {
             if (denialReason != null) {
               responder.fail(Code.PERMISSION_DENIED, denialReason);
             } else {
-              body.ifPresentOrElse(responder::respond, this::refuse);
+              body.ifPresentOrElse(responder::respond, this::failAsOverloaded);
             }
           });
     }
@@ -293,12 +359,14 @@ public final class ReadProcessor {
           result,
           body -> {
             onResult.accept(body);
+            tracked.finish();
             body.ifPresent(ByteBuf::release);
             resizeReservation(0);
           },
           failure -> {
             resizeReservation(0);
             responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
+            tracked.finish();
           });
     }
   }

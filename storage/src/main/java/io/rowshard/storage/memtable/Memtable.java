@@ -171,7 +171,7 @@ public final class Memtable {
 
   /** Returns the key's current versions, or null if it has none. */
   public @Nullable VersionChain findChain(EntryKey key) {
- int id = findKeyId(key);
+    int id = findKeyId(key);
     return id == KeyTable.NOT_FOUND
         ? null
         : new VersionChain(this, headAddresses.getLong(id), chainBytes.getInt(id));
@@ -238,7 +238,7 @@ public final class Memtable {
    */
   public boolean visitVersions(
       EntryKey key, Workspace workspace, Predicate<SeekableVersion> visitor) {
- int id = findKeyId(key);
+    int id = findKeyId(key);
     long address = id == KeyTable.NOT_FOUND ? NO_ADDRESS : headAddresses.getLong(id);
     boolean isDone = false;
     for (; address != NO_ADDRESS && !isDone; address = workspace.previousAddress) {
@@ -271,14 +271,14 @@ public final class Memtable {
   /** Adds a reference, which {@link #release} removes. The creator holds the first one. */
   public Memtable retain() {
     checkRetained();
- referenceCount++;
+    referenceCount++;
     return this;
   }
 
   /** Removes a reference. The last one returns the memory to the pool. */
   public void release() {
     checkRetained();
- if (--referenceCount == 0) {
+    if (--referenceCount == 0) {
       arena.release();
       setMemoryBytes(0);
     }

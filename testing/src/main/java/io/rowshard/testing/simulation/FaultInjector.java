@@ -378,8 +378,8 @@ final class FaultInjector {
   }
 
   /**
-   * Bursts of writes start sliced loads, and an eviction closes the stores of {@code server} between
-   * two of their steps.
+   * Bursts of writes start sliced loads, and an eviction closes the stores of {@code server}
+   * between two of their steps.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void slowTaskQueue(Node server, Duration duration) {

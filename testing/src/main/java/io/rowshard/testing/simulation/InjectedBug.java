@@ -118,7 +118,11 @@ enum InjectedBug {
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case STORE_FREED_DURING_LOAD ->
-          replaceUses("storage.RangeLoader", "startRound", "runTask", "$_ = (java.util.concurrent.CompletableFuture) $1.get();");
+          replaceUses(
+              "storage.RangeLoader",
+              "startRound",
+              "runTask",
+              "$_ = (java.util.concurrent.CompletableFuture) $1.get();");
       case NO_CLUSTER_CHECK ->
           replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
       case TABLE_CHANGE_NOT_AWAITED ->

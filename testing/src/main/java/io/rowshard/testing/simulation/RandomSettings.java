@@ -84,10 +84,8 @@ final class RandomSettings {
     int fanIn = choices.chooseInt(2, 8);
     return StorageConfig.builder(choices.chooseLong(1 << 10, 1 << 20))
         .memtableChunkBytes(1 << choices.chooseCount(8, 11))
-        .blockBytes(choices.chooseInt(16, 4 << 10))
-        .rowPageBytes(choices.chooseInt(256, 4 << 10))
-        // The liveness check needs a whole burst of reads to finish within one delivery timeout.
-        .pagedReadBytes(64 << 20)
+        .blockBytes(choices.chooseInt(4, 4 << 10))
+        .rowPageBytes(choices.chooseInt(8, 1 << 10))
         .partitionBytes(choices.chooseInt(64, 4 << 10))
         .ioBytes(choices.chooseInt(2 << 10, 32 << 10))
         .compactionFanIn(fanIn)
@@ -98,6 +96,7 @@ final class RandomSettings {
         .repairBytesPerSecond(choices.chooseLong(128 << 10, 16 << 20))
         .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
         .loadBytes(choices.chooseLong(1 << 10, 4 << 20))
+        .readAheadStepBytes(choices.chooseInt(1, 4 << 10))
         .build();
   }
 }

@@ -136,7 +136,7 @@ final class InjectedBugTest {
           RELEASE_WITHOUT_FLUSH ->
           List.of(FRAME_LOSS);
       case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);
- case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
+      case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
           List.of(SLOW_METADATA, COORDINATOR_CRASH);
     };

@@ -6,6 +6,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
@@ -14,6 +15,10 @@ import io.rowshard.client.RowPage;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CancelReadRequest;
+import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -150,15 +156,95 @@ final class LargeRowScenarioTest {
   }
 
   @Test
-  void getFailsBeforeRowExhaustsClientHeap() {
+  void getFailsBeforeRowExhaustsClientHeapAndIsCancelled() {
     ClientCore client =
-        SimulatedCluster.createClient(
-            scenario.simulation.addMachine("small-client").startProcess(),
-            scenario.cluster.getServers(),
-            ClientConfig.builder(),
-            ClientTuning.defaults().toBuilder().maxRowBytes(20_000_000).build());
+        createClient(ClientTuning.defaults().toBuilder().maxRowBytes(20_000_000).build());
 
     assertThatThrownBy(() -> scenario.simulation.await(client.get(TABLE, KEY)))
         .hasMessageContaining("row=row: the row needs more than 20000000 bytes");
+
+    assertGetIsNotDelayed(scenario.observer);
+  }
+
+  @Test
+  void retryEndsReadWhoseFirstPageWasLost() {
+    AtomicInteger pageCount = new AtomicInteger();
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            content.remaining() >= VALUE_BYTES && pageCount.incrementAndGet() == 1
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+    long timeoutNanos = Duration.ofMillis(300).toNanos();
+
+    assertGetIsNotDelayed(
+        createClient(
+            ClientTuning.defaults().toBuilder().requestTimeoutNanos(timeoutNanos).build()));
+  }
+
+  @Test
+  void cancellationEndsReadWhoseFirstPageIsInProgress() {
+    RpcChannel channel = scenario.openChannel(scenario.getOwner());
+    GetRequest get =
+        GetRequest.newBuilder()
+            .setRangeId(scenario.getRange().getRangeId())
+            .setEpoch(scenario.getRange().getEpoch())
+            .setRowKey(ByteString.copyFrom(KEY))
+            .setOperationId(1)
+            .build();
+    CancelReadRequest cancel = CancelReadRequest.newBuilder().setOperationId(1).build();
+    long timeoutNanos = Scenario.DELIVERY_TIMEOUT.toNanos();
+
+    CompletableFuture<?> firstPage = channel.call(Methods.GET, get, timeoutNanos);
+    scenario.simulation.await(channel.call(Methods.CANCEL_READ, cancel, timeoutNanos));
+    assertThat(firstPage).isNotDone();
+
+    assertGetIsNotDelayed(scenario.observer);
+  }
+
+  @Test
+  void discardedPrefetchEndsItsRead() {
+    scenario.save(new Put(TABLE, toBytes("a")).add("value", toBytes("before")));
+    ScanRequest scan =
+        ScanRequest.newBuilder()
+            .setRangeId(scenario.getRange().getRangeId())
+            .setEpoch(scenario.getRange().getEpoch())
+            .setRowLimit(10)
+            .setByteLimit(1)
+            .setScanId(1)
+            .build();
+    RpcChannel channel = scenario.openChannel(scenario.getOwner());
+    scenario.simulation.await(
+        channel.call(Methods.SCAN, scan, Scenario.DELIVERY_TIMEOUT.toNanos()));
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+
+    assertGetIsNotDelayed(scenario.observer);
+  }
+
+  /** The waiting scans take the response memory for 200 ms each. */
+  @Test
+  void readsThatWaitForMemoryDoNotDelayTheReadThatHoldsIt() {
+    CompletableFuture<Optional<Row>> get = scenario.client.get(TABLE, KEY);
+    scenario.simulation.runUntil(() -> scenario.getCount("storage.continued.pages") > 0);
+    List<CompletableFuture<RowPage>> scans =
+        Stream.generate(() -> scenario.client.scanPage(TABLE, KEY, new byte[0], 1_000))
+            .limit(40)
+            .toList();
+
+    assertGrownRow(scenario.simulation.await(get, Duration.ofMillis(150)).orElseThrow());
+    assertThat(scans).anyMatch(scan -> !scan.isDone());
+  }
+
+  /** The server has memory for one read of the row, and ends an idle read only after 2 s. */
+  private void assertGetIsNotDelayed(ClientCore client) {
+    assertGrownRow(
+        scenario.simulation.await(client.get(TABLE, KEY), Duration.ofMillis(900)).orElseThrow());
+  }
+
+  private ClientCore createClient(ClientTuning tuning) {
+    return SimulatedCluster.createClient(
+        scenario.simulation.addMachine("tuned-client").startProcess(),
+        scenario.cluster.getServers(),
+        ClientConfig.builder(),
+        tuning);
   }
 }

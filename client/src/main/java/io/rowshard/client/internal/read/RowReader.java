@@ -51,11 +51,13 @@ public final class RowReader {
   }
 
   public CompletableFuture<Optional<Row>> get(String table, byte[] key, long deadlineNanos) {
-    return readRemainingPages(table, new PagedRow(key), deadlineNanos);
+    ReadHandle handle = new ReadHandle(context);
+    return handle.cancelOnFailure(
+        readRemainingPages(handle, table, new PagedRow(key), deadlineNanos));
   }
 
   private CompletableFuture<Optional<Row>> readRemainingPages(
-      String table, PagedRow row, long deadlineNanos) {
+      ReadHandle handle, String table, PagedRow row, long deadlineNanos) {
     CompletableFuture<Boolean> nextPage =
         read(
             "get",
@@ -73,16 +75,17 @@ public final class RowReader {
               }
               GetRequest request =
                   row.createNextRequest()
+                      .setOperationId(handle.getOperationId())
                       .setRangeId(routes.getRangeId(index))
                       .setEpoch(routes.getEpoch(index))
                       .build();
-              call(operation, owner, Methods.GET, request, row::addPage);
+              call(handle, operation, owner, Methods.GET, request, row::addPage);
             });
     return nextPage.thenCompose(
         isComplete ->
             isComplete
                 ? CompletableFuture.completedFuture(row.buildRow())
-                : readRemainingPages(table, row, deadlineNanos));
+                : readRemainingPages(handle, table, row, deadlineNanos));
   }
 
   public CompletableFuture<RowPage> scanPage(
@@ -93,6 +96,7 @@ public final class RowReader {
       int byteLimit,
       long scanId,
       long deadlineNanos) {
+    ReadHandle handle = new ReadHandle(context);
     CompletableFuture<ScanResponse> response =
         read(
             "scan",
@@ -113,26 +117,30 @@ public final class RowReader {
                       .setEndKey(ByteString.copyFrom(endKey))
                       .setRowLimit(rowLimit)
                       .setScanId(scanId)
+                      .setOperationId(handle.getOperationId())
                       .setByteLimit(Math.min(byteLimit, context.tuning().maxScanPageBytes()))
                       .build();
               call(
+                  handle,
                   operation,
                   owner,
                   Methods.SCAN,
                   request,
                   body -> decodePage(body, rangeEndKey, endKey));
             });
-    return response.thenCompose(received -> finishPage(table, received, endKey, deadlineNanos));
+    return handle.cancelOnFailure(
+        response.thenCompose(
+            received -> finishPage(handle, table, received, endKey, deadlineNanos)));
   }
 
   private CompletableFuture<RowPage> finishPage(
-      String table, ScanResponse response, byte[] endKey, long deadlineNanos) {
+      ReadHandle handle, String table, ScanResponse response, byte[] endKey, long deadlineNanos) {
     PagedRow pagedRow = response.incompleteRow;
     if (pagedRow == null) {
       return CompletableFuture.completedFuture(response.page);
     }
     byte[] nextKey = RowKeys.getSuccessor(pagedRow.getKey());
-    return readRemainingPages(table, pagedRow, deadlineNanos)
+    return readRemainingPages(handle, table, pagedRow, deadlineNanos)
         .thenApply(row -> createPage(row.stream().toList(), nextKey, endKey));
   }
 
@@ -173,6 +181,7 @@ public final class RowReader {
   }
 
   private <Q, T> void call(
+      ReadHandle handle,
       Operation<T> operation,
       @Nullable Address owner,
       Method<Q, ByteBuf> method,
@@ -183,6 +192,7 @@ public final class RowReader {
         operation,
         channel -> {
           context.counters().readRequestCount.incrementAndGet();
+          handle.setChannel(channel);
           CompletableFuture<ByteBuf> response =
               channel.call(method, request, operation.getRequestTimeoutNanos());
           operation.await(response, body -> decodeResponse(operation, owner, body, decoder));
