@@ -23,6 +23,29 @@ had no error, but still completed rows in bursts up to 3 s apart. In a cold run,
 A stalled process also fired request timeouts before it had read the waiting replies, and closed healthy connections. A timer
 that is over 100 ms late now waits for another poll of the sockets.
 
+## Errors that the application causes
+
+When the application filled its heap, an `OutOfMemoryError` ended the I/O thread with all its timeouts. When a callback thread
+failed to start, a flag stayed set and no other was started. In both cases futures stayed pending, and `close` hung.
+
+| Option | Outcome |
+|---|---|
+| Log the error and continue | Wrong answers. A write that is lost between two range queues is overtaken, and its retry is reported as a saved duplicate. |
+| Fail all writes and close the client | A step of the pipeline did this already. The application must then replace its client, and increments cannot be resolved. |
+| Fail all writes and start a new session | Not built: an `UNKNOWN` write could take effect after a later one. |
+| Keep a small core that allocates before it mutates, and rebuild the rest | Chosen. To a server it is a retry on a new connection. |
+
+The core is the buffer, the ledger, the failure log, the admitted calls, the dispatcher and the clock. `SupervisedLoop` drops every
+task, continuation and frame of the old objects. An error cannot always be attributed, so all clients of an I/O thread restart together.
+
+- `ArrayDeque` stores an element and then grows. If that fails, it appears empty. The loop's task list and the unknown writes no longer use it.
+- A reply lowered a write's count of unanswered attempts before its result was allocated, so a saved write could later fail as
+  `NOT_APPLIED`. A restart counts every attempt as unanswered.
+- `write` scheduled its step after it had buffered the row, so it could throw for a write that was then saved.
+- Two limits are the JDK's. A class whose initializer runs out of memory stays unusable; a restart therefore waits until 256 KiB can be
+  allocated. A `CompletableFuture` stage that fails in a full heap may never complete; `flush`, `close` and the futures of writes
+  avoid this, but an application's own stages and multi-step administrative calls do not.
+
 ## CPU per row
 
 1,000 clients, 6 servers, 10,000 rows/s, one I/O thread, 25 s of warm-up, alternating runs, load generator included:

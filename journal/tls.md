@@ -13,6 +13,21 @@ Every port needs authentication, and a client's certificate must not be able to 
 - **BoringSSL through Netty, with the JDK as the fallback.** The JDK's engine was not measured.
 - **Validity is checked again after the handshake**, because a resumed session skips the trust manager.
 
+## A certificate that expires while its node runs
+
+Validity is checked only in a handshake. The server kept its heartbeats and followers, so `status` stayed healthy, while new clients
+timed out with BoringSSL's "General OpenSslEngine problem". A client also gave up at its first bootstrap server.
+
+| Option | Outcome |
+|---|---|
+| The node exits, or its peers close its connections | Not built. Certificates issued together expire together, and this would end all traffic that still works. Nobody could report the cause. |
+| The coordinator opens a test connection periodically | Not built: a handshake for each node and period, to learn a time that is known in advance. |
+| A server reports the time since its expiry as a log stall, and each node names its expiry in the cluster handshake | Chosen. The stall rules already move ranges, assign no new ones and hold back when many servers are affected. The handshake covers coordinators too. |
+
+A peer outside its validity period now counts as unreachable, so every call retries elsewhere. Other refusals end a new client's
+calls only after each bootstrap server was tried. A coordinator that becomes active after the expiry cannot connect, and so reports
+the node as down, without the cause.
+
 ## Cost
 
 Three servers, 4,000 clients, 20,000 rows/s, alternating runs at commit 19636fa, on a 32-core guest that was shared with

@@ -31,7 +31,8 @@ public interface Connection {
      * Reports the end of the connection, once, unless {@link Connection#close} was called first.
      *
      * @param cause a {@link java.net.ConnectException} only if the peer's host refused the
-     *     connection; an {@link javax.net.ssl.SSLException} if a certificate was refused
+     *     connection; an {@link javax.net.ssl.SSLException} if a certificate was refused, unless
+     *     the peer's is outside its validity period
      */
     void onClose(IOException cause);
   }

@@ -154,7 +154,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (state == State.CLOSED) {
       return;
     }
-    if (acceptor != null && cause instanceof SSLException) {
+    if (acceptor != null && NetworkErrors.isCertificateFailure(cause)) {
       LOG.warn("Refusing {}: {}", requireNonNull(channel).remoteAddress(), cause.getMessage());
     }
     releaseResources();
@@ -209,7 +209,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       SslHandler tls = context.pipeline().get(SslHandler.class);
       peerIdentity = TlsCredentials.getPeerIdentity(tls.engine().getSession());
     } catch (SSLException e) {
-      fail(e);
+      fail(NetworkErrors.convertHandshakeFailure(e));
       return;
     }
     open();

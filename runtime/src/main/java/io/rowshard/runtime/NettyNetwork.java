@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -167,6 +168,13 @@ final class NettyNetwork implements Network {
                 connection.fail(new IOException("cannot register a socket", result.cause()));
               }
             });
+  }
+
+  @Override
+  public OptionalLong getCertificateExpiryMillis() {
+    return credentials == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(credentials.getExpiry().toEpochMilli());
   }
 
   @Override

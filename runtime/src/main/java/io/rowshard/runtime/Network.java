@@ -3,6 +3,7 @@ package io.rowshard.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -44,6 +45,11 @@ public interface Network {
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
     return listen(address, maxFrameBytes, acceptor);
+  }
+
+  /** Returns the wall-clock time after which no peer accepts this process's TLS certificate. */
+  default OptionalLong getCertificateExpiryMillis() {
+    return OptionalLong.empty();
   }
 
   /** Returns the thread-safe allocator of frames and other short-lived buffers. */

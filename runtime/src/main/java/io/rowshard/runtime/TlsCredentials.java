@@ -1,6 +1,7 @@
 package io.rowshard.runtime;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -16,6 +17,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -109,8 +111,10 @@ public final class TlsCredentials {
     return identity;
   }
 
+  /** Returns the earliest expiry in the chain, which may be that of an intermediate certificate. */
   public Instant getExpiry() {
-    return chain.get(0).getNotAfter().toInstant();
+    return Collections.min(
+        Lists.transform(chain, certificate -> certificate.getNotAfter().toInstant()));
   }
 
   /** Checks that a peer which trusts the same authorities would accept this identity now. */

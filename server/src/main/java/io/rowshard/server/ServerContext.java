@@ -25,6 +25,7 @@ public record ServerContext(
     StorageEngine engine,
     CoordinatorClient coordinator,
     IdentityFile identity,
+    long certificateExpiryMillis,
     Admission admission,
     ServerMetrics metrics) {
 

@@ -91,6 +91,9 @@ public final class AdminService {
           ClusterReport.buildStatus(
                   config, network, metadata, assigner.getMoveCount(), term.listMissingMembers())
               .toBuilder()
+              .addAllExpiredCertificates(
+                  CertificateReport.listExpiredCertificates(
+                      config, network, metadata, loop.getWallClockMillis()))
               .setClocks(clocks.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));

@@ -10,8 +10,10 @@ import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ExpiredCertificate;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -207,6 +209,12 @@ public record StatusReport(
         .forEach(address -> problems.add("coordinator " + address + " down"));
     if (status.getMetadataFull()) {
       problems.add("the coordinators' memory is full: raise it, or drop a table");
+    }
+    for (ExpiredCertificate certificate : status.getExpiredCertificatesList()) {
+      problems.add(
+          "the certificate of %s expired at %s: restart the node with a new one"
+              .formatted(
+                  certificate.getAddress(), Instant.ofEpochMilli(certificate.getExpiryMillis())));
     }
     problems.addAll(ClockProblems.listProblems(status.getClocks()));
     problems.addAll(ReplicaSummary.findProblems(status.getReplicas()));

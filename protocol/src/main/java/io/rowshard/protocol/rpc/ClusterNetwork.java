@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -24,10 +25,15 @@ public final class ClusterNetwork implements Network {
   public static final int PROTOCOL_VERSION = 2;
   private static final int MIN_PROTOCOL_VERSION = 2;
 
+  /** What the process that last answered a connection to an address has said of itself. */
+  private record Peer(String releaseVersion, long certificateExpiryMillis) {}
+
+  private static final Peer UNKNOWN_PEER = new Peer("", 0);
+
   private final Network network;
   private final boolean joinsFirstPeer;
   private final Set<VerifiedConnection> connections = new LinkedHashSet<>();
-  private final Map<Address, String> releaseVersions = new HashMap<>();
+  private final Map<Address, Peer> peers = new HashMap<>();
   private Handshake handshake;
 
   private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer) {
@@ -37,6 +43,7 @@ public final class ClusterNetwork implements Network {
         Handshake.newBuilder()
             .setClusterId(clusterId)
             .setReleaseVersion(Release.VERSION)
+            .setCertificateExpiryMillis(network.getCertificateExpiryMillis().orElse(0))
             .setProtocolVersion(PROTOCOL_VERSION)
             .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
             .build();
@@ -67,7 +74,18 @@ public final class ClusterNetwork implements Network {
 
   /** Returns the release that last answered a connection to {@code address}, or an empty string. */
   public String getReleaseVersion(Address address) {
-    return releaseVersions.getOrDefault(address, "");
+    return peers.getOrDefault(address, UNKNOWN_PEER).releaseVersion();
+  }
+
+  /** Returns the expiry of the certificate that last answered a connection to {@code address}. */
+  public OptionalLong getPeerCertificateExpiryMillis(Address address) {
+    long expiryMillis = peers.getOrDefault(address, UNKNOWN_PEER).certificateExpiryMillis();
+    return expiryMillis == 0 ? OptionalLong.empty() : OptionalLong.of(expiryMillis);
+  }
+
+  @Override
+  public OptionalLong getCertificateExpiryMillis() {
+    return network.getCertificateExpiryMillis();
   }
 
   @Override
@@ -109,7 +127,8 @@ public final class ClusterNetwork implements Network {
   }
 
   void recordPeer(Address address, Handshake peer) {
-    releaseVersions.put(address, peer.getReleaseVersion().intern());
+    peers.put(
+        address, new Peer(peer.getReleaseVersion().intern(), peer.getCertificateExpiryMillis()));
     if (joinsFirstPeer && handshake.getClusterId().isEmpty()) {
       joinCluster(peer.getClusterId());
     }

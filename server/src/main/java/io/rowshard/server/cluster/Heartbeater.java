@@ -3,7 +3,9 @@ package io.rowshard.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.MetadataPressure;
@@ -26,6 +28,7 @@ public final class Heartbeater {
   private final StorageEngine engine;
   private final CoordinatorClient coordinator;
   private final IdentityFile identity;
+  private final long certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final int logId;
   private final ReplicatedLog log;
@@ -46,6 +49,7 @@ public final class Heartbeater {
       StorageEngine engine,
       CoordinatorClient coordinator,
       IdentityFile identity,
+      long certificateExpiryMillis,
       ServerMetrics metrics,
       int logId,
       ReplicatedLog log,
@@ -57,6 +61,7 @@ public final class Heartbeater {
     this.engine = engine;
     this.coordinator = coordinator;
     this.identity = identity;
+    this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
     this.logId = logId;
     this.log = log;
@@ -84,7 +89,7 @@ public final class Heartbeater {
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setHighestMetadataVersion(identity.getMetadataVersion())
-            .setLogStallMillis(toMillis(Math.max(log.getStallNanos(), identity.getStallNanos())))
+            .setLogStallMillis(toMillis(getStallNanos()))
             .setMaxWriteLatencyMillis(toMillis(metrics.takeMaxWriteLatencyNanos()))
             .addAllLateServerIds(segments.getLateServerIds())
             .setDiskTotalBytes(disk.totalBytes())
@@ -133,6 +138,17 @@ public final class Heartbeater {
     if (log.getStallNanos() == 0) {
       log.confirmOwnership(() -> {});
     }
+  }
+
+  /**
+   * Returns for how long this server has been unable to serve. After its certificate's expiry, its
+   * open connections still work, but no client can open another.
+   */
+  private long getStallNanos() {
+    long expiredNanos =
+        MILLISECONDS.toNanos(
+            LongMath.saturatedSubtract(loop.getWallClockMillis(), certificateExpiryMillis));
+    return Longs.max(log.getStallNanos(), identity.getStallNanos(), expiredNanos);
   }
 
   private static RangeLoad describeLoad(Range range) {

@@ -324,11 +324,15 @@ public final class Locator {
             ? nowNanos + chooseRestartPollNanos()
             : failureRetries.recordFailure(failure, nowNanos);
     // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
-    if (RpcException.getCode(failure) == Code.PERMISSION_DENIED
-        || failure.getCause() instanceof SSLHandshakeException) {
-      waiters.failThrough(Long.MAX_VALUE, new RpcException(Code.PERMISSION_DENIED, lastFailure));
-    } else {
+    boolean isRefused =
+        RpcException.getCode(failure) == Code.PERMISSION_DENIED
+            || failure.getCause() instanceof SSLHandshakeException;
+    if (!isRefused) {
       waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
+    } else if (cache.getVersion() == 0 && channels.hasResponsiveBootstrapServer()) {
+      nextFetchNanos = nowNanos; // The fault may be in that one server's certificates.
+    } else {
+      waiters.failThrough(Long.MAX_VALUE, new RpcException(Code.PERMISSION_DENIED, lastFailure));
     }
     timer.runBy(getFetchDueNanos());
   }

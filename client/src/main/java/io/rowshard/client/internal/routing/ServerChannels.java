@@ -85,7 +85,11 @@ public final class ServerChannels {
   /** Returns whether a connection is open, or a bootstrap server has not failed recently. */
   boolean mayReachAnyServer() {
     return channels.values().stream().anyMatch(RpcChannel::isOpen)
-        || chooseResponsive(bootstrapServers, null) != null;
+        || hasResponsiveBootstrapServer();
+  }
+
+  boolean hasResponsiveBootstrapServer() {
+    return chooseResponsive(bootstrapServers, null) != null;
   }
 
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {

@@ -1,0 +1,120 @@
+package io.rowshard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.rowshard.cli.certs.CertificateAuthority;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TlsSettings;
+import io.rowshard.node.http.StatusReport;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.runtime.PeerIdentity.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lets the certificates of a running server and a running coordinator expire in a real cluster. */
+@Timeout(180)
+final class CertificateExpiryTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final byte[] ROW_KEY = {1};
+
+  @TempDir private Path directory;
+
+  @Test
+  void expiredNodesAreReportedAndLoseTheirRanges() throws IOException {
+    try (LocalCluster cluster =
+        TestPorts.buildCluster(LocalCluster.builder(directory).serverCount(3).enableTls())) {
+      cluster.start();
+      LocalNode coordinator =
+          cluster.getCoordinators().stream()
+              .filter(node -> !node.isActive())
+              .findAny()
+              .orElseThrow();
+      coordinator.kill();
+      Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
+      coordinator.start();
+      LocalNode server = cluster.addServer();
+      assertThat(cluster.startNode(server)).isTrue();
+      String address = server.getAddress().toString();
+
+      try (RowshardClient client = connect(cluster.getBootstrapServers(), TIMEOUT)) {
+        client.admin().createTable("t", List.of());
+        client.admin().moveRange("t", ROW_KEY, address);
+        assertThat(listProblems(client)).noneMatch(problem -> problem.contains("certificate"));
+
+        assertThat(
+                Polling.waitUntil(
+                    TIMEOUT,
+                    () -> !address.equals(client.admin().listRanges("t").get(0).serverAddress())))
+            .as("the range has moved")
+            .isTrue();
+        assertThat(listProblems(client))
+            .anyMatch(
+                problem ->
+                    problem.startsWith("the certificate of " + address + " expired at " + expiry))
+            .anyMatch(
+                problem -> problem.startsWith("the certificate of " + coordinator.getAddress()));
+      }
+
+      // Each client starts at a random bootstrap server.
+      for (int i = 0; i < 10; i++) {
+        try (RowshardClient client =
+            connect(address + "," + cluster.getServers().get(0).getAddress(), TIMEOUT)) {
+          client.write(new Put("t", ROW_KEY).add("c", ROW_KEY)).join();
+        }
+      }
+      try (RowshardClient client = connect(address, Duration.ofSeconds(1))) {
+        assertThatThrownBy(() -> client.get("t", ROW_KEY))
+            .hasMessageContaining(address + " failed: the peer's certificate has expired");
+      }
+
+      server.kill();
+      issueNodeCertificate(Duration.ofDays(1));
+      assertThat(cluster.startNode(server)).isTrue();
+      try (RowshardClient client = connect(address, TIMEOUT)) {
+        assertThat(
+                Polling.waitUntil(
+                    TIMEOUT,
+                    () ->
+                        listProblems(client).stream()
+                            .noneMatch(problem -> problem.contains("certificate of " + address))))
+            .as("the renewal is reported")
+            .isTrue();
+      }
+    }
+  }
+
+  /** Replaces the identity of the nodes that start from now on, and returns its expiry. */
+  private Instant issueNodeCertificate(Duration validity) throws IOException {
+    Instant expiry = Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS);
+    Path nodeDirectory = directory.resolve("tls/node");
+    MoreFiles.deleteRecursively(nodeDirectory);
+    CertificateAuthority.open(directory.resolve("tls/authority"))
+        .issueCertificate(
+            new PeerIdentity(Role.NODE, "node"), List.of("127.0.0.1"), expiry, nodeDirectory);
+    return expiry;
+  }
+
+  private RowshardClient connect(String bootstrapServers, Duration deliveryTimeout) {
+    return RowshardClient.connect(
+        ClientConfig.builder()
+            .bootstrapServers(bootstrapServers)
+            .deliveryTimeout(deliveryTimeout)
+            .tls(TlsSettings.fromDirectory(directory.resolve("tls/admin")))
+            .build());
+  }
+
+  private static List<String> listProblems(RowshardClient client) {
+    return StatusReport.create(client.admin().getClusterStatus()).problems();
+  }
+}
