@@ -42,9 +42,17 @@ task, continuation and frame of the old objects. An error cannot always be attri
 - A reply lowered a write's count of unanswered attempts before its result was allocated, so a saved write could later fail as
   `NOT_APPLIED`. A restart counts every attempt as unanswered.
 - `write` scheduled its step after it had buffered the row, so it could throw for a write that was then saved.
+- Netty delivers a buffer again if the pipeline's exception handler throws, as it did in a full heap. Only the real runs showed this, as a double release.
 - Two limits are the JDK's. A class whose initializer runs out of memory stays unusable; a restart therefore waits until 256 KiB can be
   allocated. A `CompletableFuture` stage that fails in a full heap may never complete; `flush`, `close` and the futures of writes
   avoid this, but an application's own stages and multi-step administrative calls do not.
+
+Against three real servers, with a heap of 48 MiB and about 3,000 increments/s:
+
+| Shortage | Commit 0793b80 | Now |
+|---|---|---|
+| No new thread for 2 s | None of 300 futures done; `close(1 s)` hung | All saved; `close` took 85 ms |
+| Full heap for 8 s | Two of two runs hung in `close(1 s)`, one with 5,856 futures pending | Eight of eight runs (G1 and Serial, JDK 17 and 25) saved every accepted increment once and in order; `close` took 65 to 132 ms |
 
 ## CPU per row
 

@@ -168,10 +168,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         });
   }
 
+  /** Idempotent, so that a second call finishes one that ran out of memory. */
   private void releaseResources() {
-    if (state == State.CLOSED) {
-      return;
-    }
     state = State.CLOSED;
     reader.close();
     queuedFrames.forEach(ByteBuf::release);
@@ -280,13 +278,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Must not throw: Netty would then deliver the last buffer again, after its release. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    IOException expected = NetworkErrors.findIoFailure(failure);
-    if (expected != null) {
-      fail(expected);
-    } else {
-      abort(failure);
+    try {
+      IOException expected = NetworkErrors.findIoFailure(failure);
+      if (expected != null) {
+        fail(expected);
+      } else {
+        abort(failure);
+      }
+    } catch (OutOfMemoryError e) {
+      eventLoop.abort(e);
     }
   }
 
