@@ -17,6 +17,7 @@
         <include>deploy/*.*</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>
