@@ -390,7 +390,11 @@ final class FaultInjector {
       causeSuspicion(server, duration);
       simulation.schedule(
           choices.chooseDuration(300, 1_500),
-          () -> choices.chooseElement(listClients(Role.WRITER)).issueRequests(WRITE_BURST_SIZE));
+          () -> {
+            if (!schedule.isHealed()) {
+              choices.chooseElement(listClients(Role.WRITER)).issueRequests(WRITE_BURST_SIZE);
+            }
+          });
     }
   }
 
