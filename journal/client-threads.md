@@ -40,7 +40,7 @@ task, continuation and frame of the old objects. An error cannot always be attri
 
 - `ArrayDeque` stores an element and then grows. If that fails, it appears empty. The loop's task list and the unknown writes no longer use it.
 - A reply lowered a write's count of unanswered attempts before its result was allocated, so a saved write could later fail as
-  `NOT_APPLIED`. A restart counts every attempt as unanswered.
+  `NOT_APPLIED`. The result now comes first. Counting every attempt as unanswered at a restart was my first fix, but it would freeze deadlines that must still rise.
 - `write` scheduled its step after it had buffered the row, so it could throw for a write that was then saved.
 - Netty delivers a buffer again if the pipeline's exception handler throws, as it did in a full heap. Only the real runs showed this, as a double release.
 - Two limits are the JDK's. A class whose initializer runs out of memory stays unusable; a restart therefore waits until 256 KiB can be

@@ -79,10 +79,9 @@ final class WriteLedger {
       write.queue = null;
       write.previousInRange = null;
       write.nextInRange = null;
-      // A reply may have been counted as an answer, and then not applied.
-      write.unansweredCount = write.attemptCount;
       if (write.resolveTarget != null) {
         write.resolveTarget.resolution = null;
+        recordUnanswered(write);
         remove(write);
       } else if (write.hasOutcome()) {
         publishOutcome(write);
@@ -123,9 +122,7 @@ final class WriteLedger {
 
   /** Gives up on a write. */
   void fail(PendingWrite write, ErrorCode code, String reason) {
-    if (write.unansweredCount > 0) {
-      clock.recordUnanswered(write.deadlineMillis);
-    }
+    recordUnanswered(write);
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.UNKNOWN);
     } else if (write.unansweredCount == 0) {
@@ -177,6 +174,12 @@ final class WriteLedger {
     long sizeBytes = releasedBytes;
     releasedBytes = 0;
     return sizeBytes;
+  }
+
+  private void recordUnanswered(PendingWrite write) {
+    if (write.unansweredCount > 0) {
+      clock.recordUnanswered(write.deadlineMillis);
+    }
   }
 
   private void finishFailure(
