@@ -61,7 +61,7 @@ Two runs with default memory got 8,222 and 31,247 `NOT_APPLIED` errors from live
 | One prompt reply from any server made every server that was 400 ms late unhealthy. | The wait must also be 8 times the mean latency of healthy servers. |
 | An unhealthy server recovered only with a reply within 2 s, however slow the others were. | That limit also follows the mean latency. |
 
-The five later runs, all with these changes, had no error. `bulkLoadThatStartsWhileARequestIsLateSeesNoError` had 1,487
+The five later runs, all with these changes, had no error. `bulkLoadThatStartsWhileARequestIsLateFollowsItsPolicy` had 1,487
 failures before them. The cost: for 10 s after healthy servers block a writer, a slow server is capped after 2 s or more, not 400 ms.
 
 ## One synchronous writer
