@@ -32,7 +32,40 @@ For each remote rack, one spare excludes it. These simpler variants were rejecte
 | Let the suspicion of a rack expire | The log would return to the rack, and have no spare left to leave it again. |
 | Exclude the other rack of two | The spare would lie in the owner's rack, and block recovery after that rack's loss. |
 
-Files that were written on two racks stay there until the log releases them or a compaction rewrites them.
+## Files in one rack
+
+Avoiding silent racks had a defect: a server in the rack that is cut off finds all *other* racks silent, and placed three replicas in its own.
+Nothing reported or moved them. After a partition of 1 s and a successful `wait-replicated`, that rack's loss left 12 of 36 ranges unavailable.
+
+`Topology` now gives servers and the coordinator the same two numbers. A new file needs two racks while two have a server that is neither evicted
+nor leaving; no suspicion lowers this. A file with data should span every rack with an active server that has space, up to three.
+
+| Decision | Rejected by reasoning |
+|---|---|
+| The third rack stays a preference | Requiring it brings back the stall above. |
+| Repair starts only when a new run would span more racks | Otherwise each copy lands on two racks again while the third is silent. |
+| The manifest marks a segment as used | Counting only sealed segments misses an idle log's current one; counting all includes the intended two-rack spares. |
+| The coordinator counts files by copyset, incrementally | The gauges are updated on every tick, and a scan of all files is too long a step. |
+
+The cost is that a run which was written beside a late rack is written once more, at the repair rate.
+
+The minimum broke two-rack clusters, which 350 seeds did not show and a scripted test did. With racks of four servers and one, a failed disk, a hung
+disk or a blocked peer port on the single server stalled every log until the delivery timeout: it still sent heartbeats, and many stalled logs count as an outage.
+Owners now report that they can use no other rack, and the coordinator evicts the smaller side. It also refuses that process's registration during its
+quarantine, because a server with a blocked peer port would return at once. A full disk there fills the cluster instead, since the server still works.
+
+The simulation finds the original defect on 16 of 40 seeds, and a missing report on 10 of 40.
+
+## Spares for a dead server
+
+While a dead server cannot be evicted, a log retries its spares ten times a second. Each attempt created files on the survivors, whose deletion
+overtook the creation and was ignored. Now a deletion cancels a pending creation, and a server that failed is asked before the others, so a retry
+costs them no file. Abandoned spares stay on disk until a coordinator returns, so those with a pending registration count against the pool's limit.
+
+| A survivor's directory on real processes, MiB | Before | After |
+|---|---|---|
+| One of three servers killed | 708 after 2 s; 155 more a second | 97, constant for 10 s |
+| One of four killed, no coordinator | 137 and 274 after 2 s | 233, constant from 4 to 10 s |
 
 ## Eviction
 

@@ -7,6 +7,8 @@ sealed interface Action {
     CRASH,
     SILENCE,
     LOG_STALL,
+    /** The server sends heartbeats, but another rack needs it for replicas and cannot use it. */
+    UNUSABLE_RACK,
     /** The server is slow, and has not released the ranges that it was asked to shed. */
     SHED_TIMEOUT
   }

@@ -58,7 +58,14 @@ public final class FailureDetector {
     this.prober = new Prober(loop, channelFactory, probeTimeoutNanos);
   }
 
+  /** Returns whether a process may not register yet. A restart ends an exclusion. */
+  public boolean isExcluded(Server server, long incarnation) {
+    return incarnation == server.info.getIncarnation()
+        && loop.getMonotonicNanos() < server.excludedUntilNanos;
+  }
+
   public void recordRegistration(Server server) {
+    server.excludedUntilNanos = 0;
     recordHeartbeat(server, HeartbeatRequest.getDefaultInstance());
     server.contact.lastReturnNanos = server.contact.lastContactNanos;
   }

@@ -75,6 +75,7 @@ public final class HealthMonitor {
         contact.lastContactNanos,
         contact.lastReturnNanos,
         MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
+        contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
         contact.peakLatencyMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
@@ -121,6 +122,9 @@ public final class HealthMonitor {
                     server.registration.getLogId(),
                     server.getRanges().size()));
         evictedServers.add(server);
+        if (evict.cause() == Action.Cause.UNUSABLE_RACK) {
+          server.excludedUntilNanos = server.health.quarantine().endNanos();
+        }
       } else if (action instanceof Action.Shed shed) {
         drainer.shedRanges(requireNonNull(metadata.getServer(shed.serverId())), shed.rangeLimit());
       }

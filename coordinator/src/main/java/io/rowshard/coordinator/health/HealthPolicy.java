@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -111,6 +112,7 @@ final class HealthPolicy {
       policy.detectOutage(lostRack);
       policy.evictMissingServers(lostRack);
       if (config.evictionEnabled()) {
+        policy.evictUnusableRacks();
         policy.evictStalledServers();
         policy.relieveSlowServers();
       }
@@ -228,6 +230,39 @@ final class HealthPolicy {
     return member.observed.liveness() == Liveness.DEAD
         || (member.observed.liveness() == Liveness.FAILED
             && nowNanos - member.observed.lastContactNanos() >= getTimeoutNanos(member));
+  }
+
+  /**
+   * No file may lie in one rack while another has a live server. So if most servers of the largest
+   * rack can use none elsewhere, those must go although they send heartbeats.
+   */
+  private void evictUnusableRacks() {
+    List<Member> running = selectMembers(SERVING, STALLED);
+    if (running.stream().noneMatch(member -> member.observed.blockedByOtherRacks())) {
+      return;
+    }
+    Map<String, List<Member>> racks =
+        running.stream()
+            .filter(member -> !member.observed.rack().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    member -> member.observed.rack(), TreeMap::new, Collectors.toList()));
+    for (List<Member> rack : racks.values()) {
+      long blockedCount =
+          rack.stream().filter(member -> member.observed.blockedByOtherRacks()).count();
+      if (2 * rack.size() >= members.size()
+          && 2 * blockedCount > rack.size()
+          && canRecoverRanges(rack)) {
+        List<Member> others = new ArrayList<>(running);
+        others.removeAll(rack);
+        // The reports can be older than the return of a server.
+        if (others.stream()
+            .allMatch(other -> nowNanos - other.observed.lastReturnNanos() >= 2 * timeoutNanos)) {
+          others.forEach(other -> evictServer(other, Cause.UNUSABLE_RACK));
+        }
+        return;
+      }
+    }
   }
 
   private void evictStalledServers() {

@@ -7,6 +7,7 @@ package io.rowshard.coordinator.health;
  * @param lastContactNanos the time of its last heartbeat or registration, or 0
  * @param lastReturnNanos when it last registered or ended an absence, or 0 if not in this term
  * @param logStallNanos the age of its oldest log write that has not completed
+ * @param blockedByOtherRacks whether its log lacks a working server in any other rack
  * @param latencyMillis its highest recent write or heartbeat latency
  * @param leaving whether an operator has asked it to give up its ranges
  * @param failedOpen whether another server has just opened a range that this one could not open
@@ -19,6 +20,7 @@ record Observation(
     long lastContactNanos,
     long lastReturnNanos,
     long logStallNanos,
+    boolean blockedByOtherRacks,
     int latencyMillis,
     double rowsPerSecond,
     int rangeCount,

@@ -31,6 +31,9 @@ public final class Server {
   /** The latest verdict of the health policy. */
   public ServerHealth health = ServerHealth.INITIAL;
 
+  /** Until this time the current process may not register, because it would block another rack. */
+  public long excludedUntilNanos;
+
   /** The servers that last reported this one's replicas as late. */
   public int lateReportCount;
 

@@ -85,6 +85,12 @@ public final class MembershipService {
   public void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
     Server server = metadata.getServer(request.getServer().getClientAddress());
     if (server == null || server.registration.getToken() != request.getToken()) {
+      if (server != null && detector.isExcluded(server, request.getServer().getIncarnation())) {
+        responder.fail(
+            Code.PERMISSION_DENIED,
+            "another rack could not store replicas on this server, so it must wait to rejoin; check its disk and its peer port");
+        return;
+      }
       server = registerServer(server, request);
     }
     detector.watchConnection(server, responder);

@@ -34,6 +34,8 @@ final class HealthPolicyTest {
     /** Neither the coordinator's pings nor its requests to witnesses arrive. */
     PARTITIONED,
     STALLED,
+    /** Stalled, because no server in another rack works for it. */
+    BLOCKED,
     SLOW,
     /** Slow, and releases no range. */
     STUCK,
@@ -84,6 +86,9 @@ final class HealthPolicyTest {
           two racks in succession         | 12/3 | 5 DEAD 0-3, 7 DEAD 4-7          | 5.0 CRASH 0 1 2 3, 17.0 CRASH 4 5 6 7
           coordinator keeps only its rack | 12/3 | 5 PAUSED 4-11, 14 NONE 4-11     | none
           coordinator loses all racks     | 12/3 | 5 PARTITIONED 0-11, 40 NONE 0-11 | none
+          two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
+          half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
+          one of three racks is blocked   | 12/3 | 5 BLOCKED 0-3, 9 NONE 0-3       | none
           restart with a late rack        | 12/3 | 5 DEAD 0-11, 30 NONE 0-7, 39 NONE 8-11 | none
           new term with a late rack       | 12/3 | 0 DEAD 0-11, 1 NONE 0-7, 9 NONE 8-11 | none
           """)
@@ -188,7 +193,9 @@ final class HealthPolicyTest {
           liveness,
           MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
           MILLISECONDS.toNanos(returnMillis),
-          MILLISECONDS.toNanos(symptom == Symptom.STALLED ? ageMillis : 0),
+          MILLISECONDS.toNanos(
+              symptom == Symptom.STALLED || symptom == Symptom.BLOCKED ? ageMillis : 0),
+          symptom == Symptom.BLOCKED,
           latencyMillis,
           symptom == Symptom.BUSY ? 50_000 : 1000,
           rangeCount,

@@ -135,6 +135,15 @@ public final class Placement {
     return failedServers.contains(serverId);
   }
 
+  /** Returns whether a new file needs another rack, but all servers there fail or are silent. */
+  public boolean areOtherRacksUnusable() {
+    return getTopology().getMinRackCount() > 1
+        && getView().successors.stream()
+            .map(ServerInfo::getServerId)
+            .filter(serverId -> !getTopology().areInSameRack(serverId, localServerId))
+            .allMatch(serverId -> hasFailed(serverId) || silentRacks.containsServer(serverId));
+  }
+
   /**
    * Returns the replicas of a new segment, or an empty list unless three machines are left that
    * span {@link Topology#getMinRackCount} racks.

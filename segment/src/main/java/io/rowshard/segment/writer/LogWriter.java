@@ -75,6 +75,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   /** The last LSN that is known to be older than {@link #MAX_AGE_NANOS}. */
   private long agedLsn;
 
+  /** The last time at which the log was not waiting for another rack. */
+  private long unblockedNanos;
+
   private long sampledLsn;
   private long sampleNanos;
 
@@ -98,6 +101,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     this.healthMonitor = healthMonitor;
     this.listener = listener;
     this.sampleNanos = context.getNowNanos();
+    this.unblockedNanos = sampleNanos;
     this.catalog = new SegmentCatalog(context, healthMonitor, () -> committedLsn, listener);
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
@@ -160,6 +164,20 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   public long getStallNanos() {
     Waiter oldest = waiters.peekFirst();
     return oldest == null ? 0 : context.getNowNanos() - oldest.startNanos;
+  }
+
+  /**
+   * Returns whether, for an RPC timeout, only the eviction of all other racks could have helped.
+   */
+  boolean isBlockedByOtherRacks() {
+    return isWaitingForOtherRacks()
+        && context.getNowNanos() - unblockedNanos >= context.config().rpcTimeoutNanos();
+  }
+
+  private boolean isWaitingForOtherRacks() {
+    return !closed
+        && (getStallNanos() >= MAINTENANCE_INTERVAL_NANOS || !spares.hasReadySpare())
+        && writer.placement().areOtherRacksUnusable();
   }
 
   void close() {
@@ -254,6 +272,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       catalog.maintainManifest();
       healthMonitor.probeSilentRacks();
       updateAgedLsn();
+      if (!isWaitingForOtherRacks()) {
+        unblockedNanos = context.getNowNanos();
+      }
       context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainPeriodically);
     }
   }

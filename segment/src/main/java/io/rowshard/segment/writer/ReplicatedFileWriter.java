@@ -62,6 +62,10 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     log.maintainSegments();
   }
 
+  public boolean isBlockedByOtherRacks() {
+    return log.isBlockedByOtherRacks();
+  }
+
   public boolean isClosed() {
     return closed;
   }

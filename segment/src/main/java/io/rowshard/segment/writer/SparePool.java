@@ -157,6 +157,10 @@ final class SparePool {
     }
   }
 
+  boolean hasReadySpare() {
+    return spares.stream().anyMatch(spare -> spare.state == State.READY);
+  }
+
   /** Returns whether no spare is waiting for a replica or for the coordinator. */
   boolean areAllSparesReady() {
     return !paused && spares.stream().allMatch(spare -> spare.state == State.READY);

@@ -247,6 +247,9 @@ public final class ClusterSimulation {
       return;
     }
     LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
+    if (fault == LastingFault.FULL_DISK && cluster.getMetadata().isRequiredForSecondRack(server)) {
+      return; // The cluster would be full, and must then refuse writes.
+    }
     LOG.info("Lasting fault {} server={}", fault, server);
     cluster.getCounts().increment("lasting_fault." + fault.name().toLowerCase(Locale.ROOT));
     Runnable repair = fault.inject(cluster, server);

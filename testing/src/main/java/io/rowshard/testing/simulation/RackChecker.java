@@ -31,8 +31,7 @@ final class RackChecker {
 
   void applyServer(ServerInfo server) {
     servers.put(server.getServerId(), server);
-    availableRacks =
-        listLiveRacks(each -> each.getState() == State.ACTIVE || each.getState() == State.DRAINING);
+    availableRacks = listLiveRacks(RackChecker::isRemaining);
     Set<String> preferredRacks =
         listLiveRacks(each -> each.getState() == State.ACTIVE && !each.getDiskFull());
     int rackCount =
@@ -62,6 +61,14 @@ final class RackChecker {
         availableRacks);
   }
 
+  /** Returns whether every new file needs the server at {@code address} as its second rack. */
+  boolean isRequiredForSecondRack(String address) {
+    return availableRacks.size() == 2
+        && listLiveRacks(each -> isRemaining(each) && !each.getClientAddress().equals(address))
+                .size()
+            == 1;
+  }
+
   boolean isMisplaced(List<Integer> serverIds) {
     return listRacks(serverIds).size() < expectedRackCount;
   }
@@ -80,6 +87,10 @@ final class RackChecker {
         .filter(server -> server.getLive() && filter.test(server))
         .map(RackChecker::getRack)
         .collect(toSet());
+  }
+
+  private static boolean isRemaining(ServerInfo server) {
+    return server.getState() == State.ACTIVE || server.getState() == State.DRAINING;
   }
 
   private static String getRack(ServerInfo server) {

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.node.http.StatusReport;
@@ -13,7 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.EnumSource.Mode;
 
 /** Rack labels, from the servers' settings to the files on their disks. */
 @ForEachSeed
@@ -93,6 +98,27 @@ class RackScenarioTest {
     ClientCore reader = scenario.cluster.addDefaultClient("reader");
     Row row = scenario.simulation.await(reader.get(Scenario.TABLE, Scenario.KEY)).orElseThrow();
     assertThat(row.getValue("list")).isEqualTo(Scenario.toBytes("ab"));
+  }
+
+  /** Every log depends on that server until it is evicted. Its full disk fills the cluster. */
+  @ParameterizedTest
+  @EnumSource(mode = Mode.EXCLUDE, names = "FULL_DISK")
+  void writesContinueAfterAFaultOfTheOnlyServerInTheSecondRack(LastingFault fault) {
+    Scenario scenario = new Scenario(seed, List.of("a", "a", "a", "a", "b"));
+    List<byte[]> keys =
+        IntStream.range(0, 10).mapToObj(index -> new byte[] {(byte) index}).toList();
+    scenario.simulation.await(scenario.getAdmin().createTable("spread", keys));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+
+    fault.inject(scenario.cluster, scenario.cluster.getServers().get(4));
+
+    for (int round = 0; round < 60; round++) {
+      keys.stream()
+          .map(key -> scenario.client.write(new Put("spread", key).add("value", key)))
+          .toList()
+          .forEach(scenario.simulation::await);
+      scenario.simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   /** Clients and coordinators still reach {@code rack}, so that the flush starts. */
