@@ -33,4 +33,8 @@ that finds its key, so a task outside the scope fails in tests at once.
 ## Tests
 
 `StoreClosureTest` closes a store after each event of each kind of task. The simulation now has steps from 1 byte, and the fault
-`SLOW_TASK_QUEUE`, which lets an eviction overtake queued tasks. `STORE_FREED_DURING_LOAD` restores the defect.
+`SLOW_TASK_QUEUE`, which lets an eviction overtake queued tasks. `STORE_FREED_DURING_LOAD` restores the defect. With that fault alone, 5 of
+120 seeds find it. Adding a burst of 100 requests to the fault gave 3 of 60, and was removed.
+
+On four real servers, drops during random increments of a million flushed rows stopped a server of the old release within 12 drops, and
+none of the new one in 28.

@@ -28,7 +28,6 @@ final class FaultInjector {
 
   private static final int READ_BURST_COUNT = 10;
   private static final int READ_BURST_SIZE = 10;
-  private static final int WRITE_BURST_SIZE = 100;
 
   /** A barrier's frame is smaller than this, and a log group's is larger. */
   private static final int MAX_BARRIER_BYTES = 64;
@@ -377,24 +376,13 @@ final class FaultInjector {
     }
   }
 
-  /**
-   * Bursts of writes start sliced loads, and an eviction closes the stores of {@code server}
-   * between two of their steps.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
+  /** An eviction closes all stores of {@code server}, between two steps of their sliced tasks. */
   private void slowTaskQueue(Node server, Duration duration) {
     SimulatedMachine machine = server.getMachine();
     machine.setExtraTaskDelay(choices.chooseDuration(20, 400));
     schedule.scheduleRepair(duration, () -> machine.setExtraTaskDelay(Duration.ZERO));
     if (choices.isChosen(0.7)) {
       causeSuspicion(server, duration);
-      simulation.schedule(
-          choices.chooseDuration(300, 1_500),
-          () -> {
-            if (!schedule.isHealed()) {
-              choices.chooseElement(listClients(Role.WRITER)).issueRequests(WRITE_BURST_SIZE);
-            }
-          });
     }
   }
 
