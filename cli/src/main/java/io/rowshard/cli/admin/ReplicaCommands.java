@@ -119,14 +119,17 @@ public final class ReplicaCommands {
     @Override
     public void run() {
       LossReport report = options.query(Admin::findDataLoss);
+      String pendingNote = describePendingRecoveries();
       if (report.getRangeCount() == 0) {
-        LossReports.printReport(options.output, report, "no data is known to be lost");
+        LossReports.printReport(
+            options.output, report, "no data is known to be lost" + pendingNote);
         return;
       }
       LossReports.printReport(
           options.output,
           report,
           describeLoss(report)
+              + pendingNote
               + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
               + " a replay of the input does not repair them (see 'Repair after a loss' in the deployment manual)");
       checkArgument(
@@ -135,6 +138,18 @@ public final class ReplicaCommands {
       options.apply(
           admin -> admin.acceptDataLoss(report),
           "accepted the loss; 'rowshard list-losses' shows this report again");
+    }
+
+    /** The report omits a log until each replica that it waits for is declared lost. */
+    private String describePendingRecoveries() {
+      long logCount =
+          options.query(Admin::getClusterStatus).getReplicas().getBlockedRecoveriesList().stream()
+              .filter(recovery -> recovery.getMissingReplicasCount() > 0)
+              .count();
+      return logCount == 0
+          ? ""
+          : "\nthis omits %d logs whose recovery waits for replicas; 'rowshard status' says what to do"
+              .formatted(logCount);
     }
   }
 

@@ -156,6 +156,19 @@ final class ReplicaAuditor implements FileReferences.Listener {
     return defects.getUnreadableFileCount();
   }
 
+  /** Returns how many of the unreadable files are runs. */
+  int countUnreadableRuns() {
+    if (getUnreadableFileCount() == 0) {
+      return 0;
+    }
+    long segmentCount =
+        metadata.getLogs().stream()
+            .flatMap(log -> log.record.getManifest().getSegmentsList().stream())
+            .filter(segment -> defects.isUnreadable(segment.getFileId()))
+            .count();
+    return getUnreadableFileCount() - (int) segmentCount;
+  }
+
   /**
    * Asks for new checks of {@code servers}, and returns the argument for {@link #isCheckedSince}.
    */

@@ -74,6 +74,10 @@ final class ReplicaDefects {
     return unreadableFileCount;
   }
 
+  boolean isUnreadable(long fileId) {
+    return damagedCountsByFile.get(fileId) == Limits.REPLICA_COUNT;
+  }
+
   private Map<Defect, LongSet> getFileIds(int serverId) {
     return fileIdsByServer.getOrDefault(serverId, Map.of());
   }

@@ -100,6 +100,7 @@ public final class ReplicaService {
     return ReplicaStatus.newBuilder()
         .setCounts(sum)
         .setUnreadableFileCount(auditor.getUnreadableFileCount())
+        .setUnreadableRunCount(auditor.countUnreadableRuns())
         .setMisplacedFileCount(metadata.getFiles().countMisplacedFiles())
         .addAllBlockedRecoveries(blockedRecoveries.listRecoveries())
         .build();

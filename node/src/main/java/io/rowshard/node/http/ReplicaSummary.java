@@ -61,7 +61,7 @@ public record ReplicaSummary(
         Counts.create(status.getCounts()),
         status.getUnreadableFileCount(),
         blockedLogs,
-        listActions(blockedLogs, status.getUnreadableFileCount()));
+        listActions(blockedLogs, status.getUnreadableRunCount()));
   }
 
   static List<String> findProblems(ReplicaStatus status) {
@@ -81,7 +81,8 @@ public record ReplicaSummary(
     return problems;
   }
 
-  private static List<String> listActions(List<BlockedLog> blockedLogs, int unreadableFileCount) {
+  /** Declarations come first, because the extent of a loss is known only after them. */
+  private static List<String> listActions(List<BlockedLog> blockedLogs, int unreadableRunCount) {
     Map<String, List<String>> fileIdsByServer =
         blockedLogs.stream()
             .flatMap(log -> log.missingReplicas.stream())
@@ -96,8 +97,7 @@ public record ReplicaSummary(
             actions.add(
                 "Recovery waits for %d log replicas on %s, such as %s. Start that server with its disk or, if the disk is gone, run 'rowshard declare-lost %s'."
                     .formatted(fileIds.size(), server, fileIds.get(0), server)));
-    if (unreadableFileCount > 0
-        || blockedLogs.stream().anyMatch(log -> log.missingReplicas.isEmpty())) {
+    if (actions.isEmpty() && (unreadableRunCount > 0 || !blockedLogs.isEmpty())) {
       actions.add(
           "No available replica holds some saved writes. Bring back an intact disk or, if none is left, run 'rowshard accept-loss'.");
     }

@@ -169,10 +169,7 @@ class ReplicaEvidenceScenarioTest {
     assertThat(simulation.await(admin.findDataLoss()).getRangeCount()).isZero();
     followers.forEach(this::declareLost);
     assertUnavailable();
-    assertThat(getStatus().replicas().actions())
-        .singleElement()
-        .asString()
-        .contains("rowshard accept-loss");
+    assertNextStepIsAcceptance();
 
     LossReport report = simulation.await(admin.findDataLoss());
     assertThat(report.getRanges(0).getLogAffected()).isTrue();
@@ -180,6 +177,40 @@ class ReplicaEvidenceScenarioTest {
 
     assertThat(scenario.readText("list")).isEqualTo("a");
     waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusNamesTheAcceptanceOnlyAfterTheDeclarations(boolean hasLostRun) {
+    if (hasLostRun) {
+      scenario.flushTable();
+      scenario.save(Scenario.createAppend("c"));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(server -> restart(server, SimulatedDisk::erase));
+    assertRecoveryWaitsFor(servers);
+    assertThat(getStatus().replicas().actions())
+        .noneMatch(action -> action.contains("accept-loss"));
+
+    declareLost(servers);
+    assertUnavailable();
+    assertNextStepIsAcceptance();
+
+    simulation.await(admin.acceptDataLoss(simulation.await(admin.findDataLoss())));
+    waitUntilHealthy();
+  }
+
+  @Test
+  void statusNamesNoCommandForASegmentThatItsOwnerCanReplace() {
+    servers.forEach(server -> deleteLogWith(server, "list"));
+    simulation.await(admin.findDataLoss()); // Each server lists its files.
+
+    StatusReport status = getStatus();
+    assertThat(status.replicas().unreadableFileCount()).isEqualTo(1);
+    assertThat(status.replicas().actions()).isEmpty();
+    waitUntilHealthy();
+    restart(owner, disk -> {});
+    assertThat(scenario.readText("list")).isEqualTo("ab");
   }
 
   @Test
@@ -295,6 +326,7 @@ class ReplicaEvidenceScenarioTest {
     }
     simulation.runFor(Duration.ofSeconds(35));
     assertThat(getStatus().replicas().unreadableFileCount()).isEqualTo(1);
+    assertNextStepIsAcceptance();
 
     LossReport report = simulation.await(admin.findDataLoss());
     assertThat(report.getRanges(0).getRunCount()).isEqualTo(1);
@@ -484,6 +516,13 @@ class ReplicaEvidenceScenarioTest {
   private void waitUntilHealthy() {
     scenario.cluster.waitUntilAbsent(
         () -> Iterables.getFirst(getStatus().problems(), null), TIMEOUT);
+  }
+
+  private void assertNextStepIsAcceptance() {
+    assertThat(getStatus().replicas().actions())
+        .singleElement()
+        .asString()
+        .contains("rowshard accept-loss");
   }
 
   private void assertUnavailable() {
