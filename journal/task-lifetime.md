@@ -36,5 +36,5 @@ that finds its key, so a task outside the scope fails in tests at once.
 `SLOW_TASK_QUEUE`, which lets an eviction overtake queued tasks. `STORE_FREED_DURING_LOAD` restores the defect. With that fault alone, 5 of
 120 seeds find it. Adding a burst of 100 requests to the fault gave 3 of 60, and was removed.
 
-On four real servers, drops during random increments of a million flushed rows stopped a server of the old release within 12 drops, and
-none of the new one in 28.
+On four real servers, a table of 16 ranges and 400,000 flushed rows was dropped during increments, half of them cold. The old release lost
+three servers in 6 drops, and the new one none in 20.
