@@ -43,6 +43,8 @@ task, continuation and frame of the old objects. An error cannot always be attri
   `NOT_APPLIED`. The result now comes first. Counting every attempt as unanswered at a restart was my first fix, but it would freeze deadlines that must still rise.
 - `write` scheduled its step after it had buffered the row, so it could throw for a write that was then saved.
 - Netty delivers a buffer again if the pipeline's exception handler throws, as it did in a full heap. Only the real runs showed this, as a double release.
+- The rebuilt client knew only its bootstrap servers, and treated a timeout of its first map request as a dropped table. A dead bootstrap server
+  then failed every write, and an outage made unknown writes unresolvable. It now keeps the map's addresses, and repeats that request.
 - Two limits are the JDK's. A class whose initializer runs out of memory stays unusable; a restart therefore waits until 256 KiB can be
   allocated. A `CompletableFuture` stage that fails in a full heap may never complete; `flush`, `close` and the futures of writes
   avoid this, but an application's own stages and multi-step administrative calls do not.

@@ -9,7 +9,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ class ResourceShortageTest {
   private static final int SERVER_COUNT = 3;
 
   private ClientSimulation test;
+  private SimulatedMachine clientMachine;
   private FailingLoop loop;
   private ClientCore client;
   private boolean canStartThreads = true;
@@ -132,6 +135,37 @@ class ResourceShortageTest {
   }
 
   @Test
+  void restartsKeepTheServersThatReplacedADeadBootstrapServer() {
+    test = new ClientSimulation(SERVER_COUNT);
+    connect(test.configure().bootstrapServers(test.getServer(0).address.toString()));
+    test.getProcess(0).kill();
+    test.cluster.failOver(test.getServer(0));
+
+    loop.abort(new OutOfMemoryError("injected"));
+    test.simulation.runFor(ofSeconds(1));
+    loop.abort(new OutOfMemoryError("injected before the next map request"));
+
+    assertThat(test.await(client.write(createIncrement("a"))).getLong("n")).isEqualTo(1);
+  }
+
+  @Test
+  void unknownWriteIsResolvedAfterARestartDuringALongOutage() {
+    connect(1, 1);
+    test.getServer(0).replyDelay = ofSeconds(20);
+    WriteException failure = test.awaitFailure(client.write(createIncrement("a")));
+    test.getServer(0).replyDelay = Duration.ZERO;
+    test.simulation.getNetwork().isolate(clientMachine);
+
+    loop.abort(new OutOfMemoryError("injected"));
+    test.simulation.runFor(ofSeconds(60));
+    test.simulation.getNetwork().heal();
+    test.simulation.runFor(ofSeconds(5));
+
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(test.await(client.resolve(failure))).isEqualTo(WriteStatus.SAVED);
+  }
+
+  @Test
   void futuresCompleteOnceAThreadCanStartAgain() {
     connect(1, 30);
     canStartThreads = false;
@@ -148,13 +182,16 @@ class ResourceShortageTest {
 
   private void connect(long seed, int deliveryTimeoutSeconds) {
     test = new ClientSimulation(seed, SERVER_COUNT);
-    SimulatedProcess process = test.simulation.addMachine("client").startProcess();
+    connect(test.configure().deliveryTimeout(ofSeconds(deliveryTimeoutSeconds)));
+  }
+
+  private void connect(ClientConfig.Builder config) {
+    clientMachine = test.simulation.addMachine("client");
+    SimulatedProcess process = clientMachine.startProcess();
     loop = new FailingLoop(process);
     client =
         loop.createClient(
-            test.configure()
-                .deliveryTimeout(ofSeconds(deliveryTimeoutSeconds))
-                .failureListener(reportedFailures::add),
+            config.failureListener(reportedFailures::add),
             task -> {
               if (!canStartThreads) {
                 throw new OutOfMemoryError("unable to create native thread");

@@ -5,6 +5,7 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Network;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One client's view of the cluster, shared by its writes, reads and administrative calls. */
 public record Cluster(
@@ -15,9 +16,16 @@ public record Cluster(
     return create(context, network, bootstrapServers, "", new ClusterClock(context.loop()));
   }
 
-  /** Returns a view of the same cluster that shares only the clock, whose deadlines never fall. */
+  /**
+   * Returns a view of the same cluster that shares only the clock, whose deadlines never fall. It
+   * also bootstraps from the known servers, since those in {@code bootstrapServers} may be gone.
+   */
   public Cluster recreate(ClientContext context, Network network, List<Address> bootstrapServers) {
-    return create(context, network, bootstrapServers, channels.getClusterId(), clock);
+    List<Address> servers =
+        Stream.concat(bootstrapServers.stream(), channels.getKnownServers().stream())
+            .distinct()
+            .toList();
+    return create(context, network, servers, channels.getClusterId(), clock);
   }
 
   private static Cluster create(

@@ -37,6 +37,11 @@ public final class ServerChannels {
     return network.getClusterId();
   }
 
+  /** Returns the map's live servers, or the bootstrap servers until it has any. */
+  List<Address> getKnownServers() {
+    return cache.getLiveServers().isEmpty() ? bootstrapServers : cache.getLiveServers();
+  }
+
   public RpcChannel getChannel(Address address) {
     return channels.computeIfAbsent(address, key -> new RpcChannel(loop, network, key));
   }

@@ -143,11 +143,11 @@ final class RangeQueue {
   }
 
   void addUnknownWrite(UnknownWrite write) {
+    write.queue = this; // First, so that a restart lists the write again if the rest throws.
     if (unknownWrites == null) {
       unknownWrites = new Long2ObjectAVLTreeMap<>();
     }
     unknownWrites.put(write.sequence, write);
-    write.queue = this;
   }
 
   void removeUnknownWrite(UnknownWrite write) {

@@ -52,6 +52,10 @@ final class WriteRouter {
       }
       return isFetched && droppedRanges.isEmpty();
     }
+
+    boolean hasUnknownWrites() {
+      return restoredQueues.values().stream().anyMatch(queue -> !queue.getUnknownWrites().isEmpty());
+    }
   }
 
   private final ClientContext context;
@@ -177,9 +181,14 @@ final class WriteRouter {
   /** Lists the unknown writes at their current ranges, or nowhere if their table is gone. */
   private void moveUnknownWrites(RangeQueue source, @Nullable TableRoutes routes) {
     for (UnknownWrite unknown : List.copyOf(source.getUnknownWrites())) {
+      // Allocated first, because a restart forgets a write that has no queue.
+      RangeQueue target =
+          routes != null && routes.tableId == source.tableId
+              ? getQueue(source.table, routes, routes.findRange(unknown.key))
+              : null;
       source.removeUnknownWrite(unknown);
-      if (routes != null && routes.tableId == source.tableId) {
-        getQueue(source.table, routes, routes.findRange(unknown.key)).addUnknownWrite(unknown);
+      if (target != null) {
+        target.addUnknownWrite(unknown);
       }
     }
   }
@@ -207,13 +216,18 @@ final class WriteRouter {
 
   private Lookup startLookup(String table) {
     Lookup lookup = new Lookup(context.getNowNanos());
+    fetchRoutes(table, lookup);
+    return lookup;
+  }
+
+  private void fetchRoutes(String table, Lookup lookup) {
+    lookup.isFetched = false;
     context
         .loop()
         .observe(
-            locator.refreshMap(table, lookup.startNanos + context.deliveryTimeoutNanos()),
+            locator.refreshMap(table, context.getNowNanos() + context.deliveryTimeoutNanos()),
             unused -> handleFetch(lookup, null),
             failure -> handleFetch(lookup, failure));
-    return lookup;
   }
 
   private void handleFetch(Lookup lookup, @Nullable IOException failure) {
@@ -226,15 +240,20 @@ final class WriteRouter {
     if (!lookup.isFinished()) {
       return;
     }
-    lookupsByTable.remove(table);
+    lookup.writes.removeIf(PendingWrite::isFinished);
     IOException failure = lookup.failure;
     ErrorCode code = failure == null ? null : RetrySchedule.getPermanentCode(failure);
+    if (failure != null && code == null && lookup.hasUnknownWrites()) {
+      // A timeout does not show that the table is gone, so these writes stay resolvable.
+      fetchRoutes(table, lookup);
+      return;
+    }
+    lookupsByTable.remove(table);
     TableRoutes routes = locator.getRoutes(table);
     for (RangeQueue restored : lookup.restoredQueues.values()) {
       moveUnknownWrites(restored, routes);
       restored.drainTo(lookup.writes);
     }
-    lookup.writes.removeIf(PendingWrite::isFinished);
     sortBySequence(lookup.writes);
     for (PendingWrite write : lookup.writes) {
       boolean isSameTable = routes != null && routes.tableId == write.tableId;
