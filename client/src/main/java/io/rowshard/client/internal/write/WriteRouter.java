@@ -54,7 +54,8 @@ final class WriteRouter {
     }
 
     boolean hasUnknownWrites() {
-      return restoredQueues.values().stream().anyMatch(queue -> !queue.getUnknownWrites().isEmpty());
+      return restoredQueues.values().stream()
+          .anyMatch(queue -> !queue.getUnknownWrites().isEmpty());
     }
   }
 
