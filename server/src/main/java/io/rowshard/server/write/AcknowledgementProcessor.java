@@ -13,13 +13,14 @@ import io.rowshard.server.admission.Flow;
 import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.session.SessionId;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Drops the outcomes that a client acknowledges outside a batch, in all open ranges. Each drop is
- * logged, or a recovery would restore outcomes that no client acknowledges again.
+ * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases, in all open ranges. Each drop is
+ * logged, or a recovery would restore state that no client acknowledges again.
  */
 public final class AcknowledgementProcessor {
   private static final long NO_ROWS = 0;
@@ -51,6 +52,10 @@ public final class AcknowledgementProcessor {
       responder.fail(Code.INVALID_ARGUMENT, "unknown_sequences are not in ascending order");
       return;
     }
+    if (request.getAcknowledgedBelow() == MutationRecord.RELEASED) {
+      responder.fail(Code.INVALID_ARGUMENT, "acknowledged_below must be less than " + MutationRecord.RELEASED);
+      return;
+    }
     ClientAccount client = admission.getAccount(responder.getPeer());
     admission.getWriteScheduler().submit(new Acknowledgement(client, request, responder));
   }
@@ -59,6 +64,7 @@ public final class AcknowledgementProcessor {
     private final SessionId sessionId;
     private final long acknowledgedBelow;
     private final long[] unknownSequences;
+    private final boolean releasesSession;
     private final Responder<Empty> responder;
     private final List<Range> allRanges = ranges.getAll();
     private int rangeIndex;
@@ -69,12 +75,13 @@ public final class AcknowledgementProcessor {
       sessionId = new SessionId(request.getSessionHigh(), request.getSessionLow());
       acknowledgedBelow = request.getAcknowledgedBelow();
       unknownSequences = Longs.toArray(request.getUnknownSequencesList());
+      releasesSession = request.getReleasesSession();
     }
 
     @Override
     protected Status runStep(long deadlineNanos) {
       while (rangeIndex < allRanges.size()) {
-        dropOutcomes(allRanges.get(rangeIndex++));
+        acknowledgeRange(allRanges.get(rangeIndex++));
         if (loop.getMonotonicNanos() >= deadlineNanos) {
           return Status.RUNNABLE;
         }
@@ -84,20 +91,30 @@ public final class AcknowledgementProcessor {
       return Status.DONE;
     }
 
-    private void dropOutcomes(Range range) {
-      if (range.getState() == Range.State.OPEN
-          && range
-              .getSessions()
-              .acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)) {
-        long loggedBelow =
+    private void acknowledgeRange(Range range) {
+      if (range.getState() != Range.State.OPEN) {
+        return;
+      }
+      RangeSessions sessions = range.getSessions();
+      long highestSequence = sessions.getHighestSequence(sessionId);
+      if (releasesSession && highestSequence > 0 && highestSequence < acknowledgedBelow) {
+        appendRecord(range, MutationRecord.RELEASED);
+        sessions.releaseSession(sessionId);
+        groups.finishRecord();
+      } else if (sessions.acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)) {
+        appendRecord(
+            range,
             unknownSequences.length == 0
                 ? acknowledgedBelow
-                : Math.min(acknowledgedBelow, unknownSequences[0]);
-        int recordBytes =
-            MutationRecord.appendAcknowledgement(groups.getGroup(), range, sessionId, loggedBelow);
-        flusher.addRecord(range, recordBytes, NO_ROWS);
+                : Math.min(acknowledgedBelow, unknownSequences[0]));
         groups.finishRecord();
       }
+    }
+
+    private void appendRecord(Range range, long loggedBelow) {
+      int recordBytes =
+          MutationRecord.appendAcknowledgement(groups.getGroup(), range, sessionId, loggedBelow);
+      flusher.addRecord(range, recordBytes, NO_ROWS);
     }
 
     @Override

@@ -252,6 +252,7 @@ final class FaultInjector {
       case SLOW_TASK_QUEUE -> slowTaskQueue(server, duration.plusSeconds(3));
       case FOREIGN_CLIENT -> requireNonNull(formerCluster).issueRequests();
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
+      case CLIENT_CLOSE -> choices.chooseSubset(clients, 0.5).forEach(SimulatedClient::reopen);
       case CLIENT_PAUSE ->
           schedule.scheduleRepair(duration, choices.chooseElement(clients).pause(duration));
     }

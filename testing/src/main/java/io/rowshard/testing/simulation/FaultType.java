@@ -69,5 +69,7 @@ public enum FaultType {
   /** A client of a cluster that used the same addresses before issues requests. */
   FOREIGN_CLIENT,
   CLIENT_CRASH,
+  /** Clients close, with or without writes in flight, and start new sessions. */
+  CLIENT_CLOSE,
   CLIENT_PAUSE
 }

@@ -23,6 +23,7 @@ enum InjectedBug {
   SESSIONS_NOT_REPLAYED,
   NO_EXPIRY_FLOOR,
   NO_DEADLINE_CHECK,
+  SESSION_RELEASED_EARLY,
   NO_PREFIX_RULE,
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
@@ -92,6 +93,8 @@ enum InjectedBug {
           replaceBody("server.session.RangeSessions", "isExpired", "return false;");
       case NO_DEADLINE_CHECK ->
           prependCode("server.write.MutationApplier", "findRefusal", "$2 = true;");
+      case SESSION_RELEASED_EARLY ->
+          replaceBody("client.internal.write.WriteLedger", "hasUnansweredAttempt", "return false;");
       case NO_PREFIX_RULE ->
           replaceUses(
               "client.internal.write.WriteCall",

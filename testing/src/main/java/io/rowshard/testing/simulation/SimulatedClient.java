@@ -66,7 +66,7 @@ final class SimulatedClient {
     this.tableWorkloads = tableWorkloads;
     this.recorder = recorder;
     this.choices = new Choices(cluster.getSimulation().getRandom());
-    this.session = startSession();
+    this.session = startSession(machine.startProcess());
   }
 
   SimulatedMachine getMachine() {
@@ -110,7 +110,16 @@ final class SimulatedClient {
   void restart() {
     session.client.recordCrash();
     session.process.kill();
-    session = startSession();
+    session = startSession(machine.startProcess());
+    scheduleBurst(session);
+  }
+
+  /** Closes the client, and starts a new session in the same process. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The pending writes count as unknown.
+  void reopen() {
+    session.client.recordCrash();
+    session.core.closeWithoutReport(choices.chooseDuration(1, 1_000));
+    session = startSession(session.process);
     scheduleBurst(session);
   }
 
@@ -121,14 +130,13 @@ final class SimulatedClient {
     return session.process::resume;
   }
 
-  private Session startSession() {
+  private Session startSession(SimulatedProcess process) {
     Duration deliveryTimeout = choices.chooseDuration(1_000, 30_000);
     ClientConfig.Builder config =
         ClientConfig.builder()
             .deliveryTimeout(deliveryTimeout)
             .linger(choices.isChosen(0.3) ? Duration.ZERO : choices.chooseDuration(2, 200))
             .bufferBytes(choices.chooseLong(32 << 10, 4 << 20));
-    SimulatedProcess process = machine.startProcess();
     ClientCore core =
         SimulatedCluster.createClient(
             process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
@@ -148,7 +156,7 @@ final class SimulatedClient {
     current.process.schedule(
         choices.random().nextLong(2 * meanIntervalNanos * burstSize),
         () -> {
-          if (meanIntervalNanos != 0) {
+          if (meanIntervalNanos != 0 && current.equals(session)) {
             issueRequests(burstSize);
             tableWorkloads.forEach(this::issueTableRequest);
             if (choices.isChosen(RESOLVE_PROBABILITY)) {

@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
+import static io.rowshard.testing.simulation.FaultType.CLIENT_CLOSE;
 import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
@@ -85,7 +86,7 @@ final class InjectedBugTest {
           Set.of(Kind.LOST_WRITE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
-      case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, NEW_NONCE_ON_RETRY ->
+      case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, SESSION_RELEASED_EARLY, NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
       case FILE_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
@@ -128,6 +129,7 @@ final class InjectedBugTest {
       case SESSIONS_NOT_REPLAYED, FLUSHED_RECORDS_REPLAYED, LOG_RELEASED_EARLY ->
           List.of(SERVER_KILL);
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
+      case SESSION_RELEASED_EARLY -> List.of(LATE_FRAMES, CLIENT_CLOSE);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
       case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
       case NO_PREFIX_RULE,

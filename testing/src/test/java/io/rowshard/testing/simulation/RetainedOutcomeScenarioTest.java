@@ -29,7 +29,7 @@ class RetainedOutcomeScenarioTest {
   }
 
   @Test
-  void closedClientLeavesNoOutcomeEvenAfterRecovery() {
+  void closedClientWithAnUnansweredAttemptLeavesItsMarkButNoOutcome() {
     byte[] request = saveAndRecordRequest(createIncrement(5));
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
 
@@ -39,6 +39,27 @@ class RetainedOutcomeScenarioTest {
     scenario.crashOwner();
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
     assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+  }
+
+  @Test
+  void closedClientReleasesItsMarkEvenAfterRecovery() {
+    scenario.save(createIncrement(5));
+    scenario.flushTable();
+    scenario.simulation.await(scenario.client.close(Scenario.DELIVERY_TIMEOUT));
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    scenario.crashOwner();
+
+    scenario.simulation.runFor(Duration.ofMinutes(12));
+    assertThat(scenario.getCount("server.session.expirations")).isZero();
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+  }
+
+  @Test
+  void idleClientLeavesNoSmallOutcome() {
+    byte[] request = saveAndRecordRequest(createIncrement(5));
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
   }
 
   @Test
@@ -129,6 +150,7 @@ class RetainedOutcomeScenarioTest {
     CompletableFuture<WriteResult> write = scenario.client.write(increment);
     scenario.simulation.runUntil(() -> !requests.isEmpty());
     scenario.network.setFrameFilter(null);
+    scenario.dropRepliesAndHeal(); // The client retries before it counts as idle.
     scenario.simulation.await(write);
     return requests.get(0);
   }

@@ -1,13 +1,17 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.rowshard.client.internal.ClientContext;
+import io.rowshard.client.internal.StepTimer;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
+import java.util.Collection;
 import java.util.UUID;
 
 /**
- * Frees the outcomes that servers retain for this client. A batch acknowledges only the earlier
+ * Frees the outcomes and high-water marks that servers retain for this client. A batch acknowledges only the earlier
  * outcomes of its own range, so those of each range's last batch would otherwise stay until they
  * expire. An acknowledgement is not retried, because its loss costs only memory until then.
  */
@@ -18,27 +22,48 @@ final class AcknowledgementSender {
   /** An estimate of a server's memory for an outcome, apart from its values. */
   private static final int OUTCOME_OVERHEAD_BYTES = 96;
 
+  /** Applies to the whole client: a busy one often pauses longer for each of many servers. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(2);
+
   private final ClientContext context;
   private final WriteLedger ledger;
   private final UUID session;
+  private final Collection<ServerQueue> servers;
+  private final Runnable stepRequester;
+  private final StepTimer idleTimer;
 
-  /** Of the increments and appends that have been sent. */
+  /** Of the writes that have been sent. */
   private long highestSequence;
 
-  AcknowledgementSender(ClientContext context, WriteLedger ledger, UUID session) {
+  /** When the client counts as idle, unless it sends another increment or append. */
+  private long idleStartNanos;
+
+  /** {@code servers} is a live view. */
+  AcknowledgementSender(
+      ClientContext context,
+      WriteLedger ledger,
+      UUID session,
+      Collection<ServerQueue> servers,
+      Runnable stepRequester) {
     this.context = context;
     this.ledger = ledger;
     this.session = session;
+    this.servers = servers;
+    this.stepRequester = stepRequester;
+    idleTimer = new StepTimer(context.loop(), this::acknowledgeIfIdle);
   }
 
   /** Counts the outcomes that {@code call} may create. */
   void recordCall(WriteCall call) {
     ServerQueue server = call.server;
+    server.hasSentWrites = true;
     for (PendingWrite write : call.writes) {
+      highestSequence = Math.max(highestSequence, write.sequence);
       if (write.type.isReadModifyWrite()) {
         server.unacknowledgedBytes +=
-            OUTCOME_OVERHEAD_BYTES + (long) Long.BYTES * write.columnCount;
-        highestSequence = Math.max(highestSequence, write.sequence);
+            OUTCOME_OVERHEAD_BYTES + write.getKeyLength() + (long) Long.BYTES * write.columnCount;
+        idleStartNanos = call.sendNanos + IDLE_NANOS;
+        idleTimer.runBy(idleStartNanos);
       }
     }
     if (server.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
@@ -46,28 +71,51 @@ final class AcknowledgementSender {
     }
   }
 
-  /** Acknowledges the outcomes on {@code server} once every write sent so far has finished. */
-  void scheduleAcknowledgement(ServerQueue server) {
-    if (server.unacknowledgedBytes > 0) {
-      server.unacknowledgedBytes = 0;
-      long sequence = highestSequence;
-      ledger.addFlush(sequence, () -> sendAcknowledgement(server, sequence + 1));
+  /**
+   * Acknowledges every outcome, since a closed client resolves nothing. Requires that all writes
+   * have finished.
+   */
+  void close() {
+    idleTimer.close();
+    AcknowledgeRequest request =
+        createRequest(highestSequence).setReleasesSession(!ledger.hasUnansweredAttempt()).build();
+    servers.stream().filter(server -> server.hasSentWrites).forEach(server -> sendRequest(server, request));
+  }
+
+  private void acknowledgeIfIdle() {
+    if (context.getNowNanos() < idleStartNanos) {
+      idleTimer.runBy(idleStartNanos);
+    } else {
+      servers.forEach(this::scheduleAcknowledgement);
+      stepRequester.run();
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the response.
-  private void sendAcknowledgement(ServerQueue server, long acknowledgedBelow) {
-    RpcChannel channel = server.health.getChannel();
-    if (!channel.isOpen()) {
-      return;
+  /** Acknowledges the outcomes on {@code server} once every write sent so far has finished. */
+  private void scheduleAcknowledgement(ServerQueue server) {
+    if (server.unacknowledgedBytes > 0) {
+      server.unacknowledgedBytes = 0;
+      AcknowledgeRequest.Builder request = createRequest(highestSequence);
+      ledger.addFlush(
+          highestSequence,
+          () ->
+              sendRequest(
+                  server, request.addAllUnknownSequences(ledger.listUnknownSequences()).build()));
     }
-    AcknowledgeRequest request =
-        AcknowledgeRequest.newBuilder()
-            .setSessionHigh(session.getMostSignificantBits())
-            .setSessionLow(session.getLeastSignificantBits())
-            .setAcknowledgedBelow(acknowledgedBelow)
-            .addAllUnknownSequences(ledger.listUnknownSequences())
-            .build();
-    channel.call(Methods.ACKNOWLEDGE, request, context.deliveryTimeoutNanos());
+  }
+
+  private AcknowledgeRequest.Builder createRequest(long lastSequence) {
+    return AcknowledgeRequest.newBuilder()
+        .setSessionHigh(session.getMostSignificantBits())
+        .setSessionLow(session.getLeastSignificantBits())
+        .setAcknowledgedBelow(lastSequence + 1);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the response.
+  private void sendRequest(ServerQueue server, AcknowledgeRequest request) {
+    RpcChannel channel = server.health.getChannel();
+    if (channel.isOpen()) {
+      channel.call(Methods.ACKNOWLEDGE, request, context.deliveryTimeoutNanos());
+    }
   }
 }

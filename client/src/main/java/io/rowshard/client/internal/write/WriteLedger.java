@@ -46,6 +46,7 @@ final class WriteLedger {
   private @Nullable PendingWrite newest;
 
   private long releasedBytes;
+  private boolean hasUnansweredAttempt;
 
   WriteLedger(
       ClientContext context,
@@ -157,6 +158,11 @@ final class WriteLedger {
         .toList();
   }
 
+  /** Returns whether an attempt of any finished write, even a saved one, may still arrive. */
+  boolean hasUnansweredAttempt() {
+    return hasUnansweredAttempt;
+  }
+
   /** Runs {@code listener} when no write up to {@code sequence} is pending. */
   void addFlush(long sequence, Runnable listener) {
     flushes.add(new Flush(sequence, listener));
@@ -242,6 +248,7 @@ final class WriteLedger {
     }
     write.previous = null;
     write.next = null;
+    hasUnansweredAttempt |= write.unansweredCount > 0;
     releasedBytes += write.getSizeBytes();
     write.markFinished();
   }

@@ -66,7 +66,7 @@ final class WriteSender {
     loop = context.loop();
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
     this.session = session;
-    acknowledgements = new AcknowledgementSender(context, ledger, session);
+    acknowledgements = new AcknowledgementSender(context, ledger, session, servers.values(), stepRequester);
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */
@@ -128,9 +128,9 @@ final class WriteSender {
     }
   }
 
-  /** Stops the timers. The next {@link WriteLedger#finishFlushes} acknowledges all outcomes. */
+  /** Releases the session on the servers, and stops the timers. All writes must have finished. */
   void close() {
-    servers.values().forEach(acknowledgements::scheduleAcknowledgement);
+    acknowledgements.close();
     servers.values().forEach(server -> server.timer.close());
   }
 
