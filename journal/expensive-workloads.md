@@ -58,6 +58,6 @@ to reach a safepoint while its heap grew. With a pre-touched heap and the same s
 - A mutation is one step and one log record, so other requests wait for up to 16 MB to be validated, replicated and synced.
 - The first append after each flush rewrites its whole cell. The machine wrote about 20 GB during one run of `LARGE_CELL_APPENDS`, and flushes
   share the disk with the log. Storing suffixes in runs would remove that traffic, but changes the run format.
-- Clients that crash with large outcomes can still stop one range's increments until those expire.
+- Clients that crashed with large outcomes could still stop one range's increments; see [session-memory.md](session-memory.md).
 - A second run of `SHORT_LIVED_CLIENTS` after the fixes, at a load average of about 100, had a p99 of 447 ms and a maximum of 1,451 ms for the
   probe's increments, but a p99 of 162 ms for its gets. The cause of that difference is not known.

@@ -19,8 +19,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases, in all open ranges. Each drop is
- * logged, or a recovery would restore state that no client acknowledges again.
+ * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases,
+ * in all open ranges. Each drop is logged, or a recovery would restore state that no client
+ * acknowledges again.
  */
 public final class AcknowledgementProcessor {
   private static final long NO_ROWS = 0;
@@ -53,7 +54,8 @@ public final class AcknowledgementProcessor {
       return;
     }
     if (request.getAcknowledgedBelow() == MutationRecord.RELEASED) {
-      responder.fail(Code.INVALID_ARGUMENT, "acknowledged_below must be less than " + MutationRecord.RELEASED);
+      responder.fail(
+          Code.INVALID_ARGUMENT, "acknowledged_below must be less than " + MutationRecord.RELEASED);
       return;
     }
     ClientAccount client = admission.getAccount(responder.getPeer());

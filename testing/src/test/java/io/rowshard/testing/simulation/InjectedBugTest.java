@@ -86,7 +86,11 @@ final class InjectedBugTest {
           Set.of(Kind.LOST_WRITE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
-      case SESSIONS_NOT_FLUSHED, SESSIONS_NOT_REPLAYED, NO_EXPIRY_FLOOR, SESSION_RELEASED_EARLY, NEW_NONCE_ON_RETRY ->
+      case SESSIONS_NOT_FLUSHED,
+          SESSIONS_NOT_REPLAYED,
+          NO_EXPIRY_FLOOR,
+          SESSION_RELEASED_EARLY,
+          NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
       case FILE_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);

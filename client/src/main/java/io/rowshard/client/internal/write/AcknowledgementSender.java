@@ -11,9 +11,10 @@ import java.util.Collection;
 import java.util.UUID;
 
 /**
- * Frees the outcomes and high-water marks that servers retain for this client. A batch acknowledges only the earlier
- * outcomes of its own range, so those of each range's last batch would otherwise stay until they
- * expire. An acknowledgement is not retried, because its loss costs only memory until then.
+ * Frees the outcomes and high-water marks that servers retain for this client. A batch acknowledges
+ * only the earlier outcomes of its own range, so those of each range's last batch would otherwise
+ * stay until they expire. An acknowledgement is not retried, because its loss costs only memory
+ * until then.
  */
 final class AcknowledgementSender {
   /** About 2,500 increments of one column share a request. */
@@ -79,7 +80,9 @@ final class AcknowledgementSender {
     idleTimer.close();
     AcknowledgeRequest request =
         createRequest(highestSequence).setReleasesSession(!ledger.hasUnansweredAttempt()).build();
-    servers.stream().filter(server -> server.hasSentWrites).forEach(server -> sendRequest(server, request));
+    servers.stream()
+        .filter(server -> server.hasSentWrites)
+        .forEach(server -> sendRequest(server, request));
   }
 
   private void acknowledgeIfIdle() {

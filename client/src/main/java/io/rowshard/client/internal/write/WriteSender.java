@@ -66,7 +66,8 @@ final class WriteSender {
     loop = context.loop();
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
     this.session = session;
-    acknowledgements = new AcknowledgementSender(context, ledger, session, servers.values(), stepRequester);
+    acknowledgements =
+        new AcknowledgementSender(context, ledger, session, servers.values(), stepRequester);
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */

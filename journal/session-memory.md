@@ -1,0 +1,53 @@
+# Session memory
+
+A range keeps a high-water mark for each client, and the unacknowledged outcomes of its increments and appends. Both were sampled
+once a tick against one pool, and only new writes were checked.
+
+## The problems
+
+- Each half of a split restored the whole checkpoint, and no restore reserved memory. The outcomes of killed clients doubled with
+  each round of splits, until every server exited with `OutOfMemoryError`, also after a restart.
+- Outcomes of vanished or idle clients stayed for 10 minutes, and a move restarted that time. They refused other clients' increments.
+- Marks of closed clients stayed until their deadline, and a uniform load could use only half of the pool.
+
+## Options
+
+Only the chosen ones were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What does a split do with outcomes? | Each outcome has its row key, and a half keeps its own. Older outcomes without a key stay in both, until they are evicted. | Dropping them makes a retry during any split `UNKNOWN`. Sharing them between the halves ends at the first move. A key prefix fails for keys that share it. |
+| How large is a restore? | The manifest states it, and the log records are measured. An older manifest counts as a quarter of the pool. | The checkpoint's stored length is no bound, since equal counter values compress. A fixed number of concurrent opens lets unreadable ranges block the rest. |
+| What if it does not fit? | The range waits for evictions. One restore may exceed the pool, so new sessions cannot starve it. | A waiting restore that blocks new sessions locks out the whole server. |
+| Which outcomes are evicted? | The largest product of size and age, after 5 s. | Oldest first takes the few outcomes that a live client keeps to resolve. Largest first takes a bulk client in a failover. |
+| What records an eviction? | A floor of that session. The range's floor rises when it expires, or if the session was small anyway. | With only the range's floor, one client with a 1 h timeout makes every `NOT_APPLIED` resolve `UNKNOWN` for an hour. |
+| When is a client idle? | After 2 s without an increment or append to any server. | A timer for each server: a fleet client sends an increment to each of 300 servers every 12 s, so it would add 7% to its requests. |
+
+Marks are never evicted: that raises the expiry floor into the future, which refuses clients with shorter timeouts. A closed client
+releases its marks only if no attempt was ever unanswered. Without that condition the simulation finds doubled increments.
+
+## Wrong guesses
+
+- The first eviction skipped recent outcomes and took the next candidate. While large outcomes were recent, one large demand evicted
+  every small old one. The demand now waits for the best victim.
+- Replacing a single small outcome with a floor frees nothing. Such a session now raises the range's floor at once.
+- Admitting an oversized outcome only into an empty pool evicted everything for it. Its demand is now capped.
+
+## Measurements
+
+Real processes on one shared 32-core machine, at load averages of 30 to 100, one run each. Rates are therefore noisy.
+
+| Load | 0793b80 | Now |
+|---|---|---|
+| 32 clients are killed during increments, then 100,000 puts/s split the table; 4 servers of 384 MiB | Sessions grow from 17 to 548 MiB, and all four servers exit | 16 MiB at the kill and at 72 ranges; no put fails |
+| A start on the directories of that crash | Two servers exit within 25 s | All 32 ranges open within about 20 s, at up to 73 of 77 MiB a server |
+| 440 clients each flush 8,000 increments and vanish; 4 servers of 384 MiB | The 127th fails after 30 s | All finish with the right counts, at 30,000 to 88,000 increments/s, and 38 MiB a server |
+| Clients each save one increment of up to 30,000 columns and idle | The 81st is refused, and after 173 one of 7 columns | 300 are saved, then one column in 50 ms; under 1 MiB remains |
+| 250 clients/s put 800 rows and close, with a timeout of 5 minutes; 3 servers, 240 ranges, 100 s | 120 MiB a server; new clients are refused from 153 MiB | Under 1 MiB a server |
+
+## What remains
+
+- Marks of clients that vanish stay until their deadline. Enough of them, with long timeouts, fill the pool and refuse new clients.
+- Outcomes are protected for 5 s, so vanishing clients can add at most a tenth of the pool a second: about 180,000 small increments/s
+  on a default server.
+- Each retry of an evicted outcome takes its own round trip, so a large evicted batch holds up its client in that range until the deadline.
