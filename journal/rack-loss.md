@@ -53,6 +53,8 @@ The minimum broke two-rack clusters, which 350 seeds did not show and a scripted
 disk or a blocked peer port on the single server stalled every log until the delivery timeout: it still sent heartbeats, and many stalled logs count as an outage.
 Owners now report that they can use no other rack, and the coordinator evicts the smaller side. It also refuses that process's registration during its
 quarantine, because a server with a blocked peer port would return at once. A full disk there fills the cluster instead, since the server still works.
+The first rule also fired when the largest of three racks was cut off. With racks of 4, 2 and 2 it evicted the four healthy servers, whose logs had left that rack,
+and their 19 ranges were unavailable on real processes. Servers that can store files by themselves now stay.
 
 The simulation finds the original defect on 16 of 40 seeds, and a missing report on 10 of 40.
 

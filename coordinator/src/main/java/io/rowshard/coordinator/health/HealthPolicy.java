@@ -234,7 +234,8 @@ final class HealthPolicy {
 
   /**
    * No file may lie in one rack while another has a live server. So if most servers of the largest
-   * rack can use none elsewhere, those must go although they send heartbeats.
+   * rack can use none elsewhere, those must go although they send heartbeats. Servers that can
+   * store their files without that rack stay, because it could not even recover their logs.
    */
   private void evictUnusableRacks() {
     List<Member> running = selectMembers(SERVING, STALLED);
@@ -256,13 +257,26 @@ final class HealthPolicy {
         List<Member> others = new ArrayList<>(running);
         others.removeAll(rack);
         // The reports can be older than the return of a server.
-        if (others.stream()
-            .allMatch(other -> nowNanos - other.observed.lastReturnNanos() >= 2 * timeoutNanos)) {
+        boolean areReportsCurrent =
+            others.stream()
+                .allMatch(other -> nowNanos - other.observed.lastReturnNanos() >= 2 * timeoutNanos);
+        if (areReportsCurrent && !canStoreFiles(others)) {
           others.forEach(other -> evictServer(other, Cause.UNUSABLE_RACK));
         }
         return;
       }
     }
+  }
+
+  /** Returns whether {@code servers} span three machines and two racks. */
+  private static boolean canStoreFiles(List<Member> servers) {
+    long rackCount =
+        servers.stream()
+            .map(member -> member.observed)
+            .map(server -> server.rack().isEmpty() ? server.machine() : server.rack())
+            .distinct()
+            .count();
+    return rackCount >= 2 && canRecoverRanges(servers);
   }
 
   private void evictStalledServers() {

@@ -7,11 +7,11 @@ import com.google.common.base.Splitter;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.Address;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
- * servers in 3 racks of consecutive IDs.
+ * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size.
  */
 final class HealthPolicyTest {
   private static final CoordinatorConfig CONFIG =
@@ -89,18 +89,17 @@ final class HealthPolicyTest {
           two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
           half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
           one of three racks is blocked   | 12/3 | 5 BLOCKED 0-3, 9 NONE 0-3       | none
+          largest of three racks is blocked | 4+2+2 | 5 BLOCKED 0-3, 9 NONE 0-3    | none
+          third rack is already evicted   | 4+2+2 | 5 DEAD 6-7, 20 BLOCKED 0-3, 21 NONE 0-3 | 5.0 CRASH 6 7, 20.0 UNUSABLE_RACK 4 5
           restart with a late rack        | 12/3 | 5 DEAD 0-11, 30 NONE 0-7, 39 NONE 8-11 | none
           new term with a late rack       | 12/3 | 0 DEAD 0-11, 1 NONE 0-7, 9 NONE 8-11 | none
           """)
   void policyTakesExactlyTheExpectedActions(
       String name, String size, String events, String expectedActions) {
-    List<Integer> counts = Splitter.on('/').splitToStream(size).map(Integer::valueOf).toList();
-    int serverCount = counts.get(0);
-    IntFunction<String> getRack =
-        id -> counts.size() == 1 ? "" : "rack-" + id * counts.get(1) / serverCount;
+    List<String> racks = parseRacks(size);
     List<ScriptedServer> servers =
-        IntStream.range(0, serverCount)
-            .mapToObj(id -> new ScriptedServer(id, getRack.apply(id), events))
+        IntStream.range(0, racks.size())
+            .mapToObj(id -> new ScriptedServer(id, racks.get(id), events))
             .toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
@@ -135,6 +134,22 @@ final class HealthPolicyTest {
             .map(entry -> entry.getKey() + " " + String.join(" ", entry.getValue()))
             .collect(Collectors.joining(", "));
     assertThat(actions.isEmpty() ? "none" : actions).as(name).isEqualTo(expectedActions);
+  }
+
+  /** Returns the rack of each server. */
+  private static List<String> parseRacks(String size) {
+    List<Integer> counts =
+        Splitter.onPattern("[/+]").splitToStream(size).map(Integer::valueOf).toList();
+    if (size.contains("+")) {
+      return IntStream.range(0, counts.size())
+          .boxed()
+          .flatMap(index -> Collections.nCopies(counts.get(index), "rack-" + index).stream())
+          .toList();
+    }
+    int serverCount = counts.get(0);
+    return IntStream.range(0, serverCount)
+        .mapToObj(id -> counts.size() == 1 ? "" : "rack-" + id * counts.get(1) / serverCount)
+        .toList();
   }
 
   private static void addEntry(Map<String, List<String>> actionLog, String action, int serverId) {
