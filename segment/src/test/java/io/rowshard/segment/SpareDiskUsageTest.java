@@ -16,16 +16,22 @@ class SpareDiskUsageTest {
   @ValueSource(ints = {3, 4})
   void deadServerThatIsNotEvictedCostsTheOthersNoFile(int serverCount) {
     TestCluster cluster = new TestCluster(serverCount);
-    TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
-    log.metadataAvailable = false;
-    log.getHolders(log.getFirstSegment()).get(1).process.kill();
+    cluster.getServer(2).process.kill();
+    TestLog log = cluster.openLog(cluster.getServer(1));
     log.append(1000);
     cluster.simulation.runFor(ofSeconds(2));
-    List<String> fileNames = List.copyOf(log.owner.getDisk().listFiles());
+    log.metadataAvailable = false;
+    List<String> fileNames = listFileNames(cluster);
 
     cluster.simulation.runFor(ofSeconds(30));
 
-    assertThat(log.owner.getDisk().listFiles()).containsExactlyInAnyOrderElementsOf(fileNames);
+    assertThat(listFileNames(cluster)).containsExactlyInAnyOrderElementsOf(fileNames);
+  }
+
+  private static List<String> listFileNames(TestCluster cluster) {
+    return cluster.servers.stream()
+        .flatMap(server -> server.getDisk().listFiles().stream())
+        .toList();
   }
 
   @Test
