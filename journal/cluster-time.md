@@ -22,7 +22,7 @@ Only the chosen options were built. The others were rejected by argument.
 | The vote | The median, once a majority responds | Wrong: three of five respond, and the two wrong ones are the median. |
 | | Two bounds, each supported by a majority of all machines | Chosen. Each bound rests on one correct clock. |
 | The voters | Servers only | Two wrong servers of three are a majority, although a minority beside three coordinator machines. |
-| | Servers' and coordinators' machines | Chosen. |
+| | Servers' and coordinators' machines | Chosen at first, and wrong: see "Two names for one machine". |
 | Sampling | The wall clock in each heartbeat | After a coordinator's pause, every queued heartbeat looks like a slow clock. Standbys send none. |
 | | The coordinator polls, and knows the round trip | Chosen. One call for each node in 2 s, beside eight heartbeats. |
 | Following | Adopt the reported time | Needs a threshold for late replies, and a wide interval has no single value. |
@@ -39,6 +39,38 @@ Only the chosen options were built. The others were rejected by argument.
 - The first version gave a starting server the time before the term had committed an expiry time. After a long outage, or the upgrade
   from a release that stores none, its first reads could have returned expired cells. This was found by reading.
 
+## Two names for one machine
+
+The example configuration gives a coordinator and a server on one machine different host names. Three such machines of seven then had
+six of ten votes: restarted 40 days ahead, they expired 100 of 100 rows. Two of five had four of eight, and no range opened.
+
+| Option | Outcome |
+|---|---|
+| Require the `machine` setting | The default would stay unsafe. |
+| Identify machines by the kernel's boot ID | Not built. A machine that is down reports none, and sandboxed containers differ. |
+| A majority of all names and of the servers' names | Chosen for the bounds. With five coordinators it is not enough (three of seven machines can hold both), so a quorum must also be half of the machines under any sharing. |
+
+The time of a starting server cannot wait for that quorum, or the same minority would keep ranges closed. Its sources, in order:
+a set of clocks that must include a correct one; the running servers; a majority of the servers' machines, unless as many
+coordinators disagree or the time is behind the committed expiry time. Taking the earliest plausible time instead was rejected: three shared
+machines that are an hour behind would make new cells expire an hour early.
+
+One case cannot be decided. Four servers against three servers and three coordinators are a correct majority of seven machines, or a wrong minority of ten.
+After a restart of all servers the four win, so if they are the wrong ones, timestamps and floors take their time. Expiry still waits for both majorities.
+
+## Writes after their deadline
+
+A server compared a deadline only with the range's floor, which rises only when a session expires. A put that had ended as `UNKNOWN` replaced a newer one 12 s after its deadline.
+The server now refuses a new mutation once its deadline has passed; a duplicate still gets its outcome. Three changes in the client followed:
+
+- A write inherited the highest deadline of any other write, so one that had queued for 29 s could apply 29 s after its outcome. Now only
+  earlier writes that may still apply raise it.
+- The first estimate of the time included the whole round trip, to avoid refusals, and so prolonged deadlines.
+- A refusal for a passed deadline is retried with a new one if no attempt is unanswered. This also serves a client whose monotonic clock stopped during a suspension.
+
+The history checker reports `LATE_WRITE`. Held frames and client crashes as independent faults exposed the missing check in 0 of 30 seeds, because a later write of the session
+bars the held one. One fault that does both exposes it in 7 of 15. The new check also hid `NO_EXPIRY_FLOOR`, so the simulation now sets all clocks back before some deliveries (4 of 40).
+
 ## Cost
 
-After a restart of all servers, no range opens without a majority. A guessed time would write timestamps and session floors that last.
+After a restart of all servers, no range opens without a majority of the servers' machines. A guessed time would write timestamps and session floors that last.

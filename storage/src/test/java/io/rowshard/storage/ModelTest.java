@@ -52,6 +52,7 @@ class ModelTest {
     private final int flushPercent;
     private final int largeValueInterval;
     private final List<TestMutation> keyedMutations = new ArrayList<>();
+    private final List<CompletableFuture<?>> reads = new ArrayList<>();
     private long rangeId = 1;
     private int crashCount;
     private String startKey = "";
@@ -110,10 +111,23 @@ class ModelTest {
       fixture.simulation.await(flush);
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
       assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
-      scanAndCheck("", "", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      verifyReadsWithoutContention();
       fixture.simulation.runFor(Duration.ofSeconds(10));
       fixture.closeAndAssertNoLeak();
       return fixture.simulation.getTraceHash();
+    }
+
+    /** Every read must have ended, and later ones must succeed however scarce the memory is. */
+    private void verifyReadsWithoutContention() {
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+      assertThat(reads).allMatch(CompletableFuture::isDone);
+      reads.clear();
+      scanAndCheck("", "", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      fixture.simulation.await(reads.remove(0));
+      for (int count = 0; count < 10; count++) {
+        startGet();
+        fixture.simulation.await(reads.remove(0));
+      }
     }
 
     private long getNowMillis() {
@@ -246,6 +260,7 @@ class ModelTest {
      */
     private <T> void checkRead(CompletableFuture<T> read, Consumer<T> check) {
       int earlierCrashCount = crashCount;
+      reads.add(read);
       fixture.process.observe(
           read,
           check,

@@ -1,14 +1,21 @@
 package io.rowshard.testing.process;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.testing.process.ProbeTable.ROW_COUNT;
 
 import io.rowshard.cli.LocalNode;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.Increment;
+import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Scenarios in which a minority of the machines has a wrong wall clock. */
+/** Scenarios in which a minority of the machines has a wrong wall clock, or a deadline passes. */
 final class ClockFaults {
   private static final Duration SHORT_TIME_TO_LIVE = Duration.ofSeconds(10);
 
@@ -68,6 +75,33 @@ final class ClockFaults {
       table.checkIncrementCount(0);
     }
     clock.setOffset(Duration.ZERO);
+  }
+
+  /** A client's increment ends as unknown. It arrives 12 s later, after that client has closed. */
+  static void deliverWriteAfterDeadline(FaultRun run) {
+    ClientConfig config =
+        ClientConfig.builder()
+            .bootstrapServers(run.getCluster().getBootstrapServers())
+            .deliveryTimeout(Duration.ofSeconds(3))
+            .build();
+    Increment increment = new Increment(ProbeTable.NAME, ProbeTable.createKey(0)).add("count", 1);
+    try (ProbeTable table = new ProbeTable(run, TableOptions.DEFAULT)) {
+      try (RowshardClient client = RowshardClient.connect(config)) {
+        client.write(increment).join();
+        run.getProxy().blockLinks((sender, receiver) -> sender.equals(TestCluster.CLIENT));
+        Throwable failure = client.write(increment).handle((result, thrown) -> thrown).join();
+        checkState(
+            failure instanceof WriteException write && write.getStatus() == WriteStatus.UNKNOWN,
+            "the held write failed with %s, expected UNKNOWN",
+            failure);
+      } catch (FlushException e) {
+        // It repeats the failure that was checked above.
+      }
+      run.holdFault(12_000, 12_000);
+      run.getProxy().heal();
+      run.waitForWrites();
+      table.checkIncrementCount(1);
+    }
   }
 
   private static ProbeTable createTable(FaultRun run, Duration timeToLive) {

@@ -59,6 +59,7 @@ enum FaultScenario {
   CLOCKS_AHEAD_IN_PARTITION(PROXIED, ClockFaults::partitionWithClocksAhead),
   CLOCK_BRIEFLY_AHEAD(DIRECT, ClockFaults::advanceClockBriefly),
   CLOCK_BEHIND(DIRECT, ClockFaults::setClockBehind),
+  WRITE_AFTER_DEADLINE(PROXIED, ClockFaults::deliverWriteAfterDeadline),
   ROLLING_RESTART(DIRECT, Maintenance::restartEveryNode),
   GROW_AND_DECOMMISSION(DIRECT, Maintenance::growAndDecommission),
   SPLIT_AND_MOVE(DIRECT, Maintenance::splitAndMove),

@@ -17,6 +17,7 @@ import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
 import io.rowshard.testing.simulation.SeedRunner.Result;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
+import io.rowshard.testing.simulation.workload.BurstWorkload;
 import io.rowshard.testing.simulation.workload.ExpiryWorkload;
 import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
@@ -52,6 +53,9 @@ public final class ClusterSimulation {
   /** Covers two forward clock jumps, for whose length a range may refuse writes. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(3);
 
+  /** Covers the storage engine's own slice of 1 ms, and one indivisible mutation or page. */
+  private static final Duration MAX_SLICE_OVERRUN = Duration.ofMillis(2);
+
   private static final Duration FILE_MAINTENANCE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Simulation simulation;
@@ -59,6 +63,7 @@ public final class ClusterSimulation {
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
   private final Administrator administrator;
+  private final WorkloadContext context;
   private final Operator operator;
   private final List<FaultType> faultTypes;
   private final FaultInjector faults;
@@ -85,6 +90,9 @@ public final class ClusterSimulation {
             || faultTypes.contains(FaultType.FOREIGN_CLIENT);
     faults = new FaultInjector(cluster, clients, needsFormerCluster ? runFormerCluster() : null);
     administrator = new Administrator(cluster, "administrator");
+    context =
+        new WorkloadContext(
+            simulation, choices, cluster.getCounts(), administrator.getAdmin(), recorder);
     operator = new Operator(cluster, administrator.getAdmin(), faults.getDiskFaults());
   }
 
@@ -123,8 +131,11 @@ public final class ClusterSimulation {
     repeatUntilSuccessful(
         "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
     verifyTableWorkloads();
+    if (choices.isChosen(0.2)) {
+      runBurst();
+    }
     verifyHistory();
-    cluster.verifyStepsAreBounded();
+    cluster.verifyStepsAreBounded(cluster.getTimeSlice().plus(MAX_SLICE_OVERRUN));
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
     return new Result(simulation.getTraceHash(), cluster.collectCounts().asMap());
@@ -181,15 +192,12 @@ public final class ClusterSimulation {
 
   private void startClients() {
     Workload workload = createWorkload(administrator, tables);
-    WorkloadContext context =
-        new WorkloadContext(
-            simulation, choices, cluster.getCounts(), administrator.getAdmin(), recorder);
     tableWorkloads.addAll(
         choices.chooseSubset(
             List.of(
                 new OverflowWorkload(context),
                 new MixedRowWorkload(context),
-                new RecreationWorkload(context, cluster.getMetadata()::getLogClosureCount),
+                new RecreationWorkload(context, cluster.getMetadata()::watchOwner),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));
     tableWorkloads.forEach(each -> simulation.await(each.createTable()));
@@ -301,15 +309,25 @@ public final class ClusterSimulation {
     }
   }
 
-  /** Uses a new client, none of whose connections a fault or a decommission can have broken. */
+  /** Uses a new client or one whose connections and routes have been through the faults. */
   private void verifyTableWorkloads() {
     simulation.runUntil(() -> !administrator.hasPendingCommands());
-    ClientCore client = cluster.addDefaultClient("verifier");
+    ClientCore client =
+        choices.isChosen(0.5) ? cluster.addDefaultClient("verifier") : clients.get(0).getCore();
     for (TableWorkload workload : tableWorkloads) {
       String problem =
           "the last requests of " + workload.getClass().getSimpleName() + " keep failing";
       cluster.waitUntilAbsent(() -> workload.verifyTable(client) ? null : problem, CLIENT_TIMEOUT);
     }
+  }
+
+  private void runBurst() {
+    cluster.getCounts().increment("check.burst");
+    BurstWorkload burst = new BurstWorkload(context);
+    simulation.await(burst.createTable());
+    ClientCore client = cluster.addDefaultClient("burst-client");
+    cluster.waitUntilAbsent(
+        () -> burst.runBurst(client) ? null : "a burst of puts keeps failing", CLIENT_TIMEOUT);
   }
 
   private void verifyHistory() {

@@ -45,6 +45,7 @@ final class FaultInjector {
   private final @Nullable FormerCluster formerCluster;
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
+  private final Map<Node, Integer> flushCommitsUntilCrash = new HashMap<>();
   private final List<SimulatedMachine> heldFrameSources = new ArrayList<>();
   private final Set<SimulatedMachine> crashingServers = new HashSet<>();
   private int transitionCrashCount;
@@ -69,6 +70,7 @@ final class FaultInjector {
         (source, target, content) -> chooseVerdict(source, target, content.remaining()));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
+    cluster.getMetadata().setFlushListener(this::countFlushCommit);
   }
 
   int getFaultCount() {
@@ -104,6 +106,7 @@ final class FaultInjector {
   void heal() {
 
     diskOperationsUntilCrash.clear();
+    flushCommitsUntilCrash.clear();
     transitionCrashCount = 0;
     isCrashAfterReadDue = false;
     schedule.healAllFaults();
@@ -146,6 +149,7 @@ final class FaultInjector {
       // These are recorded only if and when they take effect.
       case CRASH_IN_DISK_TASK,
           CRASH_IN_RANGE_TRANSITION,
+          CRASH_AFTER_FLUSH_COMMIT,
           CRASH_AFTER_READ,
           SERVER_LOSS,
           EMPTY_DISK,
@@ -165,6 +169,10 @@ final class FaultInjector {
       case SERVER_POWER_LOSS -> cutPower(List.of(server));
       case CRASH_IN_DISK_TASK -> diskOperationsUntilCrash.put(machine, choices.chooseInt(1, 40));
       case CRASH_IN_RANGE_TRANSITION -> transitionCrashCount++;
+      case CRASH_AFTER_FLUSH_COMMIT -> {
+        flushCommitsUntilCrash.put(server, choices.chooseCount(1, 3));
+        slowDisk(disk, choices.chooseDuration(10, 100), duration);
+      }
       case CRASH_AFTER_READ -> isCrashAfterReadDue = true;
       case TWO_SERVER_POWER_LOSS ->
           cutPower(List.of(server, choices.chooseElement(runningServers)));
@@ -192,10 +200,7 @@ final class FaultInjector {
             .map(other -> other.getMachine().getDisk())
             .forEach(other -> fillDisk(other, duration));
       }
-      case SLOW_DISK -> {
-        disk.setExtraLatency(choices.chooseDuration(10, 3_000));
-        schedule.scheduleRepair(duration, () -> disk.setExtraLatency(Duration.ZERO));
-      }
+      case SLOW_DISK -> slowDisk(disk, choices.chooseDuration(10, 3_000), duration);
       case COORDINATOR_CRASH -> crash(chooseCoordinator());
       case COORDINATOR_PAUSE -> pause(chooseCoordinator(), duration);
       case ALL_COORDINATORS_CRASH -> cluster.getCoordinators().forEach(this::crash);
@@ -357,6 +362,11 @@ final class FaultInjector {
     }
   }
 
+  private void slowDisk(SimulatedDisk disk, Duration latency, Duration duration) {
+    disk.setExtraLatency(latency);
+    schedule.scheduleRepair(duration, () -> disk.setExtraLatency(Duration.ZERO));
+  }
+
   private void fillDisk(SimulatedDisk disk, Duration duration) {
     disk.setCapacityBytes(disk.getUsedBytes() + choices.chooseLong(1, 256 << 10));
     schedule.scheduleRepair(
@@ -466,14 +476,25 @@ final class FaultInjector {
   }
 
   private void countDiskOperation(SimulatedMachine machine) {
-    Integer remaining =
-        diskOperationsUntilCrash.computeIfPresent(machine, (key, count) -> count - 1);
     Node node = cluster.findNode(machine.getHost());
-    if (remaining != null && remaining == 0 && node != null) {
-      diskOperationsUntilCrash.remove(machine);
+    if (node != null && countDown(diskOperationsUntilCrash, machine)) {
       schedule.recordFault(FaultType.CRASH_IN_DISK_TASK, "server=" + node);
       crash(node);
     }
+  }
+
+  private void countFlushCommit(RangeRecord range) {
+    Node owner = cluster.findNode(cluster.getMetadata().findOwnerHost(range));
+    if (owner != null && countDown(flushCommitsUntilCrash, owner)) {
+      schedule.recordFault(FaultType.CRASH_AFTER_FLUSH_COMMIT, "server=" + owner);
+      simulation.schedule(Duration.ZERO, () -> crash(owner));
+    }
+  }
+
+  /** Decrements the count of {@code key}, if any, and returns whether that has removed it. */
+  private static <K> boolean countDown(Map<K, Integer> counts, K key) {
+    counts.computeIfPresent(key, (unused, count) -> count - 1);
+    return counts.remove(key, 0);
   }
 
   private void handleTransition(RangeRecord range) {

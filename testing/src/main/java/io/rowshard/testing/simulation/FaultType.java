@@ -8,6 +8,8 @@ public enum FaultType {
   CRASH_IN_DISK_TASK,
   /** A crash of the new owner or the coordinator just after a range is assigned or opened. */
   CRASH_IN_RANGE_TRANSITION,
+  /** A server's disk is slow, so that flushes overlap commits. It crashes as one is committed. */
+  CRASH_AFTER_FLUSH_COMMIT,
   /** Reads follow writes that reach no follower. Then the server and all writers crash. */
   CRASH_AFTER_READ,
   TWO_SERVER_POWER_LOSS,

@@ -24,6 +24,7 @@ enum InjectedBug {
   NO_EXPIRY_FLOOR,
   NO_DEADLINE_CHECK,
   SESSION_RELEASED_EARLY,
+  UNSLICED_TASKS,
   NO_PREFIX_RULE,
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
@@ -95,6 +96,12 @@ enum InjectedBug {
           prependCode("server.write.MutationApplier", "findRefusal", "$2 = true;");
       case SESSION_RELEASED_EARLY ->
           replaceBody("client.internal.write.WriteLedger", "hasUnansweredAttempt", "return false;");
+      case UNSLICED_TASKS ->
+          replaceUses(
+              "server.admission.FairScheduler",
+              "runStep",
+              "quantumNanos",
+              "$_ = Long.MAX_VALUE / 2;");
       case NO_PREFIX_RULE ->
           replaceUses(
               "client.internal.write.WriteCall",

@@ -81,6 +81,10 @@ final class SimulatedClient {
     return role;
   }
 
+  ClientCore getCore() {
+    return session.core;
+  }
+
   /** Returns the latest failure of a write, get or scan of the history's workload. */
   @Nullable Throwable findLastFailure() {
     return lastFailure;

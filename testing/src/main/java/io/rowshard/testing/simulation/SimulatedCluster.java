@@ -42,9 +42,6 @@ final class SimulatedCluster {
   private static final int COORDINATOR_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** A loop that is blocked for longer delays heartbeats and the requests of other clients. */
-  private static final Duration MAX_STEP = Duration.ofMillis(50);
-
   private static final int CLIENT_PORT = 7400;
   private static final int PEER_PORT = 7401;
   private static final int COORDINATOR_PORT = 7500;
@@ -67,6 +64,7 @@ final class SimulatedCluster {
   private final Map<SimulatedMachine, String> racksByMachine = new LinkedHashMap<>();
   private final Map<String, StartedServer> startedServersByHost = new HashMap<>();
   private final List<Counter> invalidCommitCounters = new ArrayList<>();
+  private Duration timeSlice = Duration.ZERO;
   private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
 
   /** Starts the coordinators. */
@@ -109,6 +107,7 @@ final class SimulatedCluster {
             .rack(rack);
     settings.server.accept(builder);
     ServerConfig config = builder.build();
+    timeSlice = Duration.ofNanos(config.timeSliceNanos());
     racksByMachine.put(machine, rack);
     machine.getDisk().setInterceptor((operation, name) -> inspectDisk(machine, operation, name));
     return addNode(
@@ -163,6 +162,11 @@ final class SimulatedCluster {
 
   Simulation getSimulation() {
     return simulation;
+  }
+
+  /** Returns the time slice of the servers. */
+  Duration getTimeSlice() {
+    return timeSlice;
   }
 
   SimulatedMetadataStore getStore() {
@@ -262,16 +266,19 @@ final class SimulatedCluster {
     }
   }
 
-  /** Verifies that no step of any event loop so far, in a node or a client, was too long. */
-  void verifyStepsAreBounded() {
+  /**
+   * Verifies that no step of any event loop so far, in a node or a client, exceeded {@code
+   * maxStep}.
+   */
+  void verifyStepsAreBounded(Duration maxStep) {
     for (SimulatedMachine machine : simulation.getMachines()) {
       checkInvariant(
-          machine.getLongestStep().compareTo(MAX_STEP) <= 0,
+          machine.getLongestStep().compareTo(maxStep) <= 0,
           Kind.LONG_STEP,
           "a step on %s took %s, expected at most %s",
           machine,
           machine.getLongestStep(),
-          MAX_STEP);
+          maxStep);
     }
   }
 

@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class BoundedStepScenarioTest {
   private static final String OTHER_TABLE = "other";
 
+  /** A loop that is blocked for longer delays heartbeats and the requests of other clients. */
+  private static final Duration MAX_STEP = Duration.ofMillis(50);
+
   @ParameterizedTest(name = "seed={0} columnCount={1} incrementsPerColumn={2}")
   @CsvSource({"1, 1440, 20", "2, 10000, 1"})
   void incrementsOfOneWideRowDoNotStallItsServer(
@@ -51,7 +54,7 @@ final class BoundedStepScenarioTest {
       CompletableFuture<?> put =
           scenario.observer.write(new Put(OTHER_TABLE, KEY).add("value", KEY));
       simulation.runUntil(put::isDone);
-      scenario.cluster.verifyStepsAreBounded();
+      scenario.cluster.verifyStepsAreBounded(MAX_STEP);
       assertThat(put).isCompleted();
       maxLatencyNanos = Math.max(maxLatencyNanos, simulation.getNowNanos() - startNanos);
     }
@@ -88,7 +91,7 @@ final class BoundedStepScenarioTest {
             .toList();
     writes.forEach(write -> simulation.runUntil(write::isDone));
 
-    cluster.verifyStepsAreBounded();
+    cluster.verifyStepsAreBounded(MAX_STEP);
     assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(100));
     assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);

@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.FaultType.CLIENT_CLOSE;
 import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
+import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_FLUSH_COMMIT;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
 import static io.rowshard.testing.simulation.FaultType.EMPTY_DISK;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
@@ -17,17 +18,14 @@ import static io.rowshard.testing.simulation.FaultType.MIXED_DISK_FAULTS;
 import static io.rowshard.testing.simulation.FaultType.RACK_PARTITION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
-import static io.rowshard.testing.simulation.FaultType.SERVER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,15 +35,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class InjectedBugTest {
   private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
   private static final int MAX_SEED_COUNT = 1_000;
-  private static final Set<InjectedBug> RARE_BUGS = EnumSet.of(InjectedBug.FLUSH_REPORTED_EARLY);
 
   @ParameterizedTest
   @EnumSource
   void simulationCatchesBug(InjectedBug bug) {
     SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
-    assumeTrue(
-        !RARE_BUGS.contains(bug) || Boolean.getBoolean("rowshard.test.rareBugs"),
-        "needs about 40 seeds; run with -Drowshard.test.rareBugs=true");
     List<FaultType> faults = getExposingFaults(bug);
     Set<Kind> expectedKinds = getExpectedViolations(bug);
 
@@ -96,8 +90,11 @@ final class InjectedBugTest {
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
+      case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
-      case CLOCK_VOTE_AMONG_RESPONDERS, CLOCK_VOTE_BY_NAME -> Set.of(Kind.EARLY_EXPIRY);
+      case CLOCK_VOTE_AMONG_RESPONDERS -> Set.of(Kind.EARLY_EXPIRY);
+      // Cells expire, idempotency keys expire, or the ranges' floors refuse all later writes.
+      case CLOCK_VOTE_BY_NAME -> Set.of(Kind.EARLY_EXPIRY, Kind.DUPLICATE_EFFECT, Kind.NO_RECOVERY);
       case LOCAL_CLOCK_TIMESTAMPS -> Set.of(Kind.LATE_EXPIRY);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
       case MISSING_REPLICAS_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
@@ -128,13 +125,14 @@ final class InjectedBugTest {
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
-      case FLUSH_REPORTED_EARLY -> List.of(SERVER_POWER_LOSS);
+      case FLUSH_REPORTED_EARLY -> List.of(CRASH_AFTER_FLUSH_COMMIT);
       case READ_OF_OPEN_GROUP -> List.of(CRASH_AFTER_READ);
       case SESSIONS_NOT_REPLAYED, FLUSHED_RECORDS_REPLAYED, LOG_RELEASED_EARLY ->
           List.of(SERVER_KILL);
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case SESSION_RELEASED_EARLY -> List.of(LATE_FRAMES, CLIENT_CLOSE);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
+      case UNSLICED_TASKS -> List.of(SERVER_KILL);
       case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
       case NO_PREFIX_RULE,
           NEW_NONCE_ON_RETRY,

@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,16 +30,24 @@ public final class RecreationWorkload implements TableWorkload {
   private static final Logger LOG = LoggerFactory.getLogger(RecreationWorkload.class);
   private static final int ROW_COUNT = 4;
 
+  /** Observes the owners of rows. */
+  public interface OwnerWatcher {
+    /** Returns a test of whether the row's present owner has been evicted. */
+    BooleanSupplier watchOwner(String table, byte[] rowKey);
+  }
+
   private final WorkloadContext context;
-  private final LongSupplier logClosureCount;
+  private final OwnerWatcher owners;
   private final List<byte[]> rowKeys;
   private int nameCount;
   private Table table;
-  private BooleanSupplier expectsAnswers = () -> false;
 
-  public RecreationWorkload(WorkloadContext context, LongSupplier logClosureCount) {
+  /** Whether every attempt of a write to a row key must be answered. */
+  private Predicate<byte[]> expectsAnswers = key -> false;
+
+  public RecreationWorkload(WorkloadContext context, OwnerWatcher owners) {
     this.context = context;
-    this.logClosureCount = logClosureCount;
+    this.owners = owners;
     this.rowKeys = Stream.generate(context::chooseRowKey).limit(ROW_COUNT).toList();
     this.table = new Table();
   }
@@ -75,19 +83,28 @@ public final class RecreationWorkload implements TableWorkload {
       return false;
     }
     Table current = table;
-    long initialClosureCount = logClosureCount.getAsLong();
+    Predicate<byte[]> isFirstOwnerEvicted = watchOwners();
     if (!context.callForEachRow(rowKeys, key -> current.issueWrite(client, key))
         || !context.callForEachRow(rowKeys, key -> current.issueRead(client, key))) {
       return false;
     }
-    // The client's connections all work, so its stale routes will be refused, not ignored.
+    // The client's connections to the owners work, so its stale routes will be refused, not
+    // ignored.
+    Predicate<byte[]> isOwnerEvicted = isFirstOwnerEvicted.or(watchOwners());
     current.drop(/* createsAgain= */ true);
     context.simulation().runUntil(() -> table.state == State.CREATED);
-    // Only an eviction still leaves a write unanswered, since a fenced owner cannot vouch for it.
-    expectsAnswers = () -> logClosureCount.getAsLong() == initialClosureCount;
+    // Only the eviction of the row's owner in a stale route still leaves a write unanswered.
+    expectsAnswers = isOwnerEvicted.negate();
     boolean isSaved = context.callForEachRow(rowKeys, key -> table.issueWrite(client, key));
-    expectsAnswers = () -> false;
+    expectsAnswers = key -> false;
     return isSaved;
+  }
+
+  /** Returns a test of whether the present owner of an element of {@link #rowKeys} is evicted. */
+  private Predicate<byte[]> watchOwners() {
+    List<BooleanSupplier> evictions =
+        rowKeys.stream().map(key -> owners.watchOwner(table.name, key)).toList();
+    return key -> evictions.get(rowKeys.indexOf(key)).getAsBoolean();
   }
 
   private enum State {
@@ -215,7 +232,7 @@ public final class RecreationWorkload implements TableWorkload {
               && request.minGeneration == latestGeneration;
       // A client cannot tell whether an unanswered attempt reached the dropped generation in time.
       boolean mayBeUnanswered =
-          !expectsAnswers.getAsBoolean()
+          !expectsAnswers.test(request.rowKey)
               && failure instanceof WriteException
               && !request.isNotApplied;
       context.checkPromise(
