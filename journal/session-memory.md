@@ -35,7 +35,7 @@ releases its marks only if no attempt was ever unanswered. Without that conditio
 
 ## Measurements
 
-Real processes on one shared 32-core machine, at load averages of 30 to 100, one run each. Rates are therefore noisy.
+Real processes on one shared 32-core machine, at load averages of 30 to 100, one run each unless stated. Rates are therefore noisy.
 
 | Load | 0793b80 | Now |
 |---|---|---|
@@ -44,6 +44,9 @@ Real processes on one shared 32-core machine, at load averages of 30 to 100, one
 | 440 clients each flush 8,000 increments and vanish; 4 servers of 384 MiB | The 127th fails after 30 s | All finish with the right counts, at 30,000 to 88,000 increments/s, and 38 MiB a server |
 | Clients each save one increment of up to 30,000 columns and idle | The 81st is refused, and after 173 one of 7 columns | 300 are saved, then one column in 50 ms; under 1 MiB remains |
 | 250 clients/s put 800 rows and close, with a timeout of 5 minutes; 3 servers, 240 ranges, 100 s | 120 MiB a server; new clients are refused from 153 MiB | Under 1 MiB a server |
+
+A second run of the vanishing clients fell from 132,000 to 55,000 increments/s, with dips to 33,000, while servers counted 158,000 refusals for 3.5 million rows.
+With servers of 2 GiB and no eviction it also fell, from 178,000 to 67,000. The cause was not found; the load's one JVM keeps all 440 clients.
 
 ## What remains
 
