@@ -80,7 +80,22 @@ port and thread. So each standby saw the leader and the other standby agree, rej
 The rejected options were decided by reading. No further ZooKeeper class is extended. A new leader also wrote and synced a snapshot before it accepted
 a follower, which a 5 s timeout could not bound. It now syncs its log, which holds the same state.
 
-The first version took 1.3, 2.7 and 4.8 s in the case of the dropped packets. One standby had received the other's vote while it still followed, and its own
-repeated votes kept the other from repeating. A member now answers each changed vote with its own.
+Three faults of the first version:
+
+- One standby had received the other's vote while it still followed, and its own repeated votes kept the other from repeating. A member now answers each changed vote.
+- With a fixed delay, the standbys alternated: each ended its delay and elected the old leader while the other was still in an attempt. The delay now grows by the
+  duration of a failed attempt.
+- Two of about 300 starts of an ensemble elected nobody. In the one with a log, ZooKeeper's reachability check, which is on by default in an embedded member, had ended an election
+  thread with a `NullPointerException`. It serves only members with several addresses, and is now off. ZooKeeper had also replaced the handler that stops the process after such an exception.
+
+| Time to a new leader, on 32 cores with a load average of 40 to 100 | Commit 0793b80 | Now |
+|---|---|---|
+| Blocked leader thread | None in 60 s, 3 of 8 runs | 1.0 to 1.2 s, 70 runs |
+| Packets dropped as above, from the second drop | None in 40 s, 1 run | 1.4 to 4.2 s, 4 runs |
+| A port that accepts connections and reads nothing | 30.4 s, 1 run | 8.8 to 9.0 s, 6 runs |
+| SIGKILL, 60,000 ranges without runs | Not measured | 0.8, 1.2 and 1.4 s |
+| Cut off, 60,000 ranges without runs | Not measured | 1.8, 2.1 and 2.6 s |
+
+With packets dropped in one direction, a standby still receives pings, so the leader's 2.5 s apply first.
 
 Not covered: a leader that reaches its standbys but no server keeps its term.

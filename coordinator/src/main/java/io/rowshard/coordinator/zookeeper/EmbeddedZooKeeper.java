@@ -106,6 +106,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     peer.setQuorumVerifier(new QuorumMaj(members), false);
     peer.setQuorumListenOnAllIPs(listensOnAllInterfaces(config));
     peer.setSslQuorum(secure);
+    // This check pings a member before each vote, and ends the sending thread with a
+    // NullPointerException if that member's connection closes at the same time.
+    peer.setMultiAddressReachabilityCheckEnabled(false);
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MILLIS);
     peer.setSyncLimit(SILENCE_TICKS);
@@ -128,7 +131,11 @@ final class EmbeddedZooKeeper implements AutoCloseable {
   /** Opens the ports and starts to look for a leader. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
   void start() throws IOException {
+    // The factory's initializer installs a handler that only logs, so a member could run on
+    // without the threads that exchange its votes.
+    Thread.UncaughtExceptionHandler processHandler = Thread.getDefaultUncaughtExceptionHandler();
     ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
+    Thread.setDefaultUncaughtExceptionHandler(processHandler);
     clientPort.configure(clientAddress, MAX_CLIENT_COUNT, DEFAULT_BACKLOG, peer.isSslQuorum());
     peer.setCnxnFactory(clientPort);
     peer.start();

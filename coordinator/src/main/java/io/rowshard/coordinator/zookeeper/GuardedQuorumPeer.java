@@ -3,6 +3,7 @@ package io.rowshard.coordinator.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import io.rowshard.protocol.proto.MemberSummary;
 import io.rowshard.runtime.EventLoop;
@@ -52,7 +53,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** Bounds each read of a follower that synchronizes. A new leader first syncs two files. */
   private static final int SYNCHRONIZATION_READ_TICKS = 20;
 
-  /** Allows another follower to end its attempt to connect, and the two to hold an election. */
+  /** Allows the other follower to notice the same silence, and the two to hold an election. */
   private static final int FORMER_LEADER_DELAY_TICKS = 2 * LEADER_SILENCE_TICKS;
 
   private static final long NO_MEMBER = 0;
@@ -70,6 +71,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   // These describe the attempt to follow the last election's winner, on this member's thread.
   private boolean requestsSnapshot;
   private long maxReportedEpoch = Long.MAX_VALUE;
+  private @Nullable Stopwatch unfinishedAttempt;
 
   /**
    * {@code stateListener} runs on ZooKeeper's thread after each change of the protocol phase.
@@ -233,6 +235,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     if (state == ZabState.DISCOVERY) {
       prepareSynchronization();
     } else if (state == ZabState.BROADCAST) {
+      unfinishedAttempt = null;
       database.markSynchronized();
       shortenLeaderTimeout();
     }
@@ -325,6 +328,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       if (database.isTruncationRefused() && !requestsSnapshot) {
         formerLeaderId = NO_MEMBER; // This member left, to return with a request for a snapshot.
       }
+      long formerLeaderDelayNanos = takeFormerLeaderDelayNanos();
       requestsSnapshot = false;
       maxReportedEpoch = Long.MAX_VALUE;
       delayReason = NO_QUORUM;
@@ -342,7 +346,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
         if (!database.isSynchronized()) {
           current.start();
         }
-        loop.execute(() -> scheduleTimers(current));
+        loop.execute(() -> scheduleTimers(current, formerLeaderDelayNanos));
         Vote result = runRounds();
         formerLeaderId = NO_MEMBER;
         if (result != null && result.getId() != getMyId()) {
@@ -363,10 +367,17 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
 
-    private void scheduleTimers(ServerSurvey electionSurvey) {
+    /** Another follower's attempt may start as this member's fails, and take as long. */
+    private long takeFormerLeaderDelayNanos() {
+      long attemptNanos = unfinishedAttempt == null ? 0 : unfinishedAttempt.elapsed().toNanos();
+      unfinishedAttempt = null;
+      return attemptNanos + MILLISECONDS.toNanos((long) FORMER_LEADER_DELAY_TICKS * getTickTime());
+    }
+
+    private void scheduleTimers(ServerSurvey electionSurvey, long formerLeaderDelayNanos) {
       scheduleWarning(electionSurvey);
       loop.schedule(
-          MILLISECONDS.toNanos((long) FORMER_LEADER_DELAY_TICKS * getTickTime()),
+          formerLeaderDelayNanos,
           () -> {
             if (!electionSurvey.isClosed()) {
               formerLeaderId = NO_MEMBER;
@@ -396,6 +407,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     private void prepareToFollow(long leaderId) {
       formerLeaderId = leaderId;
+      unfinishedAttempt = Stopwatch.createStarted();
       requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();
       MemberSummary winner = peerSummaries.get(leaderId);
       if (winner != null && winner.getLeadingEpoch() > 0) {

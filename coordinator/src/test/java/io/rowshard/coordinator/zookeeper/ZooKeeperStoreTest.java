@@ -11,6 +11,7 @@ import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ZabState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,22 +123,29 @@ class ZooKeeperStoreTest {
 
   /** The leader still answers votes, and would win each election by its zxid or its ID. */
   @Test
-  void followersReplaceALeaderWhoseReplicationPortIsUnreachable() throws Exception {
+  void followersReplaceALeaderWhoseReplicationPortIsSilent() throws Exception {
     ensemble.acquireTerm();
     int leaderIndex = ensemble.waitForLeader();
     GuardedQuorumPeer first = ensemble.getPeer((leaderIndex + 1) % 3);
     GuardedQuorumPeer second = ensemble.getPeer((leaderIndex + 2) % 3);
-    // The fourth server's port is unused.
-    InetSocketAddress closedPort =
-        new InetSocketAddress(
-            InetAddress.getLoopbackAddress(), ensemble.getServerAddress(3).port());
 
-    for (GuardedQuorumPeer peer : List.of(first, second)) {
-      peer.getView().get(leaderIndex + 1L).addr = new MultipleAddresses(closedPort);
-      peer.follower.getSocket().close();
+    // This port accepts connections, and reads nothing.
+    try (ServerSocket silentPort = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      for (GuardedQuorumPeer peer : List.of(first, second)) {
+        peer.getView().get(leaderIndex + 1L).addr =
+            new MultipleAddresses((InetSocketAddress) silentPort.getLocalSocketAddress());
+      }
+      Duration synchronizationTimeout =
+          Duration.ofMillis(
+              (long) ensemble.getPeer(leaderIndex).getInitLimit() * first.getTickTime());
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      first.follower.getSocket().close();
+      Ensemble.waitUntil(() -> first.getZabState() == ZabState.DISCOVERY);
+      second.follower.getSocket().close();
+
+      Ensemble.waitUntil(() -> first.isLeading() || second.isLeading());
+      assertThat(stopwatch.elapsed()).isLessThan(synchronizationTimeout);
     }
-
-    Ensemble.waitUntil(() -> first.isLeading() || second.isLeading());
   }
 
   @Test
