@@ -70,6 +70,12 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public void applyRedos(List<ByteBuf> redoRecords) {
+    checkState(!isClosed, "the store is closed");
+    redoRecords.forEach(redo -> appliedSequences.add(redo.getLong(redo.readerIndex())));
+  }
+
+  @Override
   public CompletableFuture<Void> flush(byte[] checkpoint) {
     return flush;
   }

@@ -74,6 +74,11 @@ final class RangeState {
     return runs;
   }
 
+  /** Returns the newest timestamp of a row in the runs, or 0 if they have none. */
+  long findNewestRunMillis() {
+    return runs.stream().mapToLong(run -> run.getSummary().newestRowMillis()).max().orElse(0);
+  }
+
   /** Returns those of {@code runs} with an unexpired entry in {@code namespace}, newest first. */
   static List<Run> selectLiveRuns(List<Run> runs, Namespace namespace, Cutoffs cutoffs) {
     List<Run> liveRuns = new ArrayList<>(runs.size());

@@ -54,21 +54,23 @@ final class RedoReplay {
 
   /** Completes with the number of records, once every suffix in the memtable has its base there. */
   CompletableFuture<Integer> replayRecords(List<ByteBuf> redoRecords) {
+    long newestRunMillis = state.findNewestRunMillis();
     return state
         .engine
         .loop()
-        .submit(EventLoop.Pool.FLUSH, () -> applyRecords(redoRecords))
+        .submit(EventLoop.Pool.FLUSH, () -> applyRecords(redoRecords, newestRunMillis))
         .thenCompose(orphanRowCount -> orphanRowCount == 0 ? completedFuture(0) : resolveOrphans())
         .thenApply(unused -> redoRecords.size());
   }
 
   /** Returns the number of rows with an orphan. */
-  private int applyRecords(List<ByteBuf> redoRecords) throws IOException {
+  private int applyRecords(List<ByteBuf> redoRecords, long newestRunMillis) throws IOException {
     RedoRecord record = new RedoRecord();
     Set<EntryKey> keysWithSuffixes = new LinkedHashSet<>();
     for (ByteBuf bytes : redoRecords) {
+      RedoRecord.checkFormat(bytes);
       record.readFrom(bytes);
-      record.applyTo(memtable, workspace);
+      record.replayInto(memtable, workspace, newestRunMillis);
       record.addKeysWithSuffixes(keysWithSuffixes);
     }
     keysWithSuffixes.forEach(this::findOrphans);

@@ -96,6 +96,7 @@ final class SegmentRecovery {
   static CompletableFuture<Result> recover(
       SegmentContext context, Peers peers, SegmentInfo segment, Selection selection) {
     SegmentRecovery recovery = new SegmentRecovery(context, peers, segment, selection);
+    recovery.advanceRecovery(); // A sealed segment without selected groups needs no call.
     recovery.holders.forEach(recovery::fenceReplica);
     context.loop().schedule(POLL_NANOS, recovery::poll);
     return recovery.result;

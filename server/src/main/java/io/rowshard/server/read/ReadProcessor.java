@@ -249,6 +249,7 @@ public final class ReadProcessor {
       if (!range.containsKey(target.key)) {
         failAtOnce(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
+        range.markAwaited();
         failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (tracked.isAbandoned()) {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");

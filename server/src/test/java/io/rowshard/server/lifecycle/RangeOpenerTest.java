@@ -59,6 +59,7 @@ final class RangeOpenerTest {
       new RangeOpener(
           loop,
           () -> new RangeSessions.Now(1_000, 1_000),
+          log -> CompletableFuture.completedFuture(null),
           new ReplayQueue(loop, memory, this::readRecords),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
           range -> openStore(),
@@ -82,7 +83,8 @@ final class RangeOpenerTest {
   }
 
   private static Range createRange(long rangeId) {
-    return new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), new ClusterMap());
+    return new Range(
+        RangeRecord.newBuilder().setRangeId(rangeId).setDataLogId(9).build(), new ClusterMap());
   }
 
   private static ByteBuf createRecord(long rangeId) {
@@ -99,7 +101,7 @@ final class RangeOpenerTest {
     List<Range> ranges =
         LongStream.rangeClosed(1, rangeCount).mapToObj(RangeOpenerTest::createRange).toList();
     opener.recover(
-        ranges, LogInfo.newBuilder().setLogId(9).build(), (long) REDO_BYTES * rangeCount);
+        ranges, List.of(LogInfo.newBuilder().setLogId(9).build()), (long) REDO_BYTES * rangeCount);
     runTasks();
     return ranges;
   }
@@ -201,7 +203,7 @@ final class RangeOpenerTest {
   void manySmallRangesAreReplayedAFewAtATime() {
     List<Range> ranges =
         LongStream.rangeClosed(1, 500).mapToObj(RangeOpenerTest::createRange).toList();
-    opener.recover(ranges, LogInfo.getDefaultInstance(), ranges.size());
+    opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), ranges.size());
     runTasks();
     completeRead();
     assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);

@@ -69,6 +69,10 @@ public final class Version {
     return Bytes.getLong(version.getArray(), version.getOffset() + 1);
   }
 
+  public static void setTimestampMillis(Slice version, long timestampMillis) {
+    Bytes.setLong(version.getArray(), version.getOffset() + 1, timestampMillis);
+  }
+
   /** Returns the bytes between a cell's header and its value, given the header's first field. */
   public static int getBytesBeforeValue(int flagsAndNameLength) {
     return (flagsAndNameLength & NAME_LENGTH_MASK)
