@@ -1,5 +1,7 @@
 package io.rowshard.benchmark;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.rowshard.benchmark.workload.Phases;
 import java.util.Locale;
 
@@ -7,6 +9,10 @@ import java.util.Locale;
 enum Shape {
   /** Thousands of slow writers: 6,667 rows/s and 5,000 requests/s for each server. */
   FLEET(4_000, 200, 4, 1, new Phases(5, 15, 60)),
+  /**
+   * The fleet's load after two times to live, with device keys, cold counters and idempotency keys.
+   */
+  EQUILIBRIUM(4_000, 200, 4, 1, new Phases(20, 0, 0)),
   /** A few clients that put rows as fast as backpressure allows. */
   BULK(8, 10, 0, 0, new Phases(0, 5, 15)),
   /** One client that waits for each put. */
@@ -23,7 +29,7 @@ enum Shape {
   final double appendPercent;
 
   @SuppressWarnings("ImmutableEnumChecker") // A record of integers.
-  final Phases phases;
+  private final Phases phases;
 
   Shape(
       int clientCount,
@@ -38,10 +44,18 @@ enum Shape {
     this.phases = phases;
   }
 
+  Phases getPhases(int timeToLiveSeconds) {
+    if (this != EQUILIBRIUM) {
+      return phases;
+    }
+    checkArgument(timeToLiveSeconds > 0, "--shape %s needs --time-to-live", this);
+    return new Phases(phases.rampSeconds(), 2 * timeToLiveSeconds, timeToLiveSeconds / 2);
+  }
+
   /** Returns zero for a closed loop. */
   double getRowsPerSecond(int serverCount) {
     return switch (this) {
-      case FLEET -> Math.round(FLEET_ROWS_PER_SECOND_PER_SERVER * serverCount);
+      case FLEET, EQUILIBRIUM -> Math.round(FLEET_ROWS_PER_SECOND_PER_SERVER * serverCount);
       case HOT_COUNTER -> HOT_COUNTER_ROWS_PER_SECOND;
       case BULK, SYNC -> 0;
     };

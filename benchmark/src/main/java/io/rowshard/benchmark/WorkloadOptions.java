@@ -24,6 +24,7 @@ final class WorkloadOptions {
   private static final Pattern WATCH = Pattern.compile("([^@]+)(?:@(\\d{1,9})-(\\d{1,9}))?");
   private static final Splitter COMMA = Splitter.on(',');
   private static final int SHARED_ROWS_PER_SERVER = 1_000;
+  private static final int COLD_COUNTERS_PER_SERVER = 100_000;
   private static final int MAX_SECONDS = 86_400;
 
   @Option(
@@ -160,6 +161,13 @@ final class WorkloadOptions {
   private boolean sequentialKeys;
 
   @Option(
+      names = "--device-keys",
+      negatable = true,
+      description =
+          "Gives each device one client, so that its keys ascend with time. Default: only in the equilibrium shape.")
+  private @Nullable Boolean deviceKeys;
+
+  @Option(
       names = "--idempotency-keys",
       description = "Gives every increment and append an idempotency key.")
   private boolean idempotencyKeys;
@@ -191,21 +199,19 @@ final class WorkloadOptions {
   private List<String> watches = new ArrayList<>();
 
   Workload toWorkload(int runId, Tables tables) {
+    Phases defaults = shape.getPhases(tables.timeToLiveSeconds());
     Phases phases =
         new Phases(
             requireRange(
-                "--ramp",
-                requireNonNullElse(rampSeconds, shape.phases.rampSeconds()),
-                0,
-                MAX_SECONDS),
+                "--ramp", requireNonNullElse(rampSeconds, defaults.rampSeconds()), 0, MAX_SECONDS),
             requireRange(
                 "--warm-up",
-                requireNonNullElse(warmUpSeconds, shape.phases.warmUpSeconds()),
+                requireNonNullElse(warmUpSeconds, defaults.warmUpSeconds()),
                 0,
                 MAX_SECONDS),
             requireRange(
                 "--duration",
-                requireNonNullElse(measuredSeconds, shape.phases.measuredSeconds()),
+                requireNonNullElse(measuredSeconds, defaults.measuredSeconds()),
                 1,
                 MAX_SECONDS));
     ClientSettings client =
@@ -258,7 +264,8 @@ final class WorkloadOptions {
         requireRange(
             "--append-percent", requireNonNullElse(appendPercent, shape.appendPercent), 0, 100);
     requireRange("--increment-percent plus --append-percent", increments + appends, 0, 100);
-    boolean fleet = shape == Shape.FLEET;
+    boolean equilibrium = shape == Shape.EQUILIBRIUM;
+    boolean fleet = shape == Shape.FLEET || equilibrium;
     int sharedRowCount = SHARED_ROWS_PER_SERVER * serverCount;
     return new Workload.Traffic(
         requireRange("--clients", requireNonNullElse(clientCount, shape.clientCount), 1, 1_000_000),
@@ -275,13 +282,20 @@ final class WorkloadOptions {
             "--scans-per-write", requireNonNullElse(scansPerWrite, fleet ? 0.0005 : 0), 0, 1),
         requireRange(
             "--counters",
-            requireNonNullElse(counterCount, shape == Shape.HOT_COUNTER ? 1 : sharedRowCount),
+            requireNonNullElse(
+                counterCount,
+                switch (shape) {
+                  case HOT_COUNTER -> 1;
+                  case EQUILIBRIUM -> Math.min(COLD_COUNTERS_PER_SERVER * serverCount, 100_000_000);
+                  default -> sharedRowCount;
+                }),
             1,
             100_000_000),
         requireRange(
             "--append-rows", requireNonNullElse(appendRowCount, sharedRowCount), 1, 100_000_000),
         sequentialKeys,
-        idempotencyKeys,
+        requireNonNullElse(deviceKeys, equilibrium),
+        idempotencyKeys || equilibrium,
         /* watchedFraction= */ 0);
   }
 

@@ -18,7 +18,9 @@ import io.rowshard.benchmark.workload.WriteKind;
 import io.rowshard.benchmark.workload.Writes;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -88,6 +90,22 @@ final class WorkloadTest {
     int compressedBytes =
         LZ4Factory.fastestInstance().fastCompressor().compress(bytes.toByteArray()).length;
     assertThat((double) bytes.size() / compressedBytes).isBetween(minimumRatio, maximumRatio);
+  }
+
+  @Test
+  void equilibriumFollowsTwoTimesToLiveAndGivesEachDeviceAscendingKeys() {
+    Workload workload =
+        CommandLine.populateCommand(new WorkloadOptions(), "--shape=EQUILIBRIUM")
+            .toWorkload(1, new Tables("bench", 6, 200, 100));
+    assertThat(workload.phases().warmUpSeconds()).isEqualTo(200);
+    Writes writes = new Writes(workload);
+    Map<Long, byte[]> lastKeyByPosition = new HashMap<>();
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      byte[] key = writes.getKey(WriteKind.PUT, Writes.toWriteId(index % 1_000, index / 1_000));
+      byte[] lastKey = lastKeyByPosition.put(RowKeys.getPosition(key), key);
+      assertThat(Arrays.compareUnsigned(key, lastKey)).isPositive();
+    }
+    assertThat(lastKeyByPosition).hasSize(15_000);
   }
 
   @Test

@@ -30,6 +30,7 @@ public record Workload(
    *
    * @param rowsPerSecond summed over all clients; zero selects a closed loop
    * @param synchronous in a closed loop, whether a client waits for each write's outcome
+   * @param deviceKeys whether one client writes all puts of a device, whose keys then ascend
    * @param watchedFraction the share of writes that are directed to a watched server during its
    *     watch
    */
@@ -44,6 +45,7 @@ public record Workload(
       int counterCount,
       int appendRowCount,
       boolean sequentialKeys,
+      boolean deviceKeys,
       boolean idempotencyKeys,
       double watchedFraction) {
     /** Returns an open loop of puts, without reads. */
@@ -59,6 +61,7 @@ public record Workload(
           /* counterCount= */ 1,
           /* appendRowCount= */ 1,
           /* sequentialKeys= */ false,
+          /* deviceKeys= */ false,
           /* idempotencyKeys= */ false,
           watchedFraction);
     }

@@ -103,10 +103,18 @@ public final class Writes {
   }
 
   private int chooseDevice(long writeId) {
+    if (!traffic.deviceKeys()) {
+      return chooseDevice(writeId, deviceCount);
+    }
+    int countPerClient = Math.max(1, deviceCount / traffic.clientCount());
+    return getClientIndex(writeId) * countPerClient + chooseDevice(writeId, countPerClient);
+  }
+
+  private int chooseDevice(long writeId, int count) {
     long seed = SplitMix.getLong(rowSeed, writeId);
     return SplitMix.getDouble(seed, 2) < SKEWED_PUT_FRACTION
-        ? chooseSkewed(writeId, deviceCount, DEVICES_PER_SERVER)
-        : SplitMix.getInt(seed, 3, deviceCount);
+        ? chooseSkewed(writeId, count, DEVICES_PER_SERVER)
+        : SplitMix.getInt(seed, 3, count);
   }
 
   /**
