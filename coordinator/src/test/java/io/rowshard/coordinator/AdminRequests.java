@@ -64,10 +64,12 @@ public final class AdminRequests {
         .build();
   }
 
+  /** Each server has its own token, because a command with an earlier one counts as a retry. */
   static AdminRequest declareLost(String serverAddress) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request
         .getReplicaCommandBuilder()
+        .setToken(serverAddress.hashCode())
         .getDeclareLostBuilder()
         .addServerAddresses(serverAddress)
         .setConfirmed(true);

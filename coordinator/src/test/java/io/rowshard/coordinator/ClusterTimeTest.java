@@ -88,7 +88,7 @@ final class ClusterTimeTest {
     assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
 
     // Five of nine machines then respond, but only three of six servers.
-    removeServer(1, /* isDeclaredLost= */ false);
+    removeServer(1, isDeclaredLost);
     assertThat(cluster.getStatus().getClocks().getMajorityMissing()).isTrue();
     assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
 
