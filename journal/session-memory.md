@@ -32,6 +32,8 @@ releases its marks only if no attempt was ever unanswered. Without that conditio
   every small old one. The demand now waits for the best victim.
 - Replacing a single small outcome with a floor frees nothing. Such a session now raises the range's floor at once.
 - Admitting an oversized outcome only into an empty pool evicted everything for it. Its demand is now capped.
+- Refusing the retry of an evicted outcome also refused the rest of its batch, so each row took a round trip, and the client's later writes
+  waited behind them. The answer is now `UNKNOWN`, and the batch continues.
 
 ## Measurements
 
@@ -53,4 +55,3 @@ With servers of 2 GiB and no eviction it also fell, from 178,000 to 67,000. The 
 - Marks of clients that vanish stay until their deadline. Enough of them, with long timeouts, fill the pool and refuse new clients.
 - Outcomes are protected for 5 s, so vanishing clients can add at most a tenth of the pool a second: about 180,000 small increments/s
   on a default server.
-- Each retry of an evicted outcome takes its own round trip, so a large evicted batch holds up its client in that range until the deadline.

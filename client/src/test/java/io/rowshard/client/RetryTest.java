@@ -64,7 +64,6 @@ class RetryTest {
         answers -> List.of(answers.get(0), answers.get(1), answers.get(1)),
         answers -> List.of(answers.get(0), new Answer(99, WriteOutcome.SAVED, new byte[8])),
         answers -> List.of(answers.get(0), new Answer(2, WriteOutcome.SAVED, new byte[7])),
-        answers -> List.of(answers.get(0), new Answer(2, WriteOutcome.UNKNOWN, new byte[0])),
         answers -> List.of(new Answer(1, WriteOutcome.RETRY, new byte[0]), answers.get(1)));
   }
 
@@ -79,6 +78,17 @@ class RetryTest {
             write ->
                 assertThat(test.awaitFailure(write).getStatus()).isEqualTo(WriteStatus.UNKNOWN));
     assertThat(test.getCounter("a")).isEqualTo(2);
+  }
+
+  @Test
+  void unknownOutcomeIsNeverReportedAsNotApplied() {
+    server.replyFilter = answers -> List.of(new Answer(1, WriteOutcome.UNKNOWN, new byte[0]));
+
+    WriteException failure = test.awaitFailure(client.write(createIncrement("a")));
+
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.REFUSED);
+    assertThat(test.getCounter("a")).isEqualTo(1);
   }
 
   @Test

@@ -26,7 +26,10 @@ public enum WriteOutcome {
    * not applied and never will be.
    */
   REJECTED(2),
-  /** Only for a resolve: the original's outcome may have expired. */
+  /**
+   * For a resolve, or a repeated increment or append: the original's outcome may have expired or
+   * been evicted.
+   */
   UNKNOWN(3),
   /**
    * A refusal: the server does not own the range in that epoch. Either map may be the older. If the

@@ -263,14 +263,14 @@ final class WriteProcessorTest {
   }
 
   @Test
-  void retryOfEvictedOutcomeIsDeniedAndNotAppliedAgain() {
+  void retryOfEvictedOutcomeIsUnknownAndNotAppliedAgain() {
     store.load.complete(null);
     assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(SAVED);
     simulation.runFor(Duration.ofSeconds(5));
     budget.sessions().reserve(budget.sessions().getFreeBytes() - 600);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
 
-    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(WriteOutcome.DENIED);
+    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(WriteOutcome.UNKNOWN);
     assertThat(store.appliedSequences).containsExactly(1L);
   }
 

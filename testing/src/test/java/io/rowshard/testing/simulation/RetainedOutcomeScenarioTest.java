@@ -34,10 +34,10 @@ class RetainedOutcomeScenarioTest {
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
 
     scenario.simulation.await(scenario.client.close(Scenario.DELIVERY_TIMEOUT));
-    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
 
     scenario.crashOwner();
-    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
     assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
   }
 
@@ -59,13 +59,13 @@ class RetainedOutcomeScenarioTest {
     byte[] request = saveAndRecordRequest(createIncrement(5));
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
     scenario.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
   }
 
   @Test
   void idleClientLeavesNoLargeOutcome() {
     byte[] request = saveAndRecordRequest(createWideIncrement());
-    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
   }
 
   @Test
@@ -79,7 +79,7 @@ class RetainedOutcomeScenarioTest {
     scenario.dropRepliesAndHeal();
 
     byte[] request = saveAndRecordRequest(createWideIncrement());
-    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.DENIED);
+    assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
 
     assertThat(resolveWrite(first)).isEqualTo(WriteStatus.SAVED);
     scenario.crashOwner();
@@ -132,7 +132,10 @@ class RetainedOutcomeScenarioTest {
 
     scenario.flushTable();
     scenario.crashOwner();
+    CompletableFuture<WriteResult> laterWrite = scenario.client.write(other);
     scenario.dropRepliesAndHeal();
+    assertThat(scenario.simulation.await(laterWrite, Duration.ofSeconds(5)).getLong("other"))
+        .isEqualTo(2_001);
     List<WriteException> failures = writes.stream().map(scenario::awaitFailure).toList();
     assertThat(failures).map(WriteException::getStatus).containsOnly(WriteStatus.UNKNOWN);
     assertThat(failures).map(this::resolveWrite).containsOnly(WriteStatus.UNKNOWN);
@@ -155,7 +158,7 @@ class RetainedOutcomeScenarioTest {
     return requests.get(0);
   }
 
-  /** A repeated increment is denied if its outcome is no longer retained. */
+  /** A repeated increment is {@code UNKNOWN} if its outcome is no longer retained. */
   private List<WriteOutcome> repeatRequest(byte[] request) {
     scenario.simulation.runFor(Duration.ofSeconds(1));
     return scenario.simulation.await(scenario.deliverRequest(request));

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.protocol.client.WriteOutcome.DENIED;
 import static io.rowshard.protocol.client.WriteOutcome.RETRY;
 import static io.rowshard.protocol.client.WriteOutcome.SAVED;
+import static io.rowshard.protocol.client.WriteOutcome.UNKNOWN;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
@@ -181,7 +182,7 @@ class RetryScenarioTest {
 
     runTransition(transition);
 
-    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);
+    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(UNKNOWN);
     assertThat(scenario.readRow().getLong("count")).isZero();
   }
 

@@ -148,8 +148,11 @@ final class WriteReply {
     if (write.isFinished()) {
       return null; // Its outcome may have been acknowledged and discarded.
     }
-    if (outcome == WriteOutcome.UNKNOWN && write.type != MutationType.RESOLVE) {
-      return "is UNKNOWN but is not a resolve";
+    // Only an earlier attempt that had no answer can have left an outcome that is gone.
+    if (outcome == WriteOutcome.UNKNOWN
+        && write.type != MutationType.RESOLVE
+        && write.unansweredCount < 2) {
+      return "is UNKNOWN but is neither a resolve nor a retry";
     }
     if (outcome.isSaved()
         && write.type == MutationType.INCREMENT
