@@ -34,7 +34,16 @@ public interface RunFiles {
     BACKGROUND
   }
 
-  Writer createWriter();
+  /** The purpose of a new file, which decides its share of each holder's I/O. */
+  enum WriteClass {
+    /** The only class that fails because a replica is late. */
+    FLUSH,
+    MERGE,
+    /** The copy of a file that {@link #isDamaged}. */
+    REPAIR
+  }
+
+  Writer createWriter(WriteClass writeClass);
 
   /**
    * Reads verified bytes from any intact replica. The caller releases the buffer. It may read the
@@ -49,6 +58,12 @@ public interface RunFiles {
    * each run every few seconds.
    */
   boolean needsRepair(FileInfo file);
+
+  /**
+   * Returns whether {@code file} lacks an intact replica on a server that keeps it. Any other file
+   * that {@link #needsRepair} only spans too few racks, and can wait.
+   */
+  boolean isDamaged(FileInfo file);
 
   /** Returns whether full disks leave too few machines or racks for a new run. */
   boolean isClusterFull();

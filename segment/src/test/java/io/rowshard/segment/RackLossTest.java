@@ -183,6 +183,6 @@ class RackLossTest {
 
   private CompletableFuture<FileInfo> startRun(TestLog log) {
     var content = log.owner.process.getNetwork().getAllocator().ioBuffer().writeZero(100);
-    return log.writer.getRunFiles().createWriter().finish(content);
+    return log.writer.getRunFiles().createWriter(RunFiles.WriteClass.FLUSH).finish(content);
   }
 }

@@ -85,7 +85,7 @@ class RunFilesTest {
   @Test
   void protectsAnOpenFileAndDeletesAnAbandonedOne() {
     long floor = log.writer.getFileIdFloor();
-    RunFiles.Writer writer = files.createWriter();
+    RunFiles.Writer writer = files.createWriter(RunFiles.WriteClass.FLUSH);
     simulation.await(writer.append(toBuffer(CONTENT, 0, CONTENT.length)));
     write(CONTENT);
     assertThat(log.writer.getFileIdFloor()).isEqualTo(floor);
@@ -235,7 +235,7 @@ class RunFilesTest {
   }
 
   private CompletableFuture<FileInfo> startWrite(byte[] content) {
-    RunFiles.Writer writer = files.createWriter();
+    RunFiles.Writer writer = files.createWriter(RunFiles.WriteClass.FLUSH);
     return writeChunks(writer, content, 0).whenComplete((file, failure) -> writer.close());
   }
 

@@ -158,7 +158,14 @@ final class RunWriteJob {
 
   private void writeChunk(Step step) {
     if (writer == null) {
-      writer = state.runContext.files().createWriter();
+      writer =
+          state
+              .runContext
+              .files()
+              .createWriter(
+                  pool == EventLoop.Pool.FLUSH
+                      ? RunFiles.WriteClass.FLUSH
+                      : RunFiles.WriteClass.MERGE);
     }
     ByteBuf chunk = builder.takeChunk();
     int byteCount = chunk.readableBytes();

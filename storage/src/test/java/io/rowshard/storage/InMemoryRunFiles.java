@@ -60,7 +60,12 @@ final class InMemoryRunFiles implements RunFiles {
   }
 
   @Override
-  public Writer createWriter() {
+  public boolean isDamaged(FileInfo file) {
+    return needsRepair(file);
+  }
+
+  @Override
+  public Writer createWriter(WriteClass writeClass) {
     openWriterCount++;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     return new Writer() {

@@ -53,13 +53,19 @@ final class ReplicaHealthMonitor {
 
   /** Returns false while no copy could be written, however damaged the file is. */
   boolean needsRepair(FileInfo file) {
-    boolean needed = placement.canIncreaseRackCount(file.getServerIdsList());
+    return (isDamaged(file) || placement.canIncreaseRackCount(file.getServerIdsList()))
+        && placement.hasDiskSpaceForRun();
+  }
+
+  /** Also starts the checks that are due. */
+  boolean isDamaged(FileInfo file) {
+    boolean damaged = false;
     for (int i = 0; i < file.getServerIdsCount(); i++) {
       int serverId = file.getServerIds(i);
       requestCheck(file.getFileId(), serverId);
-      needed |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
+      damaged |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
     }
-    return needed && placement.hasDiskSpaceForRun();
+    return damaged;
   }
 
   /** Returns whether a flush would protect the groups of a sealed segment better than it does. */

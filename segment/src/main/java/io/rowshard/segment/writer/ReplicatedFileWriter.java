@@ -76,9 +76,10 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
 
   private final class ReplicatedRunFiles implements RunFiles {
     @Override
-    public RunFiles.Writer createWriter() {
+    public RunFiles.Writer createWriter(WriteClass writeClass) {
       RunWriter runWriter =
-          new RunWriter(context, writer, runLatenessPolicy, runCount++, runWriters::remove);
+          new RunWriter(
+              context, writer, writeClass, runLatenessPolicy, runCount++, runWriters::remove);
       runWriters.add(runWriter);
       if (closed) {
         abortRun(runWriter);
@@ -95,6 +96,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     @Override
     public boolean needsRepair(FileInfo file) {
       return healthMonitor.needsRepair(file);
+    }
+
+    @Override
+    public boolean isDamaged(FileInfo file) {
+      return healthMonitor.isDamaged(file);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.RunFormat;
@@ -34,6 +35,7 @@ final class RunWriter implements RunFiles.Writer {
 
   private final SegmentContext context;
   private final WriterContext writer;
+  private final WriteClass writeClass;
   private final LatenessPolicy latenessPolicy;
   private final LatenessTimer latenessTimer;
   private final Consumer<RunWriter> onClose;
@@ -60,11 +62,13 @@ final class RunWriter implements RunFiles.Writer {
   RunWriter(
       SegmentContext context,
       WriterContext writer,
+      WriteClass writeClass,
       LatenessPolicy latenessPolicy,
       int rotation,
       Consumer<RunWriter> onClose) {
     this.context = context;
     this.writer = writer;
+    this.writeClass = writeClass;
     this.latenessPolicy = latenessPolicy;
     this.latenessTimer =
         new LatenessTimer(context.loop(), latenessPolicy, calls::peekFirst, this::onLateCall);
@@ -172,7 +176,12 @@ final class RunWriter implements RunFiles.Writer {
               Traffic.BULK,
               SegmentMethods.WRITE_RUN,
               new WriteRunRequest(
-                  fileId, replica.getIncarnation(), sentBlockCount, lastRequestSent, blocks),
+                  fileId,
+                  replica.getIncarnation(),
+                  writeClass,
+                  sentBlockCount,
+                  lastRequestSent,
+                  blocks),
               written -> onAcknowledged(call, replicaIndex),
               cause -> onReplicaFailed(replica.getServerId(), cause));
     }

@@ -1,0 +1,88 @@
+package io.rowshard.segment.context;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The token bucket of a holder's background I/O. Its rate halves after each interval in which an
+ * append was delayed, whether by the disk, the network or the CPU, and otherwise rises.
+ *
+ * <p>Each byte of log adds a token. It will be flushed, so a log that saturates the disk by itself
+ * cannot starve its own flushes.
+ */
+final class BackgroundRate {
+  private static final long MAX_APPEND_DELAY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final double INCREASE_FACTOR = 1.25;
+  private static final double MIN_BYTES_PER_SECOND = 16 << 20;
+
+  /** The rate that a holder has without a recent measurement of a higher one. */
+  private static final double INITIAL_BYTES_PER_SECOND = 128 << 20;
+
+  /** The time that the bucket's capacity, and the running operations, take at the current rate. */
+  private static final double WINDOW_SECONDS = 0.03;
+
+  private static final double NANOS_PER_SECOND = SECONDS.toNanos(1);
+
+  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+
+  /** Negative after an operation that was larger than the balance. */
+  private double tokenBytes;
+
+  private long refillNanos;
+  private long intervalStartNanos;
+  private long intervalBytes;
+  private boolean isAppendDelayed;
+
+  BackgroundRate(long nowNanos) {
+    refillNanos = nowNanos;
+    intervalStartNanos = nowNanos;
+  }
+
+  void recordDelay(long delayNanos, long nowNanos) {
+    isAppendDelayed |= delayNanos > MAX_APPEND_DELAY_NANOS;
+    adjustRate(nowNanos);
+  }
+
+  void addCredit(double byteCount) {
+    tokenBytes = Math.min(getWindowBytes(), tokenBytes + byteCount);
+  }
+
+  void charge(long byteCount) {
+    tokenBytes -= byteCount;
+    intervalBytes += byteCount;
+  }
+
+  /** Returns the bytes of running operations from which no further one starts. */
+  double getWindowBytes() {
+    return bytesPerSecond * WINDOW_SECONDS;
+  }
+
+  /** Returns the time until the next operation may start, or 0. */
+  long getDelayNanos(long nowNanos) {
+    adjustRate(nowNanos);
+    addCredit(bytesPerSecond * (nowNanos - refillNanos) / NANOS_PER_SECOND);
+    refillNanos = nowNanos;
+    return (long) Math.max(0, Math.ceil(-tokenBytes / bytesPerSecond * NANOS_PER_SECOND));
+  }
+
+  private void adjustRate(long nowNanos) {
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    if (elapsedNanos < INTERVAL_NANOS) {
+      return;
+    }
+    if (isAppendDelayed) {
+      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / 2);
+    } else {
+      double usedBytesPerSecond = intervalBytes * NANOS_PER_SECOND / elapsedNanos;
+      bytesPerSecond =
+          Math.min(
+              bytesPerSecond
+                  * StrictMath.pow(INCREASE_FACTOR, (double) elapsedNanos / INTERVAL_NANOS),
+              Math.max(INITIAL_BYTES_PER_SECOND, 4 * usedBytesPerSecond));
+    }
+    intervalStartNanos = nowNanos;
+    intervalBytes = 0;
+    isAppendDelayed = false;
+  }
+}
