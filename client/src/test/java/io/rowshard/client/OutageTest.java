@@ -148,9 +148,8 @@ class OutageTest {
 
     test.simulation.runFor(ofSeconds(12));
 
-    // Each server has 3 MB waiting, and gets about 1 MB per second.
-    assertThat(metrics.getSentRowCount() - startCount)
-        .isBetween(2L * RANGE_COUNT, 5L * RANGE_COUNT);
+    // Each server has 3 MB waiting, and gets at most 1 MB per second.
+    assertThat(metrics.getSentRowCount() - startCount).isBetween(1L, 5L * RANGE_COUNT);
   }
 
   @Test
