@@ -23,6 +23,10 @@
       <artifactId>lz4-java</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.rowshard</groupId>
       <artifactId>rowshard-simulator</artifactId>
       <scope>test</scope>

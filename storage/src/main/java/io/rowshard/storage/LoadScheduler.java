@@ -36,7 +36,8 @@ final class LoadScheduler {
         new BatchLookup.Context(
             loop,
             new LookupQueue(loop, readBufferBytes),
-            new BlockBufferPool(config.blockBytes()),
+            // A block ends with the entry that fills it.
+            new BlockBufferPool(config.getMergedBlockBytes() + config.blockBytes()),
             config.blockBytes());
     Gauge.builder("rowshard.storage.load.bytes", () -> sharedBytes + exclusiveBytes)
         .description("Memory reserved for the cells that increments and appends read from runs")

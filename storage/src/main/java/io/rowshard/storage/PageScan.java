@@ -1,8 +1,12 @@
 package io.rowshard.storage;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.ScanPage;
+import io.rowshard.protocol.proto.NamespaceStatistics;
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
@@ -121,12 +125,16 @@ final class PageScan {
     return Arrays.compareUnsigned(left, right) < 0;
   }
 
+  private static NamespaceStatistics getRowStatistics(Run run) {
+    return requireNonNullElse(run.peekFooter(), RunFooter.getDefaultInstance()).getRows();
+  }
+
   private static long estimateRowBytes(List<Run> runs) {
     long rawBytes = ASSUMED_ROW_BYTES;
     long entryCount = 1;
     for (Run run : runs) {
-      rawBytes += run.getSummary().rawBytes();
-      entryCount += run.getSummary().entryCount();
+      rawBytes += getRowStatistics(run).getRawBytes();
+      entryCount += getRowStatistics(run).getEntryCount();
     }
     return rawBytes / entryCount;
   }
@@ -138,7 +146,8 @@ final class PageScan {
     }
     for (Run run : runs) {
       double share = (double) state.getStoredBytes(run) / run.getInfo().getFile().getLength();
-      rawBytes += Math.max(share, state.isMeasured(run) ? 0 : 1) * run.getSummary().rawBytes();
+      rawBytes +=
+          Math.max(share, state.isMeasured(run) ? 0 : 1) * getRowStatistics(run).getRawBytes();
     }
     return rawBytes;
   }

@@ -175,7 +175,7 @@ final class RangeCompactor {
     }
     return summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)
         ? summary.hasRows()
-        : isNewest(run) && summary.entryCount() > 0;
+        : isNewest(run) && summary.hasEntries();
   }
 
   private boolean isNewest(Run run) {

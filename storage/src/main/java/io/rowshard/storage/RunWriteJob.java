@@ -101,11 +101,7 @@ final class RunWriteJob {
         new RunBuilder(
             state.runContext,
             state.engine.allocator(),
-            new RunBuilder.Layout(
-                config.blockBytes(),
-                config.partitionBytes(),
-                config.ioBytes(),
-                config.getLargeEntryBytes()));
+            pool == EventLoop.Pool.FLUSH ? config.getFlushLayout() : config.getMergeLayout());
   }
 
   void start(CompletableFuture<byte[]> checkpoint) {
@@ -226,11 +222,11 @@ final class RunWriteJob {
   private Status mergeFragment(Slice key, FragmentMerger row) throws IOException {
     Status status = row.mergeCells(state.engine.config().getLargeEntryBytes(), Long.MAX_VALUE);
     if (status == Status.READY) {
-      builder.addFragment(row.takeFragment());
+      builder.addFragment(key, row.takeFragment());
     } else if (status == Status.EXHAUSTED) {
       largeRow = null;
       if (builder.hasOpenLargeEntry()) {
-        builder.addFragment(row.takeFragment());
+        builder.addFragment(key, row.takeFragment());
         builder.endLargeEntry(key);
       } else {
         addEntry(key, List.of(row.takeFragment())); // The row may now be small, or empty.
@@ -256,7 +252,7 @@ final class RunWriteJob {
   private void completeWithFile(FileInfo file) {
     Run run;
     try {
-      run = builder.open(file, state.rangeId, cutoffs);
+      run = builder.open(file, state.rangeId, 0, false, cutoffs);
     } catch (IOException e) {
       throw new IllegalStateException("a run that was just written is malformed", e);
     }

@@ -3,6 +3,8 @@ package io.rowshard.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.auto.value.AutoBuilder;
+import io.rowshard.storage.run.Codec;
+import io.rowshard.storage.run.RunBuilder;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,7 +16,10 @@ import java.util.concurrent.TimeUnit;
  * @param readAheadStepBytes the cost and length of the later mutations that one event loop task
  *     adds to a load; a cell counts as about 500 bytes
  * @param memtableChunkBytes the unit in which memtables take memory; a power of two
- * @param blockBytes the size of a run's data block before compression
+ * @param blockBytes the size of a flush's data block, and of a large row's fragment, before
+ *     compression
+ * @param minGapRatio a run records the gaps between its keys that are this much wider than the
+ *     median
  * @param partitionBytes the size of the part of a run's index and Bloom filter that is read at once
  * @param ioBytes the size of one append to a run, and twice that of one sequential read
  * @param rowPageBytes the size at which one response of a large row ends
@@ -38,6 +43,7 @@ public record StorageConfig(
     int readAheadStepBytes,
     int memtableChunkBytes,
     int blockBytes,
+    int minGapRatio,
     int partitionBytes,
     int ioBytes,
     int rowPageBytes,
@@ -56,6 +62,7 @@ public record StorageConfig(
     checkAtLeast("readAheadStepBytes", readAheadStepBytes, 1);
     checkAtLeast("memtableChunkBytes", memtableChunkBytes, 1);
     checkAtLeast("blockBytes", blockBytes, 1);
+    checkAtLeast("minGapRatio", minGapRatio, 1);
     checkAtLeast("partitionBytes", partitionBytes, 1);
     checkAtLeast("ioBytes", ioBytes, 2);
     checkAtLeast("rowPageBytes", rowPageBytes, 1);
@@ -83,6 +90,32 @@ public record StorageConfig(
     return 16 * blockBytes;
   }
 
+  int getMergedBlockBytes() {
+    return 4 * blockBytes;
+  }
+
+  /** A flush is soon merged, so it saves CPU. Its rows are recent, so its indexes are cached. */
+  RunBuilder.Layout getFlushLayout() {
+    return createLayout(Codec.LZ4, blockBytes, Long.MAX_VALUE);
+  }
+
+  /** A merge saves disk space, and leaves most of the cache to the indexes that reads use. */
+  RunBuilder.Layout getMergeLayout() {
+    return createLayout(Codec.ZSTD, getMergedBlockBytes(), cacheBytes / 64);
+  }
+
+  private RunBuilder.Layout createLayout(Codec codec, int dataBlockBytes, long cachedIndexBytes) {
+    return new RunBuilder.Layout(
+        codec,
+        dataBlockBytes,
+        blockBytes,
+        partitionBytes,
+        ioBytes,
+        getLargeEntryBytes(),
+        minGapRatio,
+        cachedIndexBytes);
+  }
+
   /** Returns the production defaults, with a cache of {@code cacheBytes}. */
   public static StorageConfig forMemory(long cacheBytes) {
     return builder(cacheBytes).build();
@@ -95,6 +128,7 @@ public record StorageConfig(
         .readAheadStepBytes(256 << 10)
         .memtableChunkBytes(16 << 10)
         .blockBytes(16 << 10)
+        .minGapRatio(1024)
         .partitionBytes(16 << 10)
         .ioBytes(512 << 10)
         .rowPageBytes(2 << 20)
@@ -121,6 +155,8 @@ public record StorageConfig(
     Builder memtableChunkBytes(int value);
 
     Builder blockBytes(int value);
+
+    Builder minGapRatio(int value);
 
     Builder partitionBytes(int value);
 

@@ -130,9 +130,9 @@ class LoadTest {
       assertThat(fixture.getLoadBytes()).isBetween(1L, 1_000L);
     }
 
-    fixture.simulation.await(incrementCounters(fixture.store, 5), Duration.ofHours(2));
+    fixture.simulation.await(incrementCounters(fixture.store, 5), Duration.ofHours(4));
 
-    assertThat(fixture.files.readCount).as("one partition and one block").isEqualTo(2);
+    assertThat(fixture.files.readCount).as("directory, partition and block").isEqualTo(3);
     assertThat(fixture.getLoadBytes()).isZero();
   }
 

@@ -76,6 +76,7 @@ final class StoreFixture {
     return StorageConfig.builder(cacheBytes)
         .memtableChunkBytes(64)
         .blockBytes(128)
+        .minGapRatio(1)
         .partitionBytes(64)
         .ioBytes(1024)
         .rowPageBytes(4096)

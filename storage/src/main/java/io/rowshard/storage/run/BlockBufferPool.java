@@ -13,8 +13,8 @@ public final class BlockBufferPool {
   private final int bufferBytes;
   private final Deque<ByteBuilder> idleBuffers = new ArrayDeque<>();
 
-  public BlockBufferPool(int blockBytes) {
-    bufferBytes = 2 * blockBytes; // A block ends with the entry that fills it.
+  public BlockBufferPool(int bufferBytes) {
+    this.bufferBytes = bufferBytes;
   }
 
   int getBufferBytes() {

@@ -78,14 +78,15 @@ record ColumnIndex(SectionIndex fragments) {
       int endOffset = startOffset;
       for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
         int cellBytes = cell.getValue().getEndOffset() - endOffset;
-        if (cellBytes >= layout.blockBytes()) {
+        if (cellBytes >= layout.smallBlockBytes()) {
           // A read of a small cell never has to decompress a large one.
           writeFragment(version, startOffset, endOffset, lastColumn, false);
           startOffset = endOffset;
         }
         endOffset += cellBytes;
         lastColumn.wrap(cell.getName());
-        if (endOffset - startOffset >= RunBuilder.scaleForKey(layout.blockBytes(), lastColumn)) {
+        if (endOffset - startOffset
+            >= RunBuilder.scaleForKey(layout.smallBlockBytes(), lastColumn)) {
           writeFragment(
               version, startOffset, endOffset, lastColumn, cellBytes >= layout.largeEntryBytes());
           startOffset = endOffset;
@@ -113,8 +114,8 @@ record ColumnIndex(SectionIndex fragments) {
       maxLargeCellBytes = Math.max(maxLargeCellBytes, isLargeCell ? cellBytes : 0);
     }
 
-    long getTimestampMillis() {
-      return Version.getTimestampMillis(header.slice(0, new Slice()));
+    long getVersionBytes() {
+      return versionBytes;
     }
 
     byte[] encodeIndex() {

@@ -3,7 +3,9 @@ package io.rowshard.storage.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
@@ -54,13 +56,12 @@ public final class Run {
   private final long runId;
   private final RunReader reader;
 
-  Run(RunContext context, RunInfo info, long runId, @Nullable SectionIndex directory)
-      throws IOException {
+  Run(RunContext context, RunInfo info, long runId, @Nullable RunFooter footer) throws IOException {
     this.info = info;
     this.runId = runId;
-    summary = RunSummary.parse(info.getSummary());
+    summary = RunSummary.parse(info.getSummary(), info.getFile().getLength());
     cache = context.cache();
-    reader = new RunReader(context, info.getFile(), summary, runId, directory);
+    reader = new RunReader(context, info.getFile(), summary, runId, footer);
   }
 
   /** Opens a run of a manifest. It fails if the run has an unknown format version. */
@@ -78,6 +79,24 @@ public final class Run {
 
   public CompletableFuture<byte[]> readCheckpoint(Priority priority) {
     return reader.readCheckpoint(priority);
+  }
+
+  /** Returns the footer without its interval bounds. It is null only before its first load. */
+  public @Nullable RunFooter peekFooter() {
+    return reader.peekFooter();
+  }
+
+  public CompletableFuture<RunFooter> loadFooter(Priority priority) {
+    return reader.loadFooter(priority);
+  }
+
+  public CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
+    return reader.loadIntervals(priority);
+  }
+
+  /** Reads the hash sample, which is empty in format versions 1 and 2. */
+  public CompletableFuture<RunSample> loadSample(Priority priority) {
+    return reader.loadSample(priority);
   }
 
   RunReader getReader() {
@@ -103,8 +122,9 @@ public final class Run {
   }
 
   private @Nullable VersionPart peekFragment(EntryKey key, Slice column) {
-    SectionIndex directory = requireNonNull(reader.peekDirectory());
-    SectionIndex partition = reader.peekPartition(directory, findPartition(directory, key));
+    SectionIndex directory = reader.peekDirectory();
+    SectionIndex partition =
+        directory == null ? null : reader.peekPartition(directory, findPartition(directory, key));
     SectionIndex fragments =
         partition == null ? null : reader.peekPartition(partition, partition.find(key.getBytes()));
     if (fragments == null) {
@@ -309,6 +329,6 @@ public final class Run {
 
   /** Frees the run's share of the cache. Reads in progress are unaffected. */
   public void evictPartitions() {
-    reader.evictPartitions();
+    reader.evictIndexes();
   }
 }

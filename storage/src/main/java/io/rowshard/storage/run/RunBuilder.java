@@ -6,14 +6,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.run.SectionIndex.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -25,14 +29,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunBuilder {
   /**
-   * The sizes at which the builder ends each unit.
+   * The codec, and the sizes at which the builder ends each unit.
    *
    * @param blockBytes of a data block, before compression
+   * @param smallBlockBytes of a fragment of a large entry, and of a block of many entries
    * @param partitionBytes of a partition's index entries and Bloom filter
    * @param chunkBytes of one append to the file
    * @param largeEntryBytes of an entry that is stored as fragments
+   * @param minGapRatio of a gap that ends a key interval, to the median gap between keys
+   * @param cachedIndexBytes of the partitions and column indexes that are put in the cache
    */
-  public record Layout(int blockBytes, int partitionBytes, int chunkBytes, int largeEntryBytes) {}
+  public record Layout(
+      Codec codec,
+      int blockBytes,
+      int smallBlockBytes,
+      int partitionBytes,
+      int chunkBytes,
+      int largeEntryBytes,
+      int minGapRatio,
+      long cachedIndexBytes) {}
+
+  /** Bounds the work of finding one small entry, such as a counter. */
+  private static final int MANY_ENTRIES = 256;
 
   private static final int FILTER_BYTES_PER_KEY = 2;
 
@@ -42,6 +60,7 @@ public final class RunBuilder {
   private final ByteBufAllocator allocator;
   private final Layout layout;
   private final long runId;
+  private final FooterBuilder footerBuilder;
   private final ByteBuilder block = new ByteBuilder();
   private final ByteBuilder partitionEntries = new ByteBuilder();
   private final ByteBuilder directoryEntries = new ByteBuilder();
@@ -53,19 +72,21 @@ public final class RunBuilder {
   private byte[] firstKey = Bytes.EMPTY;
   private @Nullable ByteBuf chunk;
   private ColumnIndex.@Nullable Builder largeEntry;
+  private byte[] largeVersionStart = Bytes.EMPTY;
   private long fileBytes;
-  private long entryCount;
-  private long rawBytes;
-  private long newestRowMillis = RunSummary.NO_TIMESTAMP;
-  private long newestIdempotencyKeyMillis = RunSummary.NO_TIMESTAMP;
-  private long directoryOffset;
-  private long checkpointOffset;
+  private long indexBytes;
+  private int blockEntryCount;
+  private Namespace namespace = Namespace.ROW;
+  private long rowsEndOffset;
+  private RunFooter footer = RunFooter.getDefaultInstance();
+  private int footerBytes;
 
   public RunBuilder(RunContext context, ByteBufAllocator allocator, Layout layout) {
     this.context = context;
     this.allocator = allocator;
     this.layout = layout;
     runId = context.cache().allocateRunId();
+    footerBuilder = new FooterBuilder(layout.minGapRatio);
   }
 
   /** Grows a section in proportion to a long key, because an index in memory has a key for each. */
@@ -75,30 +96,46 @@ public final class RunBuilder {
 
   public void add(Slice key, Slice version) throws IOException {
     if (version.getLength() >= layout.largeEntryBytes) {
-      addFragment(version);
+      addFragment(key, version);
       endLargeEntry(key);
       return;
     }
+    enterNamespace(Namespace.of(key));
     if (version.getLength() >= layout.blockBytes) {
       endBlock(); // A read of a small row never has to decompress a large one.
     }
     int keyOffset = block.getLength() + EntryCursor.HEADER_BYTES;
     EntryCursor.append(block, key, version);
     lastKey.wrap(block.getArray(), keyOffset, key.getLength());
-    countEntry(key, Version.getTimestampMillis(version));
-    if (block.getLength() >= layout.blockBytes) {
+    footerBuilder.addTimestamps(version);
+    countEntry(key, version, version.getLength());
+    int limitBytes = ++blockEntryCount < MANY_ENTRIES ? layout.blockBytes : layout.smallBlockBytes;
+    if (block.getLength() >= limitBytes) {
       endBlock();
       endPartitionIfFull();
     }
   }
 
-  /** Adds the next cells of a large entry. The first fragment supplies the entry's header. */
-  public void addFragment(Slice fragment) {
+  /** Adds the next cells of the large entry of {@code key}. The first fragment has its header. */
+  public void addFragment(Slice key, Slice fragment) throws IOException {
     if (largeEntry == null) {
+      enterNamespace(Namespace.of(key));
       endBlock();
       largeEntry = new ColumnIndex.Builder(this, layout, fragment);
+      largeVersionStart = copyVersionStart(fragment);
     }
+    footerBuilder.addTimestamps(fragment);
     largeEntry.addCells(fragment);
+  }
+
+  /** Returns the header of {@code version}, and its first cell without the value. */
+  private static byte[] copyVersionStart(Slice version) {
+    ByteBuilder start = new ByteBuilder().append(Version.sliceHeader(version));
+    VersionCursor cell = new VersionCursor().wrap(version);
+    if (cell.next()) {
+      cell.appendWithoutValue(start);
+    }
+    return start.toByteArray();
   }
 
   public boolean hasOpenLargeEntry() {
@@ -111,20 +148,27 @@ public final class RunBuilder {
     largeEntry = null;
     lastKey.wrap(Slice.of(key.toByteArray()));
     writeIndex(entry.encodeIndex(), Kind.COLUMN_INDEX, partitionEntries);
-    countEntry(key, entry.getTimestampMillis());
+    countEntry(key, Slice.of(largeVersionStart), entry.getVersionBytes());
     endPartitionIfFull();
   }
 
-  private void countEntry(Slice key, long timestampMillis) {
-    if (entryCount++ == 0) {
+  /** No block or partition has both rows and idempotency keys. */
+  private void enterNamespace(Namespace next) throws IOException {
+    if (next != namespace) {
+      endBlock();
+      endPartition();
+      namespace = next;
+      rowsEndOffset = fileBytes;
+    }
+  }
+
+  private void countEntry(Slice key, Slice versionStart, long versionBytes) {
+    if (firstKey.length == 0) {
       firstKey = key.toByteArray();
     }
-    keyHashes.add(key.computeHash());
-    if (EntryKey.Namespace.of(key) == EntryKey.Namespace.ROW) {
-      newestRowMillis = Math.max(newestRowMillis, timestampMillis);
-    } else {
-      newestIdempotencyKeyMillis = Math.max(newestIdempotencyKeyMillis, timestampMillis);
-    }
+    long keyHash = key.computeHash();
+    keyHashes.add(keyHash);
+    footerBuilder.addEntry(key, keyHash, versionStart, versionBytes);
   }
 
   /** Caches an added entry unless it is large, so that the finished run finds it without a read. */
@@ -138,13 +182,13 @@ public final class RunBuilder {
     if (block.getLength() > 0) {
       lastKey.wrap(Slice.of(lastKey.toByteArray())); // The block's array is about to be reused.
       writeBlock(block, lastKey, Kind.REGULAR, partitionEntries);
+      blockEntryCount = 0;
     }
   }
 
   /** Writes and clears {@code entries}, and lists the block in {@code indexEntries}. */
   void writeBlock(ByteBuilder entries, Slice indexKey, Kind kind, ByteBuilder indexEntries) {
     writeListedSection(entries.slice(0, new Slice()), indexKey, kind, indexEntries);
-    rawBytes += entries.getLength();
     entries.clear();
   }
 
@@ -153,12 +197,12 @@ public final class RunBuilder {
     SectionIndex.appendEntry(indexEntries, indexKey, offset, writeSection(raw), kind);
   }
 
-  /** Writes and caches an index that ends at the last key. */
+  /** Writes an index that ends at the last key, and caches it within the layout's limit. */
   private void writeIndex(byte[] index, Kind kind, ByteBuilder parentEntries) throws IOException {
-    context
-        .cache()
-        .partitions
-        .put(new RunCache.SectionId(runId, fileBytes), SectionIndex.parse(index));
+    indexBytes += index.length;
+    if (indexBytes <= layout.cachedIndexBytes) {
+      context.cache().putIndex(runId, fileBytes, SectionIndex.parse(index));
+    }
     writeListedSection(Slice.of(index), lastKey, kind, parentEntries);
   }
 
@@ -179,7 +223,7 @@ public final class RunBuilder {
   }
 
   private int writeSection(Slice raw) {
-    Sections.encode(raw, section);
+    Sections.encode(raw, layout.codec, section);
     if (chunk == null) {
       chunk = allocator.ioBuffer(layout.chunkBytes);
     }
@@ -202,37 +246,63 @@ public final class RunBuilder {
     return taken;
   }
 
-  /** Encodes the rest of the file, which the next {@link #takeChunk} returns. */
-  public void finish(byte[] checkpoint) throws IOException {
-    endBlock();
-    endPartition();
-    directoryOffset = fileBytes;
-    checkpointOffset =
-        directoryOffset + writeSection(Slice.of(SectionIndex.encode(firstKey, directoryEntries)));
-    writeSection(Slice.of(checkpoint));
+  /**
+   * Returns whether the file has reached {@code limitBytes}, and may end here because no large
+   * entry is open. Its index, checkpoint and footer add to its final size.
+   */
+  public boolean hasReachedSize(long limitBytes) {
+    return largeEntry == null && fileBytes >= limitBytes;
   }
 
-  /** Opens the finished run, whose entries had been filtered by {@code cutoffs}. */
-  public Run open(FileInfo file, long rangeId, Cutoffs cutoffs) throws IOException {
+  /** Encodes the rest of the file, which the next {@link #takeChunk} returns. */
+  public void finish(byte[] checkpoint) throws IOException {
+    enterNamespace(Namespace.IDEMPOTENCY_KEY);
+    endBlock();
+    endPartition();
+    RunFooter.Builder finished = footerBuilder.buildFooter(rowsEndOffset, fileBytes);
+    byte[] directory = SectionIndex.encode(firstKey, directoryEntries);
+    context.cache().putIndex(runId, fileBytes, SectionIndex.parse(directory));
+    writeSection(Slice.of(directory));
+    finished.setCheckpointOffset(fileBytes);
+    writeSection(Slice.of(checkpoint));
+    finished.setSampleOffset(fileBytes);
+    RunSample sample = footerBuilder.buildSample();
+    context.cache().putIndex(runId, fileBytes, new RunCache.Sample(sample));
+    writeSection(Slice.of(sample.toByteArray()));
+    context
+        .cache()
+        .putIndex(runId, fileBytes, KeyIntervals.parse(finished.getIntervalBoundsList()));
+    footerBytes = writeSection(Slice.of(finished.build().toByteArray()));
+    footer = finished.clearIntervalBounds().build();
+  }
+
+  /**
+   * Opens the finished run, whose entries had been filtered by {@code cutoffs}. {@link RunSummary}
+   * describes the other parameters.
+   */
+  public Run open(FileInfo file, long rangeId, int level, boolean isContinuation, Cutoffs cutoffs)
+      throws IOException {
+    long newestRowMillis = footer.getRows().getNewestTimestampMillis();
+    long newestKeyMillis = footer.getIdempotencyKeys().getNewestTimestampMillis();
     RunSummary summary =
         new RunSummary(
             rangeId,
-            entryCount,
-            rawBytes,
-            directoryOffset,
-            checkpointOffset,
+            level,
+            isContinuation,
+            footerBytes,
             newestRowMillis,
-            newestIdempotencyKeyMillis,
+            newestKeyMillis,
             cutoffs.nowMillis(),
-            cutoffs.rowMillis());
+            cutoffs.rowMillis(),
+            null);
     return new Run(
         context,
         RunInfo.newBuilder()
             .setFile(file)
             .setSummary(summary.encode())
-            .setNewestTimestampMillis(Math.max(newestRowMillis, newestIdempotencyKeyMillis))
+            .setNewestTimestampMillis(Math.max(newestRowMillis, newestKeyMillis))
             .build(),
         runId,
-        SectionIndex.parse(SectionIndex.encode(firstKey, directoryEntries)));
+        footer);
   }
 }

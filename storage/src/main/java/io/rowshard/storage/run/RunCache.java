@@ -3,20 +3,36 @@ package io.rowshard.storage.run;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Weigher;
+import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.entry.Slice;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one server keeps of its runs, on the heap. Runs are immutable, so nothing is ever stale.
- * Partitions, single entries and data blocks have separate budgets, so that a scan evicts neither a
+ * Indexes, single entries and data blocks have separate budgets, so that a scan evicts neither a
  * Bloom filter nor a counter. Thread-safe, because a run's writer adds to it.
  *
  * <p>Each cache is a strict LRU: it is deterministic in the simulator, and the entries of a new run
  * are always admitted in favor of the once popular entries of the runs that it replaces.
  */
 public final class RunCache {
+  /** A decoded section that is neither a block nor the checkpoint. */
+  interface Index {
+    int getMemoryBytes();
+  }
+
+  record Sample(RunSample rows) implements Index {
+    private static final int BYTES_PER_ROW = 72;
+
+    @Override
+    public int getMemoryBytes() {
+      return BYTES_PER_ROW * rows.getRowsCount();
+    }
+  }
+
   record SectionId(long runId, long offset) {}
 
   /** Names a key's version in a run, or the fragment of it that starts at {@code offset}. */
@@ -27,7 +43,7 @@ public final class RunCache {
   /** The heap that a cache node, its key and the array headers take. */
   private static final int NODE_OVERHEAD_BYTES = 200;
 
-  final Cache<SectionId, SectionIndex> partitions;
+  private final Cache<SectionId, Index> indexes;
   final Cache<SectionId, byte[]> blocks;
 
   /**
@@ -40,7 +56,7 @@ public final class RunCache {
   private final AtomicLong lastRunId = new AtomicLong();
 
   public RunCache(long capacityBytes) {
-    partitions = createCache(capacityBytes / 2, (id, partition) -> partition.getMemoryBytes());
+    indexes = createCache(capacityBytes / 2, (id, index) -> index.getMemoryBytes());
     blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
     entries =
         createCache(
@@ -60,6 +76,20 @@ public final class RunCache {
   /** Returns a run's identity in this cache. Its file ID is unknown while it is being written. */
   long allocateRunId() {
     return lastRunId.incrementAndGet();
+  }
+
+  /** Returns the section at {@code offset}, unless a corrupt run gave that offset another type. */
+  <T extends Index> @Nullable T peekIndex(long runId, long offset, Class<T> type) {
+    Index index = indexes.getIfPresent(new SectionId(runId, offset));
+    return type.isInstance(index) ? type.cast(index) : null;
+  }
+
+  void putIndex(long runId, long offset, Index index) {
+    indexes.put(new SectionId(runId, offset), index);
+  }
+
+  void evictIndex(long runId, long offset) {
+    indexes.invalidate(new SectionId(runId, offset));
   }
 
   /** Caches and returns a copy of {@code bytes} if they are small, and otherwise a view of them. */

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RunFooter;
+import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -24,6 +26,15 @@ final class RunReader {
     T parse(byte[] raw) throws IOException;
   }
 
+  private record ParsedFooter(RunFooter footer, KeyIntervals intervals) {
+    static ParsedFooter parse(byte[] raw) throws IOException {
+      RunFooter footer = RunFooter.parseFrom(raw);
+      return new ParsedFooter(
+          footer.toBuilder().clearIntervalBounds().build(),
+          KeyIntervals.parse(footer.getIntervalBoundsList()));
+    }
+  }
+
   /** Decoding a smaller section costs less than handing it to another thread. */
   private static final int MAX_INLINE_DECODE_BYTES = 128 << 10;
 
@@ -36,47 +47,109 @@ final class RunReader {
   private final Map<Long, CompletableFuture<SectionIndex>> indexReads = new HashMap<>();
 
   private final Map<Long, CompletableFuture<byte[]>> blockReads = new HashMap<>();
+  private final Map<Long, CompletableFuture<ParsedFooter>> footerReads = new HashMap<>();
 
-  /** Stays in memory once read. It has one key for several megabytes of rows. */
-  private @Nullable SectionIndex directory;
+  /** Stays in memory once read, without its intervals. */
+  private @Nullable RunFooter footer;
 
   RunReader(
       RunContext context,
       FileInfo file,
       RunSummary summary,
       long runId,
-      @Nullable SectionIndex directory) {
+      @Nullable RunFooter footer) {
     this.context = context;
     this.file = file;
     this.summary = summary;
     this.runId = runId;
-    this.directory = directory;
+    this.footer = footer == null ? summary.derivedFooter() : footer;
   }
 
   RunContext getContext() {
     return context;
   }
 
+  private long getFooterOffset() {
+    return file.getLength() - summary.footerBytes();
+  }
+
+  @Nullable RunFooter peekFooter() {
+    return footer;
+  }
+
+  CompletableFuture<RunFooter> loadFooter(Priority priority) {
+    return footer != null
+        ? completedFuture(footer)
+        : readFooter(priority).thenApply(ParsedFooter::footer);
+  }
+
+  @Nullable KeyIntervals peekIntervals() {
+    return summary.derivedFooter() != null
+        ? KeyIntervals.ALL_KEYS
+        : context.cache().peekIndex(runId, getFooterOffset(), KeyIntervals.class);
+  }
+
+  CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
+    KeyIntervals cached = peekIntervals();
+    return cached != null
+        ? completedFuture(cached)
+        : readFooter(priority).thenApply(ParsedFooter::intervals);
+  }
+
+  private CompletableFuture<ParsedFooter> readFooter(Priority priority) {
+    return readShared(
+        footerReads,
+        getFooterOffset(),
+        summary.footerBytes(),
+        priority,
+        ParsedFooter::parse,
+        loaded -> {
+          footer = loaded.footer;
+          context.cache().putIndex(runId, getFooterOffset(), loaded.intervals);
+        });
+  }
+
+  CompletableFuture<RunSample> loadSample(Priority priority) {
+    return summary.derivedFooter() != null
+        ? completedFuture(RunSample.getDefaultInstance())
+        : loadFooter(priority)
+            .thenCompose(loaded -> loadSample(loaded.getSampleOffset(), priority));
+  }
+
+  private CompletableFuture<RunSample> loadSample(long offset, Priority priority) {
+    RunCache.Sample cached = context.cache().peekIndex(runId, offset, RunCache.Sample.class);
+    if (cached != null) {
+      return completedFuture(cached.rows());
+    }
+    return readSection(offset, getFooterOffset() - offset, priority, RunSample::parseFrom)
+        .thenApply(
+            sample -> {
+              context.cache().putIndex(runId, offset, new RunCache.Sample(sample));
+              return sample;
+            });
+  }
+
   @Nullable SectionIndex peekDirectory() {
-    return directory;
+    return footer == null ? null : peekIndex(footer.getDirectoryOffset());
   }
 
   @Nullable SectionIndex peekPartition(SectionIndex directory, int index) {
-    return context.cache().partitions.getIfPresent(getSectionId(directory, index));
+    return peekIndex(directory.getOffset(index));
+  }
+
+  private @Nullable SectionIndex peekIndex(long offset) {
+    return context.cache().peekIndex(runId, offset, SectionIndex.class);
   }
 
   CompletableFuture<SectionIndex> loadDirectory(Priority priority) {
-    if (directory != null) {
-      return completedFuture(directory);
-    }
-    long length = summary.checkpointOffset() - summary.directoryOffset();
-    return readShared(
-        indexReads,
-        summary.directoryOffset(),
-        length,
-        priority,
-        SectionIndex::parse,
-        loaded -> directory = loaded);
+    return loadFooter(priority)
+        .thenCompose(
+            loaded ->
+                loadIndex(
+                    loaded.getDirectoryOffset(),
+                    loaded.getCheckpointOffset() - loaded.getDirectoryOffset(),
+                    priority,
+                    SectionIndex::parse));
   }
 
   CompletableFuture<SectionIndex> loadPartition(
@@ -90,12 +163,15 @@ final class RunReader {
         .thenApply(ColumnIndex::new);
   }
 
+  /** A background read leaves the cache as it is, because a merge uses each index once. */
   private CompletableFuture<SectionIndex> loadIndex(
-      long offset, int length, Priority priority, Parser<SectionIndex> parser) {
-    RunCache.SectionId id = new RunCache.SectionId(runId, offset);
-    SectionIndex cached = context.cache().partitions.getIfPresent(id);
+      long offset, long length, Priority priority, Parser<SectionIndex> parser) {
+    SectionIndex cached = peekIndex(offset);
     if (cached != null) {
       return completedFuture(cached);
+    }
+    if (priority != Priority.FOREGROUND) {
+      return readSection(offset, length, priority, parser);
     }
     return readShared(
         indexReads,
@@ -103,7 +179,7 @@ final class RunReader {
         length,
         priority,
         parser,
-        loaded -> context.cache().partitions.put(id, loaded));
+        loaded -> context.cache().putIndex(runId, offset, loaded));
   }
 
   /** Reads the value of a block that has one entry. */
@@ -144,8 +220,14 @@ final class RunReader {
   }
 
   CompletableFuture<byte[]> readCheckpoint(Priority priority) {
-    long offset = summary.checkpointOffset();
-    return readSection(offset, file.getLength() - offset, priority, checkpoint -> checkpoint);
+    return loadFooter(priority)
+        .thenCompose(
+            loaded ->
+                readSection(
+                    loaded.getCheckpointOffset(),
+                    loaded.getSampleOffset() - loaded.getCheckpointOffset(),
+                    priority,
+                    checkpoint -> checkpoint));
   }
 
   private <T> CompletableFuture<T> readShared(
@@ -224,10 +306,16 @@ final class RunReader {
         cause);
   }
 
-  /** Evicts from the cache the partitions of a run that is no longer used. */
-  void evictPartitions() {
+  /** Evicts from the cache the indexes of a run that is no longer used. */
+  void evictIndexes() {
+    SectionIndex directory = peekDirectory();
     for (int index = 0; directory != null && index < directory.getCount(); index++) {
-      context.cache().partitions.invalidate(getSectionId(directory, index));
+      context.cache().evictIndex(runId, directory.getOffset(index));
+    }
+    if (footer != null) {
+      context.cache().evictIndex(runId, footer.getDirectoryOffset());
+      context.cache().evictIndex(runId, footer.getSampleOffset());
+      context.cache().evictIndex(runId, getFooterOffset());
     }
   }
 

@@ -31,6 +31,7 @@ final class RunSource implements EntrySource {
   private final EntryCursor entry = new EntryCursor();
 
   private int fetchBytes;
+  private @Nullable SectionIndex directory;
   private @Nullable SectionIndex partition;
   private int partitionIndex;
   private boolean isLastPartition;
@@ -150,10 +151,13 @@ final class RunSource implements EntrySource {
     if (partition != null && nextBlockIndex < partition.getCount()) {
       return fetchBlocks(partition);
     }
-    return reader.loadDirectory(priority).thenCompose(this::fetchPartition);
+    return directory != null
+        ? fetchPartition(directory)
+        : reader.loadDirectory(priority).thenCompose(this::fetchPartition);
   }
 
   private CompletableFuture<Integer> fetchPartition(SectionIndex directory) {
+    this.directory = directory;
     partitionIndex = partition == null ? directory.find(startKey) : partitionIndex + 1;
     if (partitionIndex == directory.getCount() || directory.getHeader().compare(endKey) >= 0) {
       isFullyFetched = true;

@@ -4,37 +4,47 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.rowshard.protocol.proto.NamespaceStatistics;
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a manifest holds about a run: enough to open, expire and compact it without reading it.
+ * What a manifest holds about a run: enough to open and expire it without reading it.
  *
  * @param rangeId the range that wrote the run; another range inherited it in a split
- * @param rawBytes the size of all entries before compression
- * @param directoryOffset the directory extends to the checkpoint
- * @param checkpointOffset the checkpoint extends to the end of the file
+ * @param level 0 for a flush and for format versions 1 and 2, and otherwise chosen by the merge
+ * @param isContinuation whether the run's keys follow those of the previous run of the same merge
+ * @param footerBytes the length of the file's last section, or 0 if it has no footer
  * @param newestRowMillis the newest timestamp of a row, or {@link #NO_TIMESTAMP}
  * @param newestIdempotencyKeyMillis likewise, of an idempotency key
  * @param clockMillis the range's clock when the run was started
  * @param rowCutoffMillis cells older than this were left out, so they are expired in every run
+ * @param derivedFooter stands in for the footer that format versions 1 and 2 lack
  */
 public record RunSummary(
     long rangeId,
-    long entryCount,
-    long rawBytes,
-    long directoryOffset,
-    long checkpointOffset,
+    int level,
+    boolean isContinuation,
+    int footerBytes,
     long newestRowMillis,
     long newestIdempotencyKeyMillis,
     long clockMillis,
-    long rowCutoffMillis) {
+    long rowCutoffMillis,
+    @Nullable RunFooter derivedFooter) {
   /** Below every timestamp, because a range's clock starts at 1. */
   public static final long NO_TIMESTAMP = 0;
 
+  private static final int FIRST_VERSION_WITH_FOOTER = 3;
+
   public boolean hasRows() {
     return newestRowMillis != NO_TIMESTAMP;
+  }
+
+  public boolean hasEntries() {
+    return hasRows() || newestIdempotencyKeyMillis != NO_TIMESTAMP;
   }
 
   /** Returns whether the run has an entry in {@code namespace} that is not expired. */
@@ -50,10 +60,8 @@ public record RunSummary(
         new long[] {
           Sections.FORMAT_VERSION,
           rangeId,
-          entryCount,
-          rawBytes,
-          directoryOffset,
-          checkpointOffset,
+          2L * level + (isContinuation ? 1 : 0),
+          footerBytes,
           newestRowMillis,
           newestIdempotencyKeyMillis,
           clockMillis,
@@ -65,25 +73,66 @@ public record RunSummary(
     return bytes.toByteString();
   }
 
-  static RunSummary parse(ByteString bytes) throws IOException {
+  static RunSummary parse(ByteString bytes, long fileBytes) throws IOException {
     try {
-      return parse(bytes.newCodedInput());
+      CodedInputStream input = bytes.newCodedInput();
+      int formatVersion = input.readUInt32();
+      Sections.checkFormatVersion(formatVersion);
+      return formatVersion < FIRST_VERSION_WITH_FOOTER
+          ? parseWithoutFooter(input, fileBytes)
+          : parseWithFooter(input);
     } catch (InvalidProtocolBufferException e) {
       throw new IOException("run summary of " + bytes.size() + " bytes is malformed", e);
     }
   }
 
-  private static RunSummary parse(CodedInputStream input) throws IOException {
-    Sections.checkFormatVersion(input.readUInt32());
+  private static RunSummary parseWithFooter(CodedInputStream input) throws IOException {
+    long rangeId = input.readUInt64();
+    int levelAndContinuation = input.readUInt32();
     return new RunSummary(
+        rangeId,
+        levelAndContinuation >>> 1,
+        (levelAndContinuation & 1) != 0,
+        input.readUInt32(),
         input.readUInt64(),
         input.readUInt64(),
         input.readUInt64(),
         input.readUInt64(),
+        null);
+  }
+
+  /** Such a summary has only totals, which count as rows unless the run has none. */
+  private static RunSummary parseWithoutFooter(CodedInputStream input, long fileBytes)
+      throws IOException {
+    long rangeId = input.readUInt64();
+    NamespaceStatistics.Builder totals =
+        NamespaceStatistics.newBuilder()
+            .setEntryCount(input.readUInt64())
+            .setRawBytes(input.readUInt64());
+    RunFooter.Builder footer =
+        RunFooter.newBuilder()
+            .setDirectoryOffset(input.readUInt64())
+            .setCheckpointOffset(input.readUInt64())
+            .setSampleOffset(fileBytes);
+    long newestRowMillis = input.readUInt64();
+    long newestKeyMillis = input.readUInt64();
+    totals.setStoredBytes(footer.getDirectoryOffset());
+    if (newestRowMillis == NO_TIMESTAMP) {
+      footer.setIdempotencyKeys(totals);
+    } else {
+      footer.setRows(totals);
+    }
+    footer.getRowsBuilder().setNewestTimestampMillis(newestRowMillis);
+    footer.getIdempotencyKeysBuilder().setNewestTimestampMillis(newestKeyMillis);
+    return new RunSummary(
+        rangeId,
+        0,
+        false,
+        0,
+        newestRowMillis,
+        newestKeyMillis,
         input.readUInt64(),
         input.readUInt64(),
-        input.readUInt64(),
-        input.readUInt64(),
-        input.readUInt64());
+        footer.build());
   }
 }

@@ -16,7 +16,7 @@ import java.io.IOException;
  * its header. A <em>partition</em> lists data blocks, and has their Bloom filter as its header. A
  * large entry adds a third level, its {@link ColumnIndex}.
  */
-final class SectionIndex {
+final class SectionIndex implements RunCache.Index {
   /** What a listed section holds. */
   enum Kind {
     /** A partition, or a block of small entries. */
@@ -84,7 +84,8 @@ final class SectionIndex {
     return entryOffsets.length - 1;
   }
 
-  int getMemoryBytes() {
+  @Override
+  public int getMemoryBytes() {
     return array.length + Integer.BYTES * entryOffsets.length;
   }
 

@@ -6,55 +6,38 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * The envelope of each part of a run: {@code crc32c:u32 formatVersion:u8 codec:u8 rawLength:u32
  * payload}. The checksum covers everything after it.
  */
 final class Sections {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int CODEC_OFFSET = 5;
   private static final int RAW_LENGTH_OFFSET = 6;
-  private static final int HEADER_BYTES = 10;
-  private static final byte CODEC_NONE = 0;
-  private static final byte CODEC_LZ4 = 1;
-  private static final int MAX_LZ4_RATIO = 255;
-
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
+  static final int HEADER_BYTES = 10;
 
   private Sections() {}
 
-  /** Replaces the contents of {@code target} with a section that holds {@code raw}. */
-  static void encode(Slice raw, ByteBuilder target) {
-    int maxLength = COMPRESSOR.maxCompressedLength(raw.getLength());
-    target.clear().extend(HEADER_BYTES + maxLength);
-    int compressedLength =
-        COMPRESSOR.compress(
-            raw.getArray(),
-            raw.getOffset(),
-            raw.getLength(),
-            target.getArray(),
-            HEADER_BYTES,
-            maxLength);
-    boolean isCompressed = compressedLength < raw.getLength() - raw.getLength() / 8;
-    if (isCompressed) {
-      target.truncate(HEADER_BYTES + compressedLength);
-    } else {
+  /**
+   * Replaces the contents of {@code target} with a section that holds {@code raw}, compressed if
+   * {@code codec} saves an eighth.
+   */
+  static void encode(Slice raw, Codec codec, ByteBuilder target) {
+    target.clear().extend(HEADER_BYTES);
+    codec.compress(raw, target);
+    boolean isCompressed =
+        target.getLength() - HEADER_BYTES < raw.getLength() - raw.getLength() / 8;
+    if (!isCompressed) {
       target.truncate(HEADER_BYTES);
       target.append(raw);
     }
     byte[] section = target.getArray();
     section[VERSION_OFFSET] = FORMAT_VERSION;
-    section[CODEC_OFFSET] = isCompressed ? CODEC_LZ4 : CODEC_NONE;
+    section[CODEC_OFFSET] = (isCompressed ? codec : Codec.NONE).id;
     Bytes.setInt(section, RAW_LENGTH_OFFSET, raw.getLength());
     Bytes.setInt(section, 0, computeChecksum(section, 0, target.getLength()));
   }
@@ -71,15 +54,10 @@ final class Sections {
       throw new IOException("section of " + length + " bytes has a wrong checksum");
     }
     checkFormatVersion(array[offset + VERSION_OFFSET]);
-    int codec = array[offset + CODEC_OFFSET];
+    Codec codec = Codec.fromId(array[offset + CODEC_OFFSET]);
     int rawLength = Bytes.getInt(array, offset + RAW_LENGTH_OFFSET);
-    int payloadLength = length - HEADER_BYTES;
-    boolean isPlausible =
-        codec == CODEC_LZ4
-            ? rawLength > 0 && rawLength <= (long) payloadLength * MAX_LZ4_RATIO
-            : codec == CODEC_NONE && rawLength == payloadLength;
-    if (!isPlausible) {
-      throw new IOException("section has invalid codec " + codec + " or rawLength " + rawLength);
+    if (!codec.isPlausibleLength(slicePayload(array, offset, length), rawLength)) {
+      throw new IOException("section of codec " + codec + " has invalid rawLength " + rawLength);
     }
     return rawLength;
   }
@@ -95,21 +73,15 @@ final class Sections {
   /** Writes the contents of a verified section to the start of {@code target}. */
   private static void decode(byte[] array, int offset, int length, byte[] target)
       throws IOException {
-    int rawLength = Bytes.getInt(array, offset + RAW_LENGTH_OFFSET);
-    if (array[offset + CODEC_OFFSET] == CODEC_NONE) {
-      System.arraycopy(array, offset + HEADER_BYTES, target, 0, rawLength);
-      return;
-    }
-    try {
-      int actualLength =
-          DECOMPRESSOR.decompress(
-              array, offset + HEADER_BYTES, length - HEADER_BYTES, target, 0, rawLength);
-      if (actualLength != rawLength) {
-        throw new IOException("section holds " + actualLength + " bytes, expected " + rawLength);
-      }
-    } catch (LZ4Exception e) {
-      throw new IOException("section is not valid LZ4", e);
-    }
+    Codec.fromId(array[offset + CODEC_OFFSET])
+        .decompress(
+            slicePayload(array, offset, length),
+            target,
+            Bytes.getInt(array, offset + RAW_LENGTH_OFFSET));
+  }
+
+  private static Slice slicePayload(byte[] array, int offset, int length) {
+    return new Slice().wrap(array, offset + HEADER_BYTES, length - HEADER_BYTES);
   }
 
   /** Replaces the contents of {@code target} with a data block whose framing has been checked. */

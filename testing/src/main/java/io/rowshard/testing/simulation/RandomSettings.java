@@ -97,6 +97,7 @@ final class RandomSettings {
         .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
         .loadBytes(choices.chooseLong(1 << 10, 4 << 20))
         .readAheadStepBytes(choices.chooseInt(1, 4 << 10))
+        .minGapRatio(choices.chooseInt(1, 16))
         .build();
   }
 }
