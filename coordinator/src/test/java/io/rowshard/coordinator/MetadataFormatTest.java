@@ -109,12 +109,18 @@ class MetadataFormatTest {
     metadata.updateRange(
         first,
         first.decodeRecord().toBuilder()
+            .clearPendingLogs()
             .setDataLogId(1)
             .setDataEpoch(1)
             .setManifest(RangeManifest.newBuilder().addRuns(run).setFlushedLsn(3))
             .build());
     metadata.updateRange(
-        second, second.decodeRecord().toBuilder().setDataLogId(2).setDataEpoch(1).build());
+        second,
+        second.decodeRecord().toBuilder()
+            .clearPendingLogs()
+            .setDataLogId(2)
+            .setDataEpoch(1)
+            .build());
     metadata.closeLog(logs.get(0));
     metadata.assignRange(first, first.decodeRecord().toBuilder(), logs.get(1));
     return metadata.takeWrites().stream().collect(Collectors.toMap(Write::key, Write::value));
@@ -123,11 +129,14 @@ class MetadataFormatTest {
   @Test
   void currentCodeWritesTheFixture() throws IOException {
     Map<String, ByteString> expected = new HashMap<>(readFixture());
-    // The fixture predates this field. Concatenated encodings merge.
-    expected.merge(
+    // The fixture predates these values.
+    expected.put(
         MetadataKeys.CLUSTER,
-        ClusterRecord.newBuilder().setTableChangeVersion(3).build().toByteString(),
-        ByteString::concat);
+        ClusterRecord.parseFrom(expected.get(MetadataKeys.CLUSTER)).toBuilder()
+            .setFormatVersion(2)
+            .setTableChangeVersion(3)
+            .build()
+            .toByteString());
 
     assertThat(writeExample()).isEqualTo(expected);
   }
@@ -171,6 +180,8 @@ class MetadataFormatTest {
         LogInfo.class,
         "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true",
         "5204080110025801");
+    assertEncoding(RangeManifest.class, "expired_floor_millis: 0", "5000");
+    assertEncoding(RangeRecord.class, "pending_logs { log_id: 1 epoch: 2 }", "5a0408011002");
     assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
   }
 
@@ -186,8 +197,8 @@ class MetadataFormatTest {
     Map<String, ByteString> entries =
         Map.of(
             MetadataKeys.CLUSTER,
-            ClusterRecord.newBuilder().setFormatVersion(2).build().toByteString());
+            ClusterRecord.newBuilder().setFormatVersion(3).build().toByteString());
     assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
-        .hasMessageContaining("format_version=2");
+        .hasMessageContaining("format_version=3");
   }
 }

@@ -17,6 +17,7 @@ public final class ServerMetrics {
   public final Counter duplicateRows;
   public final Counter rejectedRows;
   public final Counter refusedRows;
+  public final Counter pendingRows;
   public final Counter parkedBatches;
   public final Counter resolves;
   public final Counter reads;
@@ -54,6 +55,8 @@ public final class ServerMetrics {
     duplicateRows = createCounter("write.duplicates", "Retried mutations that were not reapplied");
     rejectedRows = createCounter("write.rejections", "Mutations that failed permanently");
     refusedRows = createCounter("write.refusals", "Attempts refused without effect");
+    pendingRows =
+        createCounter("write.pending", "Puts and deletes logged before their range opened");
     parkedBatches = createCounter("write.parks", "Batches that waited for a run read");
     resolves = createCounter("write.resolves", "Resolve operations answered");
     reads = createCounter("read.requests", "Gets and scan pages received");

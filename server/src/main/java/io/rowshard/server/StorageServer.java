@@ -133,6 +133,12 @@ public final class StorageServer {
     context
         .metrics()
         .registerGauge(
+            "pending.bytes",
+            "Memory of the writes that wait for their range's replay",
+            budget.pending()::getUsedBytes);
+    context
+        .metrics()
+        .registerGauge(
             "request.bytes", "Memory of waiting requests", budget.requests()::getUsedBytes);
     context
         .metrics()

@@ -12,7 +12,8 @@ import java.util.Map;
 
 /** Decodes stored records. A coordinator that cannot read its metadata must stop. */
 public final class MetadataCodec {
-  static final int FORMAT_VERSION = 1;
+  /** Version 2 added pending logs, whose records a reader of version 1 would lose. */
+  static final int FORMAT_VERSION = 2;
 
   private MetadataCodec() {}
 
@@ -40,8 +41,8 @@ public final class MetadataCodec {
   static ClusterRecord decodeCluster(ByteString value) {
     ClusterRecord cluster = decode(ClusterRecord.parser(), value);
     checkState(
-        cluster.getFormatVersion() == FORMAT_VERSION,
-        "the metadata has format_version=%s, but this release reads only version %s",
+        cluster.getFormatVersion() >= 1 && cluster.getFormatVersion() <= FORMAT_VERSION,
+        "the metadata has format_version=%s, but this release reads only versions 1 to %s",
         cluster.getFormatVersion(),
         FORMAT_VERSION);
     return cluster;

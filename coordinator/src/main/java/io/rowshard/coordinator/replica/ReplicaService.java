@@ -8,10 +8,12 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaCommand;
@@ -31,7 +33,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -212,11 +213,11 @@ public final class ReplicaService {
             metadata,
             logs,
             isAtRisk,
-            (range, log) ->
-                Optional.ofNullable(log)
+            (range, affectedLogs) ->
+                affectedLogs.stream()
                     .flatMap(
-                        each ->
-                            LossWindows.findUnrecordedTail(each.record.getManifest(), isAtRisk)));
+                        log ->
+                            LossWindows.findUnrecordedTail(getManifest(log), isAtRisk).stream()));
     return new LossOperation.Plan(
         survey,
         () -> {
@@ -245,7 +246,7 @@ public final class ReplicaService {
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
     LossSurvey survey =
-        new LossSurvey(metadata, logs, auditor::areAllReplicasGone, this::findLostWindow);
+        new LossSurvey(metadata, logs, auditor::areAllReplicasGone, this::findLostWindows);
     return new LossOperation.Plan(
         survey,
         () -> {
@@ -263,16 +264,16 @@ public final class ReplicaService {
         });
   }
 
-  private Optional<TimeWindow> findLostWindow(RangeRecord range, @Nullable Log log) {
+  private Stream<TimeWindow> findLostWindows(RangeRecord range, List<LogChain.Entry> logs) {
+    Predicate<FileInfo> isAtRisk = file -> !auditor.hasVerifiedReplica(file);
     Stream<TimeWindow> logWindows =
-        log == null
-            ? Stream.empty()
-            : LossWindows.findInLog(
-                log.record.getManifest(),
-                range.getManifest().getFlushedLsn(),
-                file -> !auditor.hasVerifiedReplica(file));
+        logs.stream()
+            .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk));
     return Stream.concat(
-            LossWindows.findInRuns(range.getManifest(), auditor::areAllReplicasGone), logWindows)
-        .reduce(LossWindows::merge);
+        LossWindows.findInRuns(range.getManifest(), auditor::areAllReplicasGone), logWindows);
+  }
+
+  private LogManifest getManifest(LogChain.Entry log) {
+    return requireNonNull(metadata.getLog(log.logId())).record.getManifest();
   }
 }

@@ -138,7 +138,7 @@ public final class WatchService {
       }
     }
     if (page.complete()) {
-      long tag = AssignmentLists.computeTag(log);
+      long tag = AssignmentLists.computeTag(metadata, log);
       if (tag != request.getAssignmentTag()) {
         response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
       } else if (isMapCurrent && !expired && !request.getPendingMap()) {

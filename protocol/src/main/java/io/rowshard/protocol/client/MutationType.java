@@ -33,6 +33,11 @@ public enum MutationType {
     return id >= 1 && id <= VALUES.length ? VALUES[id - 1] : null;
   }
 
+  /** Returns whether the outcome is the same in any state of the row and of the session. */
+  public boolean isBlindWrite() {
+    return this == PUT || this == DELETE;
+  }
+
   /** Returns whether the mutation depends on the row's current cells. */
   public boolean isReadModifyWrite() {
     return this == INCREMENT || this == APPEND;

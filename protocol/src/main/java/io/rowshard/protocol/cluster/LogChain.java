@@ -29,6 +29,11 @@ public final class LogChain {
     return listEntries(range).stream().map(Entry::logId).toList();
   }
 
+  /** Returns whether the chain ends with the log of the range's owner. */
+  public static boolean includesOwner(RangeRecord range) {
+    return listLogIds(range).contains(range.getOwnerLogId());
+  }
+
   /** Returns the logs of earlier owners, which the present one must fence and replay. */
   public static List<Integer> listEarlierLogIds(RangeRecord range) {
     return listLogIds(range).stream().filter(logId -> logId != range.getOwnerLogId()).toList();

@@ -8,6 +8,8 @@ package io.rowshard.server.admission;
  * @param log groups that are appended but not committed
  * @param sessions duplicate detection and retained outcomes
  * @param replay the log records of recovering ranges
+ * @param pending the records that ranges have acknowledged before their replay. They are future
+ *     memtable content, so they also count against {@code memtableBytes}.
  * @param memtableBytes the limit on all memtables, whose size the storage engine counts
  */
 public record MemoryBudget(
@@ -16,6 +18,7 @@ public record MemoryBudget(
     MemoryPool log,
     MemoryPool sessions,
     MemoryPool replay,
+    MemoryPool pending,
     long memtableBytes) {
 
   public static MemoryBudget divide(long memoryBytes) {
@@ -25,6 +28,7 @@ public record MemoryBudget(
         /* log= */ new MemoryPool(memoryBytes / 32),
         /* sessions= */ new MemoryPool(memoryBytes / 5),
         /* replay= */ new MemoryPool(memoryBytes / 8),
+        /* pending= */ new MemoryPool(memoryBytes / 5),
         /* memtableBytes= */ memoryBytes * 3 / 10);
   }
 

@@ -73,6 +73,7 @@ final class WriteProcessorTest {
   private final FakeStore otherStore = new FakeStore();
   private final SessionMemory sessionMemory;
   private final WriteAdmission writeAdmission;
+  private final PendingRecords pendingRecords;
 
   WriteProcessorTest() throws IOException {
     ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
@@ -85,6 +86,8 @@ final class WriteProcessorTest {
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
     writeAdmission =
         new WriteAdmission(admission, sessionMemory, flusher, loop.getRandom(), () -> 0);
+    pendingRecords =
+        new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =
         new WriteProcessor(
             new WriteCall.Factory(loop, () -> 0, map, admission, metrics, 0),
@@ -92,7 +95,15 @@ final class WriteProcessorTest {
             ranges,
             groups,
             writeAdmission,
-            new MutationApplier(loop, () -> NOW, groups, flusher, writeAdmission, metrics));
+            new MutationApplier(
+                loop,
+                () -> NOW,
+                groups,
+                flusher,
+                writeAdmission,
+                (mutation, table, redo) -> redo.writeLong(mutation.getSequence()),
+                pendingRecords,
+                metrics));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);
     rpc.register(Methods.WRITE, processor::handleRequest);
     rpc.listen(address, Limits.MAX_FRAME_BYTES);

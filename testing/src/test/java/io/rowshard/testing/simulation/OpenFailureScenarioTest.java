@@ -76,7 +76,7 @@ class OpenFailureScenarioTest {
     scenario.simulation.runFor(Duration.ofSeconds(3));
 
     // Each of the 5 new owners has 40 ranges, whose rows are retried at most every 300 ms.
-    assertThat(scenario.getCount("server.write.refusals") - initialCount).isBetween(1000L, 2200L);
+    assertThat(scenario.getCount("server.write.refusals") - initialCount).isBetween(200L, 2200L);
     failFences(machine -> false);
     writes.forEach(scenario.simulation::await);
   }

@@ -7,9 +7,9 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,24 +37,18 @@ class RackScenarioTest {
   @Test
   void everyRunHasOneReplicaInEachRack() {
     Scenario scenario = new Scenario(seed, RACKS);
+    Map<Long, List<String>> racksByFileId = new TreeMap<>();
     for (Node server : scenario.cluster.getServers()) {
       scenario.simulation.await(scenario.startMove(server));
       scenario.save(createAppend("a"));
       scenario.flushTable();
-    }
-
-    Map<Long, List<String>> racksByFileId = new TreeMap<>();
-    for (int index = 0; index < RACKS.size(); index++) {
-      var machine = scenario.cluster.getServers().get(index).getMachine();
-      for (String name : ReplicaFiles.listFileNames(machine)) {
-        if (!ReplicaFiles.isLogReplica(name)) {
-          racksByFileId
-              .computeIfAbsent(
-                  ReplicaFiles.parseReplica(machine, name).fileId(), unused -> new ArrayList<>())
-              .add(RACKS.get(index));
-        }
+      // Later, garbage collection may have deleted some replicas of a compacted run.
+      for (RunInfo run : scenario.getRange().getManifest().getRunsList()) {
+        long fileId = run.getFile().getFileId();
+        racksByFileId.put(fileId, listHolderRacks(scenario, fileId));
       }
     }
+
     assertThat(racksByFileId.values())
         .hasSizeGreaterThanOrEqualTo(RACKS.size())
         .allSatisfy(racks -> assertThat(racks).containsExactly("a", "b", "c"));
@@ -119,6 +113,17 @@ class RackScenarioTest {
           .forEach(scenario.simulation::await);
       scenario.simulation.runFor(Duration.ofSeconds(1));
     }
+  }
+
+  private static List<String> listHolderRacks(Scenario scenario, long fileId) {
+    List<Node> servers = scenario.cluster.getServers();
+    return IntStream.range(0, RACKS.size())
+        .filter(
+            index ->
+                ReplicaFiles.listReplicas(servers.get(index).getMachine()).stream()
+                    .anyMatch(replica -> replica.fileId() == fileId))
+        .mapToObj(RACKS::get)
+        .toList();
   }
 
   /** Clients and coordinators still reach {@code rack}, so that the flush starts. */

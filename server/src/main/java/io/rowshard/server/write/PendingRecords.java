@@ -1,0 +1,103 @@
+package io.rowshard.server.write;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.session.RangeSessions;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The puts and deletes that ranges have logged and acknowledged before they opened. Each is an
+ * ordinary {@link MutationRecord} that has not passed duplicate detection. They are applied in log
+ * order after the open is committed, exactly as a later owner would replay them.
+ */
+public final class PendingRecords {
+  /** One step applies one chunk. A larger record has a chunk of its own. */
+  private static final int MAX_CHUNK_BYTES = 16 << 10;
+
+  private final ByteBufAllocator allocator;
+  private final MemoryPool memory;
+  private final Supplier<RangeSessions.Now> clock;
+  private final SlicedExecutor steps;
+
+  /** Chunks of whole records, oldest first. No queue is empty. Not iterated. */
+  private final Map<Range, Deque<ByteBuf>> chunksByRange = new HashMap<>();
+
+  public PendingRecords(
+      EventLoop loop,
+      ByteBufAllocator allocator,
+      MemoryPool memory,
+      Supplier<RangeSessions.Now> clock) {
+    this.allocator = allocator;
+    this.memory = memory;
+    this.clock = clock;
+    steps = new SlicedExecutor(loop);
+  }
+
+  /** Copies the record that starts at {@code offset} and ends {@code group}. */
+  void addRecord(Range range, ByteBuf group, int offset) {
+    int length = group.writerIndex() - offset;
+    Deque<ByteBuf> chunks = chunksByRange.computeIfAbsent(range, unused -> new ArrayDeque<>());
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+      // Chunks double, so that thousands of nearly idle ranges take little memory.
+      long loggedBytes = range.getLogPosition().getMemtableLogBytes();
+      int capacity = (int) Math.max(length, Math.min(loggedBytes, MAX_CHUNK_BYTES));
+      chunks.add(allocator.ioBuffer(capacity, capacity));
+      memory.reserve(capacity);
+    }
+    chunks.getLast().writeBytes(group, offset, length);
+  }
+
+  public boolean hasRecords(Range range) {
+    return chunksByRange.containsKey(range);
+  }
+
+  /**
+   * Applies the records of an opening range, with those that it adds meanwhile. Unless the range is
+   * dropped first, {@code onApplied} runs in the step that applies the last one.
+   */
+  public void applyRecords(Range range, Runnable onApplied) {
+    if (hasRecords(range)) {
+      steps.execute(() -> applyChunk(range, onApplied));
+    } else {
+      onApplied.run();
+    }
+  }
+
+  private void applyChunk(Range range, Runnable onApplied) {
+    Deque<ByteBuf> chunks = chunksByRange.get(range);
+    if (chunks == null) {
+      return;
+    }
+    ByteBuf chunk = chunks.remove();
+    if (chunks.isEmpty()) {
+      chunksByRange.remove(range);
+    }
+    range
+        .getStore()
+        .applyRedos(MutationRecord.replay(List.of(chunk), range.getSessions(), clock.get()));
+    releaseChunk(chunk);
+    applyRecords(range, onApplied);
+  }
+
+  /** Frees the records of a dropped range. */
+  public void remove(Range range) {
+    Deque<ByteBuf> chunks = chunksByRange.remove(range);
+    if (chunks != null) {
+      chunks.forEach(this::releaseChunk);
+    }
+  }
+
+  private void releaseChunk(ByteBuf chunk) {
+    memory.release(chunk.capacity());
+    chunk.release();
+  }
+}
