@@ -42,9 +42,9 @@ final class NettyEventLoop implements EventLoop {
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {
       String poolName = threadName + "-" + pool.name().toLowerCase(Locale.ROOT);
-      pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool), getThreadPriority(pool)));
+      pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool)));
     }
-    resolverPool = new WorkerPool(threadName + "-resolver", 8, Thread.NORM_PRIORITY);
+    resolverPool = new WorkerPool(threadName + "-resolver", 8);
     ioLoop = new IoLoop(threadName, abortHandler);
     timerSlots = new TimerSlots(ioLoop);
     ioLoop.start();
@@ -58,14 +58,6 @@ final class NettyEventLoop implements EventLoop {
       case DELETE -> 4;
       case FLUSH -> 8;
       case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
-    };
-  }
-
-  /** Requests and peers wait for the disk, so other pools yield the CPU to its threads. */
-  private static int getThreadPriority(Pool pool) {
-    return switch (pool) {
-      case LOG, READ, REPLICA -> Thread.NORM_PRIORITY;
-      case DELETE, FLUSH, COMPACTION -> Thread.MIN_PRIORITY;
     };
   }
 

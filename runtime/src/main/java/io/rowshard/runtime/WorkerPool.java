@@ -27,14 +27,12 @@ final class WorkerPool {
 
   private final String name;
   private final int maxThreadCount;
-  private final int threadPriority;
   private final Deque<Task> queuedTasks = new ArrayDeque<>();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
   private final ArrayList<Thread> threads = new ArrayList<>();
   private volatile boolean closed;
 
-  WorkerPool(String name, int maxThreadCount, int threadPriority) {
-    this.threadPriority = threadPriority;
+  WorkerPool(String name, int maxThreadCount) {
     this.name = name;
     this.maxThreadCount = maxThreadCount;
   }
@@ -70,13 +68,11 @@ final class WorkerPool {
     }
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
   private void startWorker(Task firstTask) {
     Worker worker = new Worker(name + "-" + threads.size());
     worker.nextTask = firstTask;
     threads.ensureCapacity(threads.size() + 1);
     worker.thread.setDaemon(true);
-    worker.thread.setPriority(threadPriority);
     worker.thread.start();
     threads.add(worker.thread); // Not earlier: a thread that failed to start must not count.
   }

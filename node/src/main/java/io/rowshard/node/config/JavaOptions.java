@@ -79,13 +79,5 @@ final class JavaOptions {
     options.add("-XX:MaxInlineLevel=9");
     options.add("-XX:FreqInlineSize=150");
     options.add("-XX:CICompilerCount=2");
-    if (IS_LINUX) {
-      // Compilers, flushes and compactions run at nice 10. The JVM would warn that the policy needs
-      // privileges, which is true only of raising a priority.
-      options.add("-XX:ThreadPriorityPolicy=1");
-      options.add("-XX:CompilerThreadPriority=10");
-      options.add("-XX:JavaPriority1_To_OSPriority=10");
-      options.add("-XX:-PrintWarnings");
-    }
   }
 }
