@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -43,34 +44,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     versionProvider = Version.class,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      StatusCommand.class,
-      TableCommand.class,
-      RangeCommand.class,
-      WriteCommands.PutCommand.class,
-      ReadCommands.GetCommand.class,
-      ReadCommands.ScanCommand.class,
-      WriteCommands.IncrementCommand.class,
-      WriteCommands.AppendCommand.class,
-      WriteCommands.DeleteCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      ServerStateCommands.DrainCommand.class,
-      ServerStateCommands.UndrainCommand.class,
-      ServerStateCommands.DecommissionCommand.class,
-      ReplicaCommands.WaitReplicatedCommand.class,
-      ReplicaCommands.DeclareLostCommand.class,
-      ReplicaCommands.AcceptLossCommand.class,
-      ReplicaCommands.ListLossesCommand.class,
-      ServerCommand.class,
-      CoordinatorCommand.class,
-      WaitReadyCommand.class,
-      BenchCommand.class,
-      CertsCommand.class,
-      ClasspathCommand.class,
-    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       " 0:Success.",
@@ -82,19 +55,60 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "70:An internal error. ROWSHARD_DEBUG=1 prints its stack trace."
     })
 public final class RowshardCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          StatusCommand.class,
+          TableCommand.class,
+          RangeCommand.class,
+          WriteCommands.PutCommand.class,
+          ReadCommands.GetCommand.class,
+          ReadCommands.ScanCommand.class,
+          WriteCommands.IncrementCommand.class,
+          WriteCommands.AppendCommand.class,
+          WriteCommands.DeleteCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          ServerStateCommands.DrainCommand.class,
+          ServerStateCommands.UndrainCommand.class,
+          ServerStateCommands.DecommissionCommand.class,
+          ReplicaCommands.WaitReplicatedCommand.class,
+          ReplicaCommands.DeclareLostCommand.class,
+          ReplicaCommands.AcceptLossCommand.class,
+          ReplicaCommands.ListLossesCommand.class,
+          ServerCommand.class,
+          CoordinatorCommand.class,
+          WaitReadyCommand.class,
+          BenchCommand.class,
+          CertsCommand.class,
+          ClasspathCommand.class);
+
   private RowshardCommand() {}
 
   public static void main(String[] arguments) {
     // Rows and exports are UTF-8 in every locale.
     PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-    int exitCode = createCommandLine().setOut(output).execute(arguments);
+    int exitCode = createCommandLine(arguments).setOut(output).execute(arguments);
     output.flush();
     System.exit(exitCode);
   }
 
-  /** Returns the command tree, with errors reported as one message and an exit code. */
-  public static CommandLine createCommandLine() {
+  /**
+   * Returns the command tree, with errors reported as one message and an exit code. The whole tree
+   * is slow to build, so it has only the subcommand that {@code arguments} names, if any.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new RowshardCommand());
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    (named.isEmpty() ? SUBCOMMANDS : named)
+        .forEach(type -> commandLine.addSubcommand(new CommandLine(type)));
     addHelpOptions(commandLine);
     return commandLine
         .setExpandAtFiles(false)

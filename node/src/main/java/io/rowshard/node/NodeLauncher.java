@@ -58,6 +58,7 @@ public final class NodeLauncher {
       PrintStream log = new PrintStream(AsyncLogStream.start(System.err), false, UTF_8);
       System.setErr(log);
       Runtime.getRuntime().addShutdownHook(new Thread(log::close));
+      ClassArchive.maintainArchive();
       new CountDownLatch(1).await();
     }
   }
