@@ -9,7 +9,21 @@ import io.netty.buffer.ByteBuf;
 public final class LogRecords {
   public static final int HEADER_BYTES = 16;
 
+  /** Receives the position of one record. */
+  public interface Visitor {
+    void visitRecord(long rangeId, int offset, int length);
+  }
+
   private LogRecords() {}
+
+  /** Visits the readable bytes of {@code records}, which are whole records. */
+  public static void visitRecords(ByteBuf records, Visitor visitor) {
+    for (int offset = records.readerIndex(); offset < records.writerIndex(); ) {
+      int length = getLength(records, offset);
+      visitor.visitRecord(getRangeId(records, offset), offset, length);
+      offset += length;
+    }
+  }
 
   /**
    * Appends a header and returns its offset. The caller appends the body and calls {@link #end}.

@@ -89,7 +89,7 @@ public record SegmentConfig(
         .checkIntervalNanos(SECONDS.toNanos(30))
         .scrubBytesPerSecond(2 << 20)
         .reserveBytes(2L << 30)
-        .recoveryCacheBytes(128 << 20);
+        .recoveryCacheBytes(32 << 20);
   }
 
   public Builder toBuilder() {

@@ -12,7 +12,7 @@ import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.format.GroupFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -199,7 +199,7 @@ public final class LogBenchmark {
             .mapToObj(rangeId -> new ReplayFilter(rangeId, 1, 0))
             .toList();
     return CompletableFuture.completedFuture(log)
-        .thenComposeAsync(closedLog -> server.service.recover(closedLog, filters), server.loop)
+        .thenComposeAsync(closedLog -> server.service.openLog(closedLog, 0).thenCompose(fenced -> fenced.readRecords(filters, Long.MAX_VALUE)), server.loop)
         .thenApply(
             ranges ->
                 ranges.stream().flatMap(List::stream).mapToLong(ByteBuf::readableBytes).sum());

@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import io.netty.buffer.ByteBuf;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.Disk;
-import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.simulator.SimulatedDisk.Operation;
@@ -43,15 +44,16 @@ class LogRecoveryTest {
   @Test
   void readsASegmentInSeveralPages() {
     TestCluster large =
-        new TestCluster(1, 3, TestCluster.CONFIG.toBuilder().segmentBytes(4 << 20).build());
+        new TestCluster(1, 3, TestCluster.CONFIG.toBuilder().segmentBytes(8 << 20).build());
     TestLog largeLog = large.openLog(large.getServer(1));
     for (int i = 0; i < 35; i++) {
-      largeLog.append(100_000);
+      largeLog.append(200_000);
     }
     largeLog.awaitCommit();
 
     largeLog.assertRecoverable(large.getServer(2));
     assertThat(large.sumCounter("recovery.loads")).isEqualTo(1);
+    assertThat(large.sumCounter("recovery.scans")).isEqualTo(2);
   }
 
   @Test
@@ -61,9 +63,41 @@ class LogRecoveryTest {
     List<ReplayFilter> filters =
         List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0), new ReplayFilter(99, 1, 0));
 
-    assertThat(simulation.await(newOwner.service.recover(log.close(), filters)))
+    assertThat(readRecords(filters, Long.MAX_VALUE))
         .extracting(List::size)
         .containsExactly(3, 0);
+  }
+
+  @Test
+  void dropsTheLastRangesThatExceedTheMemoryLimit() {
+    log.commitGroups(39);
+    ReplayFilter large = new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0);
+    ReplayFilter small = new ReplayFilter(TestLog.RANGE_ID + 1, TestLog.EPOCH, 0);
+
+    assertThat(countBytes(readRecords(List.of(small, large), 41_920))).containsExactly(960, 40_960);
+    assertThat(countBytes(readRecords(List.of(small, large), 41_919))).containsExactly(960);
+    assertThat(countBytes(readRecords(List.of(large, small), 1))).containsExactly(40_960);
+  }
+
+  @Test
+  void readsItsOwnLogFromItsOwnDisk() {
+    log.commitGroups(70);
+    log.owner.restart();
+
+    log.assertRecoverable(log.owner);
+    assertThat(log.owner.getCounter("recovery.scans"))
+        .isEqualTo(5)
+        .isEqualTo(cluster.sumCounter("recovery.scans"));
+  }
+
+  @Test
+  void sendsCompressedPages() {
+    log.commitGroups(70);
+
+    log.assertRecoverable(newOwner);
+
+    // A quarter of the bodies' bytes are zeros.
+    assertThat(newOwner.getCounter("recovery.bytes")).isLessThan(71 * 850);
   }
 
   @Test
@@ -328,6 +362,17 @@ class LogRecoveryTest {
     simulation.runFor(ofSeconds(1));
 
     assertThat(simulation.await(log.recover(newOwner, 13))).containsExactly(14L, 15L);
+  }
+
+  private List<List<ByteBuf>> readRecords(List<ReplayFilter> filters, long maxBytes) {
+    FencedLog fenced = simulation.await(newOwner.service.openLog(log.close(), 0));
+    return simulation.await(fenced.readRecords(filters, maxBytes));
+  }
+
+  private static List<Integer> countBytes(List<List<ByteBuf>> ranges) {
+    return ranges.stream()
+        .map(buffers -> buffers.stream().mapToInt(ByteBuf::readableBytes).sum())
+        .toList();
   }
 
   private void corruptThirdGroup(Server holder) {

@@ -10,7 +10,7 @@ import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
-import io.rowshard.segment.SegmentService.ReplayFilter;
+import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.segment.format.GroupFormat;
 import io.rowshard.segment.format.ReplicaName;
@@ -173,7 +173,8 @@ final class TestLog implements ReplicatedLog.Listener {
   CompletableFuture<List<Long>> recover(Server server, long flushedLsn) {
     return server
         .service
-        .recover(close(), List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)))
+        .openLog(close(), flushedLsn)
+.thenCompose(fenced -> fenced.readRecords(List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), Long.MAX_VALUE))
         .thenApply(ranges -> verifyRecords(ranges.get(0)));
   }
 

@@ -14,6 +14,7 @@ public final class SegmentMetrics {
   public final Counter authoritativeLengths;
   public final Counter quorumLengths;
   public final Counter loadedSegments;
+  public final Counter scannedSegments;
   public final Counter recoveredBytes;
   public final Counter runBytes;
   public final Counter failedRunWrites;
@@ -39,7 +40,8 @@ public final class SegmentMetrics {
     quorumLengths =
         registerCounter("recovery.quorum", "Unsealed segments measured by restarted replicas");
     loadedSegments = registerCounter("recovery.loads", "Local log replicas read for recoveries");
-    recoveredBytes = registerCounter("recovery.bytes", "Bytes of records fetched for replay");
+    scannedSegments = registerCounter("recovery.scans", "Passes over local log replicas, each for all waiting recoveries");
+    recoveredBytes = registerCounter("recovery.bytes", "Bytes fetched for replay, compressed unless local");
     runBytes = registerCounter("run.bytes", "Bytes written to local run replicas");
     failedRunWrites =
         registerCounter("run.writes.failed", "Runs abandoned for a late or failed replica");

@@ -1,5 +1,6 @@
 package io.rowshard.segment.format;
 
+import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -27,10 +28,10 @@ public record GroupPayload(ByteBuf bytes, int checksum) {
       LZ4Factory.fastestInstance().safeDecompressor();
 
   /** Encodes and releases {@code records}. Thread-safe. */
-  public static GroupPayload encode(ByteBuf records, boolean compress, ByteBufAllocator allocator) {
+  public static GroupPayload encode(ByteBuf records, boolean compress, IntFunction<ByteBuf> allocator) {
     int recordBytes = records.readableBytes();
     int capacity = compress ? COMPRESSOR.maxCompressedLength(recordBytes) : recordBytes;
-    ByteBuf bytes = allocator.ioBuffer(HEADER_BYTES + capacity).writeInt(recordBytes);
+    ByteBuf bytes = allocator.apply(HEADER_BYTES + capacity).writeInt(recordBytes);
     int dataBytes = recordBytes;
     if (compress) {
       ByteBuffer target = bytes.nioBuffer(HEADER_BYTES, capacity);
@@ -58,18 +59,18 @@ public record GroupPayload(ByteBuf bytes, int checksum) {
   }
 
   /** Returns the records, which the caller releases, or null if the payload is invalid. */
-  @Nullable ByteBuf decode(ByteBufAllocator allocator) {
+  @Nullable ByteBuf decode(IntFunction<ByteBuf> allocator, int maxRecordBytes) {
     int dataBytes = bytes.readableBytes() - HEADER_BYTES;
     if (dataBytes < 0 || computeChecksum(bytes) != checksum) {
       return null;
     }
     int recordBytes = getRecordBytes();
-    if (recordBytes < dataBytes || recordBytes > MAX_RECORD_BYTES) {
+    if (recordBytes < dataBytes || recordBytes > maxRecordBytes) {
       return null;
     }
     ByteBuf data = bytes.slice(bytes.readerIndex() + HEADER_BYTES, dataBytes);
     boolean compressed = dataBytes < recordBytes;
-    ByteBuf records = compressed ? allocator.ioBuffer(recordBytes) : data.retain();
+    ByteBuf records = compressed ? allocator.apply(recordBytes) : data.retain();
     if ((!compressed || decompress(data, records, recordBytes))
         && GroupFormat.holdsWholeRecords(records)) {
       return records;

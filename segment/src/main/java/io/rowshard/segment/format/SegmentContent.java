@@ -1,5 +1,6 @@
 package io.rowshard.segment.format;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.Disk;
@@ -14,35 +15,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The valid prefix of a log replica, in memory: consecutive groups with correct checksums. */
+/** The valid prefix of a log replica, in memory: consecutive groups with correct checksums. They stay compressed, in one array that the garbage collector need not copy. Immutable. */
 public final class SegmentContent {
   private static final int READ_BYTES = 1 << 20;
 
-  /**
-   * A group's records, with the range and offset of each. Every recovering server selects from all
-   * records, and these arrays spare it a cache miss for each record that it skips.
-   */
-  record Group(ByteBuf records, LongList rangeIds, IntList offsets) {
-    static Group indexRecords(ByteBuf records) {
-      Group group = new Group(records, new LongArrayList(), new IntArrayList());
-      for (int offset = 0;
-          offset < records.writerIndex();
-          offset += LogRecords.getLength(records, offset)) {
-        group.rangeIds.add(LogRecords.getRangeId(records, offset));
-        group.offsets.add(offset);
-      }
-      return group;
-    }
-  }
-
   private interface GroupVisitor {
-    /** Borrows {@code payload}, and returns whether it is valid. */
-    boolean visit(long lsn, GroupPayload payload) throws IOException;
+    /** Borrows {@code payload}. */
+    void visit(long lsn, GroupPayload payload);
   }
 
-  private final List<Group> groups = new ArrayList<>();
+  private final List<GroupPayload> groups = new ArrayList<>();
   private long firstLsn;
-  private long byteCount;
+  private ByteBuf payloads = Unpooled.EMPTY_BUFFER;
 
   private SegmentContent() {}
 
@@ -51,21 +35,12 @@ public final class SegmentContent {
       Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
       throws IOException {
     SegmentContent content = new SegmentContent();
-    try {
-      readGroups(
-          file,
-          name,
-          buffers,
-          allocator,
-          (lsn, payload) -> content.addGroup(lsn, payload.decode(allocator)));
-      return content;
-    } catch (IOException e) {
-      content.release();
-      throw e;
-    }
+    int fileBytes = Math.toIntExact(file.getLength());
+    readGroups(file, name, buffers, allocator, (lsn, payload) -> content.addGroup(lsn, payload, fileBytes));
+    return content;
   }
 
-  /** Returns the last LSN of the valid prefix, or 0, without decompressing any group. Blocks. */
+  /** Returns the last LSN of the valid prefix, or 0. Blocks. */
   public static long readLastLsn(
       Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
       throws IOException {
@@ -74,7 +49,7 @@ public final class SegmentContent {
         name,
         buffers,
         allocator,
-        (lsn, payload) -> GroupPayload.computeChecksum(payload.bytes()) == payload.checksum());
+        (lsn, payload) -> {});
   }
 
   /** Returns 0 if there is no group. */
@@ -88,29 +63,21 @@ public final class SegmentContent {
   }
 
   public long getByteCount() {
-    return byteCount;
+    return payloads.capacity();
   }
 
-  /** Returns a group, which is valid until {@link #release}. */
-  Group getGroup(long lsn) {
+  GroupPayload getGroup(long lsn) {
     return groups.get(Math.toIntExact(lsn - firstLsn));
   }
 
-  public void release() {
-    groups.forEach(group -> group.records.release());
-    groups.clear();
-  }
-
-  private boolean addGroup(long lsn, @Nullable ByteBuf records) {
-    if (records == null) {
-      return false;
-    }
+  private void addGroup(long lsn, GroupPayload payload, int fileBytes) {
     if (groups.isEmpty()) {
       firstLsn = lsn;
+      payloads = Unpooled.buffer(fileBytes);
     }
-    groups.add(Group.indexRecords(records));
-    byteCount += records.readableBytes();
-    return true;
+    int length = payload.bytes().readableBytes();
+    payloads.writeBytes(payload.bytes());
+    groups.add(new GroupPayload(payloads.readSlice(length), payload.checksum()));
   }
 
   /** Visits consecutive groups up to the first invalid one, and returns the last valid LSN or 0. */
@@ -132,10 +99,10 @@ public final class SegmentContent {
         ByteBuf payload = allocator.ioBuffer(header.length());
         try {
           if (!cursor.readPayload(payload, header.length())
-              || !visitor.visit(
-                  header.lsn(), new GroupPayload(payload, header.payloadChecksum()))) {
+              || GroupPayload.computeChecksum(payload) != header.payloadChecksum()) {
             break;
           }
+          visitor.visit(header.lsn(), new GroupPayload(payload, header.payloadChecksum()));
         } finally {
           payload.release();
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The logs whose last recovery on this server has failed, for the coordinator's status. */
-public final class BlockedRecoveries {
+final class BlockedRecoveries {
   /** A report outlives the attempt that would renew it, which takes about one RPC timeout. */
   private static final int RETENTION_TIMEOUT_COUNT = 4;
 
@@ -18,12 +18,12 @@ public final class BlockedRecoveries {
   private final SegmentContext context;
   private final Int2ObjectMap<Report> reportsByLogId = new Int2ObjectLinkedOpenHashMap<>();
 
-  public BlockedRecoveries(SegmentContext context) {
+  BlockedRecoveries(SegmentContext context) {
     this.context = context;
   }
 
   /** Records the end of an attempt. {@code failure} is null if it succeeded. */
-  public void recordAttempt(int logId, @Nullable Throwable failure) {
+  void recordAttempt(int logId, @Nullable Throwable failure) {
     if (failure != null
         && Throwables.getRootCause(failure) instanceof RecoveryBlockedException blocked) {
       BlockedRecovery recovery =
@@ -39,7 +39,7 @@ public final class BlockedRecoveries {
     }
   }
 
-  public List<BlockedRecovery> listRecoveries() {
+  List<BlockedRecovery> listRecoveries() {
     reportsByLogId.values().removeIf(report -> report.expiryNanos <= context.getNowNanos());
     return reportsByLogId.values().stream().map(Report::recovery).toList();
   }

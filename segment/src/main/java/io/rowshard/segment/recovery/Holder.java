@@ -1,5 +1,11 @@
 package io.rowshard.segment.recovery;
 
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.protocol.proto.FenceRequest;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.ReplicaId;
 import java.io.IOException;
@@ -14,11 +20,35 @@ final class Holder {
   /** The failure of the last fence or, if there is a {@link #response}, of the read. */
   @Nullable IOException failure;
 
-  boolean readStarted;
+  private final FenceRequest fenceRequest;
 
-  Holder(ReplicaId replica, boolean declaredLost) {
-    this.replica = replica;
-    this.declaredLost = declaredLost;
+  Holder(LogInfo log, SegmentInfo segment, int serverId) {
+    replica = ReplicaId.newBuilder().setFileId(segment.getFileId()).setServerId(serverId).build();
+    declaredLost = log.getLostReplicasList().contains(replica);
+    fenceRequest =
+        FenceRequest.newBuilder()
+            .setFileId(segment.getFileId())
+            .setSealed(SegmentFence.isLengthFixed(log, segment))
+            .setVerify(declaredLost || log.getLossAccepted())
+            .build();
+  }
+
+  /** Fences the replica, and runs {@code onOutcome} after the response or the failure. */
+  void sendFence(Peers peers, Runnable onOutcome) {
+    peers.call(
+        getServerId(),
+        Traffic.INTERACTIVE,
+        SegmentMethods.FENCE,
+        fenceRequest,
+        fenced -> {
+          response = fenced;
+          failure = null;
+          onOutcome.run();
+        },
+        cause -> {
+          failure = cause;
+          onOutcome.run();
+        });
   }
 
   int getServerId() {
@@ -32,6 +62,15 @@ final class Holder {
 
   boolean hasFile() {
     return response != null && response.getState() != FenceResponse.State.MISSING;
+  }
+
+  boolean hasGroup(long lsn) {
+    return response != null && response.getLastLsn() >= lsn;
+  }
+
+  /** Returns whether this replica's return, or a declaration of its loss, could end a failure. */
+  boolean isBlocking() {
+    return !declaredLost && (!hasFile() || failure != null);
   }
 
   @Override

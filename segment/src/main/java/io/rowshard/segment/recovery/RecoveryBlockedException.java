@@ -1,5 +1,7 @@
 package io.rowshard.segment.recovery;
 
+import io.rowshard.segment.format.ReplicaName;
+import static java.util.stream.Collectors.joining;
 import com.google.common.collect.ImmutableList;
 import io.rowshard.protocol.proto.ReplicaId;
 import java.io.IOException;
@@ -14,6 +16,25 @@ final class RecoveryBlockedException extends IOException {
   RecoveryBlockedException(String message, List<ReplicaId> missingReplicas) {
     super(message);
     this.missingReplicas = ImmutableList.copyOf(missingReplicas);
+  }
+
+  RecoveryBlockedException(long fileId, String reason, List<Holder> holders) {
+    this(
+        "cannot recover segment %s, because %s: %s"
+            .formatted(
+                ReplicaName.formatId(fileId),
+                reason,
+                holders.stream().map(Holder::toString).collect(joining("; "))),
+        holders.stream().filter(Holder::isBlocking).map(holder -> holder.replica).toList());
+  }
+
+  /** Names the missing replicas of several segments, so that an operator sees them at once. */
+  static RecoveryBlockedException mergeFailures(List<? extends Throwable> failures) {
+    return new RecoveryBlockedException(
+        String.valueOf(failures.get(0).getMessage()),
+        failures.stream()
+            .flatMap(failure -> ((RecoveryBlockedException) failure).missingReplicas.stream())
+            .toList());
   }
 
   /**

@@ -47,6 +47,7 @@ public final class LogReplicaStore implements Scrubber.Store {
   private final LocalDisk disk;
   private final DamagedReplicas damage;
   private final SegmentCache cache;
+  private final ReplayReader reader;
   private final Long2ObjectLinkedOpenHashMap<Replica> replicas =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -65,6 +66,7 @@ public final class LogReplicaStore implements Scrubber.Store {
     this.disk = disk;
     this.damage = damage;
     this.cache = new SegmentCache(context, disk);
+    this.reader = new ReplayReader(context, cache, this::markCorrupt);
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.LOG) {
         replicas.put(name.fileId(), new Replica(name, null));
@@ -195,8 +197,7 @@ public final class LogReplicaStore implements Scrubber.Store {
           "first_lsn=%d must be from 1 to last_lsn=%d"
               .formatted(request.getFirstLsn(), request.getLastLsn()));
     }
-    return loadContent(replica.name)
-        .thenCompose(content -> encodePage(replica.name, content, request));
+    return reader.readPage(replica.name, request);
   }
 
   /** Deletes a replica now or, if it is being created, as soon as it exists. */
@@ -315,35 +316,13 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   private CompletableFuture<SegmentContent> loadContent(ReplicaName name) {
     return cache
-        .load(name)
+        .load(name, /* isForeground= */ true)
         .whenComplete(
             (content, failure) -> {
               if (failure != null) {
                 markCorrupt(name, failure);
               }
             });
-  }
-
-  /** Fails if any of the requested groups is not in {@code content}. */
-  private CompletableFuture<ByteBuf> encodePage(
-      ReplicaName name, SegmentContent content, ReadSegmentRequest request) {
-    if (request.getFirstLsn() >= content.getFirstLsn()
-        && request.getLastLsn() <= content.getLastLsn()) {
-      return CompletableFuture.completedFuture(
-          ReplayPage.encode(content, request, context.allocator()));
-    }
-    RpcException failure =
-        new RpcException(
-            Code.CORRUPT,
-            "%s has valid groups %d to %d, expected %d to %d"
-                .formatted(
-                    name,
-                    content.getFirstLsn(),
-                    content.getLastLsn(),
-                    request.getFirstLsn(),
-                    request.getLastLsn()));
-    markCorrupt(name, failure);
-    return CompletableFuture.failedFuture(failure);
   }
 
   private static FenceResponse describeAcknowledgedGroups(LogAppender appender) {

@@ -1,5 +1,6 @@
 package io.rowshard.segment.replica;
 
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
@@ -33,8 +34,11 @@ final class SegmentCache {
     this.disk = disk;
   }
 
-  /** Returns a replica's content, which is valid only in the future's synchronous stages. */
-  CompletableFuture<SegmentContent> load(ReplicaName name) {
+  boolean contains(ReplicaName name) {
+    return contents.containsKey(name.fileId());
+  }
+
+  CompletableFuture<SegmentContent> load(ReplicaName name, boolean isForeground) {
     SegmentContent cached = contents.getAndMoveToLast(name.fileId());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
@@ -47,7 +51,9 @@ final class SegmentCache {
       context
           .loop()
           .observe(
-              context.loop().submit(Pool.REPLICA, () -> readContent(name)),
+              isForeground
+ ? context.scheduler().submitForeground(Pool.READ, () -> readContent(name))
+ : context.scheduler().submit(IoClass.REPLAY, context.config().segmentBytes(), () -> readContent(name)),
               content -> onLoaded(name.fileId(), content),
               failure ->
                   loads.remove(name.fileId()).forEach(each -> each.completeExceptionally(failure)));
@@ -66,17 +72,17 @@ final class SegmentCache {
     context.metrics().loadedSegments.increment();
     cachedBytes += content.getByteCount();
     while (cachedBytes > context.config().recoveryCacheBytes() && !contents.isEmpty()) {
-      evictSegment(contents.firstLongKey(), contents.get(contents.firstLongKey()));
+      evictSegment(contents.firstLongKey());
     }
     contents.put(fileId, content);
-    context.loop().schedule(RETENTION_NANOS, () -> evictSegment(fileId, content));
+    context.loop().schedule(RETENTION_NANOS, () -> evictSegment(fileId));
     loads.remove(fileId).forEach(waiter -> waiter.complete(content));
   }
 
-  private void evictSegment(long fileId, SegmentContent content) {
-    if (contents.remove(fileId, content)) {
+  private void evictSegment(long fileId) {
+    SegmentContent content = contents.remove(fileId);
+    if (content != null) {
       cachedBytes -= content.getByteCount();
-      content.release();
     }
   }
 }

@@ -131,10 +131,10 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
           .observe(
               context
                   .loop()
-                  .submit(Pool.LOG, () -> GroupPayload.encode(records, true, context.allocator())),
+                  .submit(Pool.LOG, () -> GroupPayload.encode(records, true, context.allocator()::ioBuffer)),
               group -> onEncoded(lsn, group));
     } else {
-      onEncoded(lsn, GroupPayload.encode(records, compress, context.allocator()));
+      onEncoded(lsn, GroupPayload.encode(records, compress, context.allocator()::ioBuffer));
     }
     return lsn;
   }

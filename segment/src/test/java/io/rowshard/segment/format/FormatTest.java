@@ -100,7 +100,7 @@ class FormatTest {
     ByteBuf bytes = Unpooled.wrappedBuffer(file, start, length);
 
     ByteBuf records =
-        new GroupPayload(bytes, GroupPayload.computeChecksum(bytes)).decode(ALLOCATOR);
+        new GroupPayload(bytes, GroupPayload.computeChecksum(bytes)).decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
 
     assertThat(records == null || GroupFormat.holdsWholeRecords(records)).isTrue();
   }
@@ -140,9 +140,9 @@ class FormatTest {
 
   @Property(seed = "1")
   void decodesADamagedPageToWholeRecordsOrRejectsIt(
-      @ForAll @IntRange(max = 39) int offset,
+      @ForAll @IntRange(max = 35) int offset,
       @ForAll byte mask,
-      @ForAll @IntRange(max = 40) int length)
+      @ForAll @IntRange(max = 36) int length)
       throws IOException {
     ReadSegmentRequest request =
         ReadSegmentRequest.newBuilder()
@@ -152,23 +152,22 @@ class FormatTest {
             .build();
     byte[] page =
         ByteBufUtil.getBytes(
-            ReplayPage.encode(parseLog(loadFixture(LOG), LOG), request, ALLOCATOR));
+            SegmentScan.encodePages(parseLog(loadFixture(LOG), LOG), List.of(request)).get(0));
     page[offset] ^= mask;
-    List<ReplayPage.Group> groups = new ArrayList<>();
+    List<ReplayPage> pages = new ArrayList<>();
 
     Throwable failure =
         catchThrowable(
-            () ->
-                groups.addAll(
-                    ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 8).groups()));
+            () -> pages.add(ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 8)));
 
     if (failure != null) {
       assertThat(failure).isInstanceOf(IOException.class);
     }
-    assertThat(groups)
-        .allMatch(group -> group.lsn() >= 5 && group.lsn() <= 8)
-        .allMatch(
-            group -> LogRecords.getLength(group.records(), 0) == group.records().readableBytes());
+    for (ReplayPage decoded : pages) {
+      assertThat(decoded.lastLsn()).isBetween(5L, 8L);
+      assertThat(decoded.recordsByRangeId().get(7).skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8))
+          .isEqualTo("last");
+    }
   }
 
   @Example
@@ -193,7 +192,7 @@ class FormatTest {
   private static List<String> listBodies(SegmentContent content) {
     List<String> bodies = new ArrayList<>();
     for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
-      ByteBuf record = content.getGroup(lsn).records().slice();
+      ByteBuf record = content.getGroup(lsn).decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
       bodies.add(record.skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8));
     }
     return bodies;

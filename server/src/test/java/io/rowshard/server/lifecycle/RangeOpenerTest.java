@@ -11,7 +11,7 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.LogRecords;
-import io.rowshard.segment.SegmentService;
+import io.rowshard.segment.FencedLog;
 import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.MemoryPool;
@@ -37,10 +37,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RangeOpenerTest {
   private static final int LIMIT_BYTES = 1_000;
   private static final int REDO_BYTES = 400;
+  private static final int BLOCKED_LOG_ID = 8;
+  private static final int RECORD_BYTES = createRecord(1).readableBytes();
 
-  private record LogRead(List<Long> rangeIds, CompletableFuture<List<List<ByteBuf>>> result) {
+  private record LogRead(
+      List<Long> rangeIds, long maxBytes, CompletableFuture<List<List<ByteBuf>>> result) {
     void complete() {
-      result.complete(rangeIds.stream().map(rangeId -> List.of(createRecord(rangeId))).toList());
+      result.complete(
+          rangeIds.stream()
+              .limit(Math.max(1, maxBytes / RECORD_BYTES))
+              .map(rangeId -> List.of(createRecord(rangeId)))
+              .toList());
     }
   }
 
@@ -60,7 +67,7 @@ final class RangeOpenerTest {
           loop,
           () -> new RangeSessions.Now(1_000, 1_000),
           log -> CompletableFuture.completedFuture(null),
-          new ReplayQueue(loop, memory, this::readRecords),
+          new ReplayQueue(loop, memory, this::openLog),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
           range -> openStore(),
           recoveredRanges::add,
@@ -73,12 +80,18 @@ final class RangeOpenerTest {
         : storeOpen;
   }
 
+  private CompletableFuture<FencedLog> openLog(LogInfo log, long flushedLsn) {
+    return log.getLogId() == BLOCKED_LOG_ID
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(this::readRecords);
+  }
+
   private CompletableFuture<List<List<ByteBuf>>> readRecords(
-      LogInfo unused, List<SegmentService.ReplayFilter> filters) {
+      List<FencedLog.ReplayFilter> filters, long maxBytes) {
     reads.add(
         new LogRead(
-            filters.stream().map(SegmentService.ReplayFilter::rangeId).toList(),
-            new CompletableFuture<>()));
+            filters.stream().map(FencedLog.ReplayFilter::rangeId).toList(),
+ maxBytes, new CompletableFuture<>()));
     return reads.getLast().result;
   }
 
@@ -101,7 +114,7 @@ final class RangeOpenerTest {
     List<Range> ranges =
         LongStream.rangeClosed(1, rangeCount).mapToObj(RangeOpenerTest::createRange).toList();
     opener.recover(
-        ranges, List.of(LogInfo.newBuilder().setLogId(9).build()), (long) REDO_BYTES * rangeCount);
+        ranges, List.of(LogInfo.newBuilder().setLogId(9).build()), (long) RECORD_BYTES * rangeCount);
     runTasks();
     return ranges;
   }
@@ -173,12 +186,12 @@ final class RangeOpenerTest {
   @Test
   void logIsReadForAsManyRangesAsFitInMemory() {
     List<Range> ranges = recoverRanges(4);
-    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 3L));
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 2L, 3L, 4L));
     completeRead();
     assertThat(reads).isEmpty();
 
     completeReplayAndFlush();
-    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(2L, 4L));
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(3L, 4L));
     completeRead();
     assertThat(recoveredRanges).containsExactlyInAnyOrderElementsOf(ranges);
   }
@@ -205,10 +218,22 @@ final class RangeOpenerTest {
         LongStream.rangeClosed(1, 500).mapToObj(RangeOpenerTest::createRange).toList();
     opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), ranges.size());
     runTasks();
-    completeRead();
+    reads.remove().result.complete(ranges.stream().map(range -> List.of(createRecord(range.getId()))).toList());
+    runTasks();
     assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
     completeReplayAndFlush();
     assertThat(recoveredRanges).hasSameSizeAs(ranges);
+  }
+
+  @Test
+  void blockedLogHoldsNoMemoryAndDelaysNoOtherRead() {
+    LogInfo blockedLog = LogInfo.newBuilder().setLogId(BLOCKED_LOG_ID).build();
+    opener.recover(List.of(createRange(5)), List.of(blockedLog), 10 * LIMIT_BYTES);
+    runTasks();
+    assertThat(memory.getUsedBytes()).isZero();
+
+    recoverRanges(2);
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 2L));
   }
 
   @Test

@@ -1,0 +1,137 @@
+package io.rowshard.segment.replica;
+
+import io.rowshard.segment.context.IoScheduler.IoClass;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.ReadSegmentRequest;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.SegmentContent;
+import io.rowshard.segment.format.SegmentScan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Serves recoveries' reads of local log replicas. It scans one replica at a time, for all requests
+ * that wait for it, so reads take at most one core. Its loads and its sends are background operations, which yield to the appends of live logs.
+ */
+final class ReplayReader {
+  private record Read(ReadSegmentRequest request, CompletableFuture<ByteBuf> page) {}
+
+  private final SegmentContext context;
+  private final SegmentCache cache;
+  private final BiConsumer<ReplicaName, Throwable> onCorruption;
+  private final Map<ReplicaName, List<Read>> waitingReads = new LinkedHashMap<>();
+  private boolean isScanning;
+
+  ReplayReader(
+      SegmentContext context, SegmentCache cache, BiConsumer<ReplicaName, Throwable> onCorruption) {
+    this.context = context;
+    this.cache = cache;
+    this.onCorruption = onCorruption;
+  }
+
+  CompletableFuture<ByteBuf> readPage(ReplicaName name, ReadSegmentRequest request) {
+    Read read = new Read(request, new CompletableFuture<>());
+    waitingReads.computeIfAbsent(name, unused -> new ArrayList<>()).add(read);
+    if (!isScanning) {
+      startScan();
+    }
+    return read.page;
+  }
+
+  private void startScan() {
+    isScanning = !waitingReads.isEmpty();
+    if (!isScanning) {
+      return;
+    }
+    // A load may evict replicas that are still needed, so those go first.
+    ReplicaName name =
+        waitingReads.keySet().stream()
+            .filter(cache::contains)
+            .findFirst()
+            .orElse(waitingReads.keySet().iterator().next());
+    context
+        .loop()
+        .observe(
+            cache.load(name, /* isForeground= */ false),
+            content -> scanContent(name, content, waitingReads.remove(name)),
+            failure -> failScan(name, waitingReads.remove(name), failure));
+  }
+
+  private void scanContent(ReplicaName name, SegmentContent content, List<Read> candidates) {
+    List<Read> reads = new ArrayList<>();
+    for (Read read : candidates) {
+      if (read.request.getFirstLsn() >= content.getFirstLsn()
+          && read.request.getLastLsn() <= content.getLastLsn()) {
+        reads.add(read);
+      } else {
+        failRead(name, read, describeMissingGroups(name, content, read.request));
+      }
+    }
+    List<ReadSegmentRequest> requests = reads.stream().map(Read::request).toList();
+    context.metrics().scannedSegments.increment();
+    context
+        .loop()
+        .observe(
+            context.loop().submit(Pool.REPLICA, () -> SegmentScan.encodePages(content, requests)),
+            pages -> sendPages(reads, pages),
+            failure -> failScan(name, reads, failure));
+  }
+
+  /** The next scan starts with the first of these sends, so the pages of at most two scans wait. */
+  private void sendPages(List<Read> reads, List<ByteBuf> pages) {
+    CompletableFuture<?> firstSend = null;
+    for (int index = 0; index < reads.size(); index++) {
+      Read read = reads.get(index);
+      ByteBuf page = pages.get(index);
+      if (read.request.getRemote()) {
+        CompletableFuture<ByteBuf> send =
+            context.scheduler().schedule(IoClass.REPLAY, page.readableBytes(), () -> completedFuture(page));
+        context.loop().observe(send, read.page::complete);
+        firstSend = requireNonNullElse(firstSend, send);
+      } else {
+        read.page.complete(page);
+      }
+    }
+    if (firstSend == null) {
+      startScan();
+    } else {
+      context.loop().observe(firstSend, sent -> startScan());
+    }
+  }
+
+  private void failScan(ReplicaName name, List<Read> reads, IOException failure) {
+    reads.forEach(read -> failRead(name, read, failure));
+    startScan();
+  }
+
+  private void failRead(ReplicaName name, Read read, IOException failure) {
+    onCorruption.accept(name, failure);
+    read.page.completeExceptionally(failure);
+  }
+
+  private static RpcException describeMissingGroups(
+      ReplicaName name, SegmentContent content, ReadSegmentRequest request) {
+    return new RpcException(
+        Code.CORRUPT,
+        "%s has valid groups %d to %d, expected %d to %d"
+            .formatted(
+                name,
+                content.getFirstLsn(),
+                content.getLastLsn(),
+                request.getFirstLsn(),
+                request.getLastLsn()));
+  }
+}
