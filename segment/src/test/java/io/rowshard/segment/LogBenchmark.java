@@ -199,7 +199,13 @@ public final class LogBenchmark {
             .mapToObj(rangeId -> new ReplayFilter(rangeId, 1, 0))
             .toList();
     return CompletableFuture.completedFuture(log)
-        .thenComposeAsync(closedLog -> server.service.openLog(closedLog, 0).thenCompose(fenced -> fenced.readRecords(filters, Long.MAX_VALUE)), server.loop)
+        .thenComposeAsync(
+            closedLog ->
+                server
+                    .service
+                    .openLog(closedLog, 0)
+                    .thenCompose(fenced -> fenced.readRecords(filters, Long.MAX_VALUE)),
+            server.loop)
         .thenApply(
             ranges ->
                 ranges.stream().flatMap(List::stream).mapToLong(ByteBuf::readableBytes).sum());

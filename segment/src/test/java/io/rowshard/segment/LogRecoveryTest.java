@@ -1,11 +1,11 @@
 package io.rowshard.segment;
 
-import io.netty.buffer.ByteBuf;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.FencedLog.ReplayFilter;
@@ -63,9 +63,7 @@ class LogRecoveryTest {
     List<ReplayFilter> filters =
         List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0), new ReplayFilter(99, 1, 0));
 
-    assertThat(readRecords(filters, Long.MAX_VALUE))
-        .extracting(List::size)
-        .containsExactly(3, 0);
+    assertThat(readRecords(filters, Long.MAX_VALUE)).extracting(List::size).containsExactly(3, 0);
   }
 
   @Test

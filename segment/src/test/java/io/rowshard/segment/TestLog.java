@@ -174,7 +174,10 @@ final class TestLog implements ReplicatedLog.Listener {
     return server
         .service
         .openLog(close(), flushedLsn)
-.thenCompose(fenced -> fenced.readRecords(List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), Long.MAX_VALUE))
+        .thenCompose(
+            fenced ->
+                fenced.readRecords(
+                    List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), Long.MAX_VALUE))
         .thenApply(ranges -> verifyRecords(ranges.get(0)));
   }
 

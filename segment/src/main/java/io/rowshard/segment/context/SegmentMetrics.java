@@ -40,8 +40,11 @@ public final class SegmentMetrics {
     quorumLengths =
         registerCounter("recovery.quorum", "Unsealed segments measured by restarted replicas");
     loadedSegments = registerCounter("recovery.loads", "Local log replicas read for recoveries");
-    scannedSegments = registerCounter("recovery.scans", "Passes over local log replicas, each for all waiting recoveries");
-    recoveredBytes = registerCounter("recovery.bytes", "Bytes fetched for replay, compressed unless local");
+    scannedSegments =
+        registerCounter(
+            "recovery.scans", "Passes over local log replicas, each for all waiting recoveries");
+    recoveredBytes =
+        registerCounter("recovery.bytes", "Bytes fetched for replay, compressed unless local");
     runBytes = registerCounter("run.bytes", "Bytes written to local run replicas");
     failedRunWrites =
         registerCounter("run.writes.failed", "Runs abandoned for a late or failed replica");

@@ -1,9 +1,8 @@
 package io.rowshard.segment.format;
 
-import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
@@ -28,7 +27,8 @@ public record GroupPayload(ByteBuf bytes, int checksum) {
       LZ4Factory.fastestInstance().safeDecompressor();
 
   /** Encodes and releases {@code records}. Thread-safe. */
-  public static GroupPayload encode(ByteBuf records, boolean compress, IntFunction<ByteBuf> allocator) {
+  public static GroupPayload encode(
+      ByteBuf records, boolean compress, IntFunction<ByteBuf> allocator) {
     int recordBytes = records.readableBytes();
     int capacity = compress ? COMPRESSOR.maxCompressedLength(recordBytes) : recordBytes;
     ByteBuf bytes = allocator.apply(HEADER_BYTES + capacity).writeInt(recordBytes);

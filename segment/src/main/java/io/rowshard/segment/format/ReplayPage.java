@@ -1,8 +1,6 @@
 package io.rowshard.segment.format;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.segment.LogRecords;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -43,7 +41,9 @@ public record ReplayPage(long lastLsn, Long2ObjectMap<ByteBuf> recordsByRangeId)
           "replay page has lastLsn=%d, expected %d to %d".formatted(lastLsn, firstLsn, maxLsn));
     }
     int checksum = page.readInt();
-    ByteBuf records = new GroupPayload(page, checksum).decode(Unpooled::buffer, TARGET_BYTES + GroupPayload.MAX_RECORD_BYTES);
+    ByteBuf records =
+        new GroupPayload(page, checksum)
+            .decode(Unpooled::buffer, TARGET_BYTES + GroupPayload.MAX_RECORD_BYTES);
     if (records == null) {
       throw new IOException("replay page up to lsn=" + lastLsn + " is malformed");
     }

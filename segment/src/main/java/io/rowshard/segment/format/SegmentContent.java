@@ -1,21 +1,18 @@
 package io.rowshard.segment.format;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.rowshard.runtime.Disk;
-import io.rowshard.segment.LogRecords;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The valid prefix of a log replica, in memory: consecutive groups with correct checksums. They stay compressed, in one array that the garbage collector need not copy. Immutable. */
+/**
+ * The valid prefix of a log replica, in memory: consecutive groups with correct checksums. They
+ * stay compressed, in one array that the garbage collector need not copy. Immutable.
+ */
 public final class SegmentContent {
   private static final int READ_BYTES = 1 << 20;
 
@@ -36,7 +33,12 @@ public final class SegmentContent {
       throws IOException {
     SegmentContent content = new SegmentContent();
     int fileBytes = Math.toIntExact(file.getLength());
-    readGroups(file, name, buffers, allocator, (lsn, payload) -> content.addGroup(lsn, payload, fileBytes));
+    readGroups(
+        file,
+        name,
+        buffers,
+        allocator,
+        (lsn, payload) -> content.addGroup(lsn, payload, fileBytes));
     return content;
   }
 
@@ -44,12 +46,7 @@ public final class SegmentContent {
   public static long readLastLsn(
       Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
       throws IOException {
-    return readGroups(
-        file,
-        name,
-        buffers,
-        allocator,
-        (lsn, payload) -> {});
+    return readGroups(file, name, buffers, allocator, (lsn, payload) -> {});
   }
 
   /** Returns 0 if there is no group. */

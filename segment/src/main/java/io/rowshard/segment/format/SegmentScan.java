@@ -75,7 +75,10 @@ public final class SegmentScan {
     if (!isNeeded) {
       return;
     }
-    ByteBuf records = group.decode(byteCount -> scratch.clear().ensureWritable(byteCount).retain(), GroupPayload.MAX_RECORD_BYTES);
+    ByteBuf records =
+        group.decode(
+            byteCount -> scratch.clear().ensureWritable(byteCount).retain(),
+            GroupPayload.MAX_RECORD_BYTES);
     if (records == null) {
       throw new IOException("the group with lsn=" + lsn + " cannot be decoded");
     }

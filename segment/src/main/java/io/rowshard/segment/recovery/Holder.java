@@ -1,13 +1,13 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.peer.SegmentMethods;
-import io.rowshard.segment.peer.Peers.Traffic;
-import io.rowshard.segment.peer.Peers;
 import io.rowshard.protocol.proto.FenceRequest;
-import io.rowshard.protocol.proto.SegmentInfo;
-import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.FenceResponse;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,10 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.format.ReplicaName;
 import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.ImmutableList;
 import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.segment.format.ReplicaName;
 import java.io.IOException;
 import java.util.List;
 

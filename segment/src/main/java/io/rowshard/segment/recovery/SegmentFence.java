@@ -2,15 +2,12 @@ package io.rowshard.segment.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FenceResponse.State;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.peer.Peers.Traffic;
-import io.rowshard.segment.peer.SegmentMethods;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

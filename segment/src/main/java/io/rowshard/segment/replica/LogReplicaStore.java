@@ -13,7 +13,6 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.SegmentContext;
-import io.rowshard.segment.format.ReplayPage;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
 import io.rowshard.segment.format.SegmentContent;

@@ -1,15 +1,15 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.IoScheduler.IoClass;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.SegmentContent;
@@ -24,7 +24,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Serves recoveries' reads of local log replicas. It scans one replica at a time, for all requests
- * that wait for it, so reads take at most one core. Its loads and its sends are background operations, which yield to the appends of live logs.
+ * that wait for it, so reads take at most one core. Its loads and its sends are background
+ * operations, which yield to the appends of live logs.
  */
 final class ReplayReader {
   private record Read(ReadSegmentRequest request, CompletableFuture<ByteBuf> page) {}
@@ -66,8 +67,12 @@ final class ReplayReader {
         .loop()
         .observe(
             cache.load(name, /* isForeground= */ false),
-            content -> scanContent(name, content, waitingReads.remove(name)),
-            failure -> failScan(name, waitingReads.remove(name), failure));
+            content -> scanContent(name, content, takeReads(name)),
+            failure -> failScan(name, takeReads(name), failure));
+  }
+
+  private List<Read> takeReads(ReplicaName name) {
+    return requireNonNull(waitingReads.remove(name));
   }
 
   private void scanContent(ReplicaName name, SegmentContent content, List<Read> candidates) {
@@ -98,7 +103,9 @@ final class ReplayReader {
       ByteBuf page = pages.get(index);
       if (read.request.getRemote()) {
         CompletableFuture<ByteBuf> send =
-            context.scheduler().schedule(IoClass.REPLAY, page.readableBytes(), () -> completedFuture(page));
+            context
+                .scheduler()
+                .schedule(IoClass.REPLAY, page.readableBytes(), () -> completedFuture(page));
         context.loop().observe(send, read.page::complete);
         firstSend = requireNonNullElse(firstSend, send);
       } else {

@@ -1,10 +1,10 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.IoScheduler.IoClass;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.SegmentContent;
@@ -52,8 +52,11 @@ final class SegmentCache {
           .loop()
           .observe(
               isForeground
- ? context.scheduler().submitForeground(Pool.READ, () -> readContent(name))
- : context.scheduler().submit(IoClass.REPLAY, context.config().segmentBytes(), () -> readContent(name)),
+                  ? context.scheduler().submitForeground(Pool.READ, () -> readContent(name))
+                  : context
+                      .scheduler()
+                      .submit(
+                          IoClass.REPLAY, context.config().segmentBytes(), () -> readContent(name)),
               content -> onLoaded(name.fileId(), content),
               failure ->
                   loads.remove(name.fileId()).forEach(each -> each.completeExceptionally(failure)));

@@ -131,7 +131,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
           .observe(
               context
                   .loop()
-                  .submit(Pool.LOG, () -> GroupPayload.encode(records, true, context.allocator()::ioBuffer)),
+                  .submit(
+                      Pool.LOG,
+                      () -> GroupPayload.encode(records, true, context.allocator()::ioBuffer)),
               group -> onEncoded(lsn, group));
     } else {
       onEncoded(lsn, GroupPayload.encode(records, compress, context.allocator()::ioBuffer));

@@ -100,7 +100,8 @@ class FormatTest {
     ByteBuf bytes = Unpooled.wrappedBuffer(file, start, length);
 
     ByteBuf records =
-        new GroupPayload(bytes, GroupPayload.computeChecksum(bytes)).decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
+        new GroupPayload(bytes, GroupPayload.computeChecksum(bytes))
+            .decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
 
     assertThat(records == null || GroupFormat.holdsWholeRecords(records)).isTrue();
   }
@@ -165,7 +166,8 @@ class FormatTest {
     }
     for (ReplayPage decoded : pages) {
       assertThat(decoded.lastLsn()).isBetween(5L, 8L);
-      assertThat(decoded.recordsByRangeId().get(7).skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8))
+      assertThat(
+              decoded.recordsByRangeId().get(7).skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8))
           .isEqualTo("last");
     }
   }
@@ -192,7 +194,8 @@ class FormatTest {
   private static List<String> listBodies(SegmentContent content) {
     List<String> bodies = new ArrayList<>();
     for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
-      ByteBuf record = content.getGroup(lsn).decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
+      ByteBuf record =
+          content.getGroup(lsn).decode(Unpooled::buffer, GroupPayload.MAX_RECORD_BYTES);
       bodies.add(record.skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8));
     }
     return bodies;

@@ -23,6 +23,7 @@ import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
 import java.util.Objects;
@@ -249,7 +250,7 @@ public final class ReadProcessor {
       if (!range.containsKey(target.key)) {
         failAtOnce(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
-        range.markAwaited();
+        range.raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
         failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (tracked.isAbandoned()) {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");

@@ -10,12 +10,13 @@ import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
-import io.rowshard.segment.LogRecords;
 import io.rowshard.segment.FencedLog;
+import io.rowshard.segment.LogRecords;
 import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
+import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.session.SessionId;
 import io.rowshard.server.session.SessionMemory;
@@ -91,7 +92,8 @@ final class RangeOpenerTest {
     reads.add(
         new LogRead(
             filters.stream().map(FencedLog.ReplayFilter::rangeId).toList(),
- maxBytes, new CompletableFuture<>()));
+            maxBytes,
+            new CompletableFuture<>()));
     return reads.getLast().result;
   }
 
@@ -114,7 +116,9 @@ final class RangeOpenerTest {
     List<Range> ranges =
         LongStream.rangeClosed(1, rangeCount).mapToObj(RangeOpenerTest::createRange).toList();
     opener.recover(
-        ranges, List.of(LogInfo.newBuilder().setLogId(9).build()), (long) RECORD_BYTES * rangeCount);
+        ranges,
+        List.of(LogInfo.newBuilder().setLogId(9).build()),
+        (long) RECORD_BYTES * rangeCount);
     runTasks();
     return ranges;
   }
@@ -125,6 +129,16 @@ final class RangeOpenerTest {
 
   private void completeRead() {
     reads.remove().complete();
+    runTasks();
+  }
+
+  private void readAllRecords(List<Range> ranges) {
+    opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), ranges.size());
+    runTasks();
+    reads
+        .remove()
+        .result
+        .complete(ranges.stream().map(range -> List.of(createRecord(range.getId()))).toList());
     runTasks();
   }
 
@@ -216,13 +230,49 @@ final class RangeOpenerTest {
   void manySmallRangesAreReplayedAFewAtATime() {
     List<Range> ranges =
         LongStream.rangeClosed(1, 500).mapToObj(RangeOpenerTest::createRange).toList();
-    opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), ranges.size());
-    runTasks();
-    reads.remove().result.complete(ranges.stream().map(range -> List.of(createRecord(range.getId()))).toList());
-    runTasks();
+    readAllRecords(ranges);
     assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
     completeReplayAndFlush();
     assertThat(recoveredRanges).hasSameSizeAs(ranges);
+  }
+
+  @Test
+  void awaitedRangesTakeTheNextTurns() {
+    List<Range> ranges =
+        LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList();
+    readAllRecords(ranges);
+    ranges.get(98).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
+    ranges.get(99).raiseReplayPriority(ReplayPriority.AWAITED_BY_WRITE);
+
+    completeReplayAndFlush();
+
+    assertThat(recoveredRanges.subList(0, 2 * RangeOpener.MAX_CONCURRENT_REPLAYS))
+        .contains(ranges.get(99), ranges.get(98));
+  }
+
+  @Test
+  void rangesWithWaitingWritesAreReadFirstAndThenThoseWithWaitingReads() {
+    List<Range> ranges = List.of(createRange(1), createRange(2), createRange(3));
+    ranges.get(1).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
+    ranges.get(2).raiseReplayPriority(ReplayPriority.AWAITED_BY_WRITE);
+    ranges.get(2).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
+
+    opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), LIMIT_BYTES);
+    runTasks();
+
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(3L, 2L, 1L));
+  }
+
+  @Test
+  void storesThatDoNotOpenDelayNoOtherReplay() {
+    storeOpen = new CompletableFuture<>();
+    readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
+    storeOpen = CompletableFuture.completedFuture(store);
+    memory.release(100L * RECORD_BYTES); // As if the pool were larger.
+
+    readAllRecords(List.of(createRange(101)));
+
+    assertThat(store.replayCount).isEqualTo(1);
   }
 
   @Test

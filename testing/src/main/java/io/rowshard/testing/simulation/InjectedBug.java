@@ -121,7 +121,8 @@ enum InjectedBug {
       case FLUSH_REPORTED_EARLY ->
           prependCode("server.range.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
       case FLUSHED_RECORDS_REPLAYED ->
-          replaceUses("server.lifecycle.ReplayQueue$Request", "createFilter", "flushedLsn", "$_ = 0L;");
+          replaceUses(
+              "server.lifecycle.ReplayQueue$Request", "createFilter", "flushedLsn", "$_ = 0L;");
       case LOG_RELEASED_EARLY ->
           replaceBody(
               "server.range.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
