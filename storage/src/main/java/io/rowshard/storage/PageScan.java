@@ -28,6 +28,7 @@ import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.MemtableSnapshot;
 import io.rowshard.storage.memtable.MemtableSource;
 import io.rowshard.storage.run.Futures;
+import io.rowshard.storage.run.KeyIntervals;
 import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ final class PageScan {
 
   private static final int ASSUMED_ROW_BYTES = 1 << 10;
 
+  private final RangeState state;
   private final EventLoop loop;
   private final StorageConfig config;
   private final PagedRowReads pagedReads;
@@ -77,7 +79,11 @@ final class PageScan {
   private final Slice rowKeyView = new Slice();
   private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
 
-  // Entry keys: where the request ends, and of the last row that was examined.
+  /** The expected size of the page. */
+  private final long pageBytes;
+
+  // Entry keys: where the request starts and ends, and of the last row that was examined.
+  private final byte[] start;
   private final byte[] end;
   private final ByteBuilder lastKey = new ByteBuilder();
 
@@ -86,13 +92,14 @@ final class PageScan {
   private long examinedBytes;
 
   PageScan(RangeState state, PagedRowReads pagedReads, ScanRequest request, PeerIdentity caller) {
+    this.state = state;
     loop = state.engine.loop();
     this.pagedReads = pagedReads;
     this.caller = caller;
     rowLimit = Math.max(1, request.getRowLimit());
     byteLimit = Ints.constrainToRange(request.getByteLimit(), 1, MAX_PAGE_BYTES);
     byte[] startKey = request.getStartKey().toByteArray();
-    byte[] start =
+    start =
         Namespace.ROW.getLowerBound(isLess(startKey, state.startKey) ? state.startKey : startKey);
     byte[] requestEnd = Namespace.ROW.getUpperBound(request.getEndKey().toByteArray());
     byte[] rangeEnd = Namespace.ROW.getUpperBound(state.endKey);
@@ -102,20 +109,12 @@ final class PageScan {
     cutoffMillis = cutoffs.rowMillis();
     memtables = state.getMemtables().stream().map(Memtable::openSnapshot).toList();
     runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
-    long pageBytes = Math.min(byteLimit, rowLimit * estimateRowBytes(runs));
+    pageBytes = Math.min(byteLimit, rowLimit * estimateRowBytes(runs));
     isInline = pageBytes <= MAX_INLINE_PAGE_BYTES;
-    // Each run is expected to supply the same fraction of its data, plus a margin.
-    double fraction = Math.min(1, 1.25 * pageBytes / estimateRawBytes(state, runs));
-
     List<EntrySource> sources = new ArrayList<>();
     for (MemtableSnapshot memtable : memtables) {
       isInline &= !memtable.needsBackgroundSort();
       sources.add(new MemtableSource(memtable, start, end, config.getLargeEntryBytes()));
-    }
-    for (Run run : runs) {
-      int shareBytes = (int) (fraction * state.getStoredBytes(run));
-      sources.add(
-          run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND));
     }
     cursor = new MergingCursor(sources);
     page = state.engine.allocator().buffer((int) pageBytes + config.blockBytes());
@@ -154,8 +153,36 @@ final class PageScan {
 
   CompletableFuture<ByteBuf> readPage(ReadLimiter limiter) {
     int heldBytes = page.capacity();
-    fetchBlocks();
+    loop.observe(
+        Futures.collectAll(
+            runs.stream().map(run -> run.loadIntervals(RunFiles.Priority.FOREGROUND)).toList()),
+        intervals -> {
+          addRuns(intervals);
+          fetchBlocks();
+        },
+        this::fail);
     return limiter.trackMemory(heldBytes, result);
+  }
+
+  /** Adds each run to the cursor, which reads it only on reaching its next key interval. */
+  private void addRuns(List<KeyIntervals> intervalsByRun) {
+    // Each run is expected to supply the same fraction of its data, plus a margin.
+    double fraction = Math.min(1, 1.25 * pageBytes / estimateRawBytes(state, runs));
+    for (int index = 0; index < runs.size(); index++) {
+      Slice lowerBound = intervalsByRun.get(index).findLowerBound(Slice.of(start));
+      if (lowerBound == null || lowerBound.compare(end) >= 0) {
+        continue;
+      }
+      Run run = runs.get(index);
+      int shareBytes = (int) (fraction * state.getStoredBytes(run));
+      EntrySource source =
+          run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND);
+      if (lowerBound.compare(start) == 0) {
+        cursor.addSource(source);
+      } else {
+        cursor.addDeferredSource(source, Slice.of(lowerBound.toByteArray()));
+      }
+    }
   }
 
   private void fetchBlocks() {

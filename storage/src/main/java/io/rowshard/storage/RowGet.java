@@ -86,14 +86,22 @@ final class RowGet {
 
   private CompletableFuture<List<Presence>> findPresences(List<Run> runs) {
     List<Presence> presences = new ArrayList<>(runs.size());
+    CompletableFuture<List<Presence>> found = completedFuture(presences);
     for (Run run : runs) {
       Presence presence = run.peekPresence(key);
+      int index = presences.size();
+      presences.add(presence == null ? Presence.POSSIBLE : presence);
       if (presence == null) {
-        return Futures.collectAll(runs.stream().map(each -> each.loadPresence(key)).toList());
+        found =
+            found.thenCombine(
+                run.loadPresence(key),
+                (list, loaded) -> {
+                  list.set(index, loaded);
+                  return list;
+                });
       }
-      presences.add(presence);
     }
-    return completedFuture(presences);
+    return found;
   }
 
   private CompletableFuture<Page> readRuns(List<Run> runs, List<Presence> presences) {

@@ -89,7 +89,7 @@ class LoadTest {
     batches.forEach(fixture.simulation::await);
 
     assertThat(fixture.getCount("loads")).isOne();
-    assertThat(fixture.files.readCount).isLessThan(40);
+    assertThat(fixture.files.readCount).as("with the footer and directory").isLessThan(42);
     assertThat(fixture.files.readBytes).isLessThan(fixture.store.getStoredBytes());
   }
 
@@ -132,7 +132,7 @@ class LoadTest {
 
     fixture.simulation.await(incrementCounters(fixture.store, 5), Duration.ofHours(4));
 
-    assertThat(fixture.files.readCount).as("directory, partition and block").isEqualTo(3);
+    assertThat(fixture.files.readCount).as("footer, directory, partition and block").isEqualTo(4);
     assertThat(fixture.getLoadBytes()).isZero();
   }
 

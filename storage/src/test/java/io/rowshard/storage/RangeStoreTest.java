@@ -12,6 +12,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.proto.RunFooter;
+import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -270,9 +272,8 @@ class RangeStoreTest {
       fixture.apply(put(toText(key), "c", "value"));
     }
     fixture.flush();
-    fixture.reopen(1, "", "");
-    fixture.files.readBytes = 0;
-    assertThat(fixture.get("\0")).as("a key that only the directory rules out").isEmpty();
-    assertThat(fixture.files.readBytes).isBetween(1L, fixture.store.getStoredBytes() / 200);
+    RunFooter footer = fixture.simulation.await(fixture.openRun(0).loadFooter(Priority.FOREGROUND));
+    assertThat(footer.getCheckpointOffset() - footer.getDirectoryOffset())
+        .isBetween(1L, fixture.store.getStoredBytes() / 200);
   }
 }

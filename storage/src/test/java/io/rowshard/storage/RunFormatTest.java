@@ -15,7 +15,10 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SampledRow;
+import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.RangeStore.Result;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads a stored run and redo records of format version 1, intact and damaged. */
+/** Reads stored runs and redo records of each format version, intact and damaged. */
 class RunFormatTest {
   private static final Map<String, Map<String, String>> EXPECTED_ROWS =
       Map.of(
@@ -48,8 +51,14 @@ class RunFormatTest {
       increment("counter", "n", 42).withIdempotencyKey("invoice-1");
 
   private final StoreFixture fixture = createFixture();
-  private final byte[] file = readResource("run-v1.hex").get(0);
-  private final byte[] summary = readResource("run-v1.hex").get(1);
+  private byte[] file = {};
+  private byte[] summary = {};
+
+  private void selectRun(int formatVersion) {
+    List<byte[]> lines = readResource("run-v" + formatVersion + ".hex");
+    file = lines.get(0);
+    summary = lines.get(1);
+  }
 
   static StoreFixture createFixture() {
     StoreFixture fixture = new StoreFixture(1, StoreFixture.createSmallConfig(1 << 20).build());
@@ -84,11 +93,35 @@ class RunFormatTest {
     EXPECTED_ROWS.forEach((key, cells) -> assertThat(fixture.get(key)).isEqualTo(cells));
   }
 
-  @Test
-  void readsStoredRun() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsStoredRun(int formatVersion) {
+    selectRun(formatVersion);
     fixture.simulation.await(open(fixture, file, summary));
     assertThat(toText(fixture.store.takeCheckpoint())).isEqualTo("sessions");
     assertExpectedContents();
+  }
+
+  @Test
+  void footerAndSampleDescribeStoredRun() {
+    selectRun(3);
+    fixture.simulation.await(open(fixture, file, summary));
+
+    RunFooter footer = fixture.simulation.await(fixture.openRun(0).loadFooter(Priority.BACKGROUND));
+    List<SampledRow> sample =
+        fixture.simulation.await(fixture.openRun(0).loadSample(Priority.BACKGROUND)).getRowsList();
+
+    assertThat(footer.getRows().getEntryCount()).isEqualTo(4);
+    assertThat(footer.getIdempotencyKeys().getEntryCount()).isOne();
+    assertThat(
+            footer.getRows().getNewestTimestampMillis()
+                - footer.getRows().getOldestTimestampMillis())
+        .as("the age of the cell 'fuel'")
+        .isBetween(1_000L, 1_100L);
+    assertThat(sample).map(SampledRow::getKeyHash).isSorted();
+    assertThat(sample).map(SampledRow::getCellCount).containsExactlyInAnyOrder(1, 1, 1, 2);
+    assertThat(sample.stream().mapToLong(SampledRow::getRawBytes).sum())
+        .isEqualTo(footer.getRows().getRawBytes());
   }
 
   private static List<ByteBuf> readRedoRecords(String name) {
@@ -120,6 +153,7 @@ class RunFormatTest {
 
   @Test
   void refusesNewerFormatVersion() {
+    selectRun(3);
     summary[0] = 4;
     assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
         .hasMessageContaining("format version 4, expected 1 to 3");
@@ -128,8 +162,10 @@ class RunFormatTest {
         .hasMessageContaining("format version 3, expected 1 to 2");
   }
 
-  @Test
-  void detectsFlippedBitInEveryByte() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void detectsFlippedBitInEveryByte(int formatVersion) {
+    selectRun(formatVersion);
     for (int offset = 0; offset < file.length; offset++) {
       byte[] damaged = file.clone();
       damaged[offset] ^= (byte) (1 << (offset % Byte.SIZE));
@@ -141,9 +177,10 @@ class RunFormatTest {
   }
 
   /** A file with valid checksums and invalid contents may fail reads, but never the process. */
-  @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
+  @Property(tries = 6000, seed = "1", shrinking = ShrinkingMode.OFF)
   void survivesMalformedContents(@ForAll long seed) {
     Random random = new Random(seed);
+    selectRun(seed % 2 == 0 ? 1 : 3);
     byte[] damagedFile = file.clone();
     byte[] damagedSummary = summary.clone();
     byte[] target = random.nextInt(10) == 0 ? damagedSummary : damagedFile;
@@ -194,6 +231,7 @@ class RunFormatTest {
                   StoreFixture.createScanRequest(new byte[0], new byte[0], 100, 1 << 20),
                   StoreFixture.CALLER));
           reads.add(store.findSplitKey());
+          reads.add(fixture.openRun(0).loadSample(Priority.BACKGROUND));
           reads.add(fixture.applyAsync(KEYED_INCREMENT.encode()));
           reads.forEach(read -> fixture.process.observe(read, value -> {}, failures::add));
           fixture.files.damagedFileIds.add(store.getRuns().get(0).getFile().getFileId());
@@ -215,6 +253,9 @@ class RunFormatTest {
     fixture.apply(append("log", "text", ",second"));
     fixture.apply(KEYED_INCREMENT);
     fixture.simulation.await(fixture.store.flush(toBytes("sessions")));
+    // A repair rewrites the run with the codec of merges.
+    fixture.files.damagedFileIds.add(fixture.store.getRuns().get(0).getFile().getFileId());
+    fixture.simulation.runUntil(() -> fixture.getCount("repair.runs") == 1);
     HexFormat hex = HexFormat.of();
     printRun(fixture);
     System.out.println("# One redo record on each line.");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -24,7 +25,12 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.RangeStore.Result;
+import io.rowshard.storage.run.ReadQueue;
+import io.rowshard.storage.run.Run;
+import io.rowshard.storage.run.RunCache;
+import io.rowshard.storage.run.RunContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +101,19 @@ final class StoreFixture {
             .setManifest(RangeManifest.newBuilder().addAllRuns(runs))
             .build();
     return engine.open(range, () -> table, files, () -> {});
+  }
+
+  /** Opens one of the store's runs again, without a cache. */
+  Run openRun(int index) {
+    Counter counter = registry.counter("test.run.reads");
+    RunContext context =
+        new RunContext(
+            process, files, new RunCache(0), counter, counter, 1, new ReadQueue(process, 0));
+    try {
+      return Run.open(context, store.getRuns().get(index));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Replaces the store with one that has the same runs and nothing in memory. */

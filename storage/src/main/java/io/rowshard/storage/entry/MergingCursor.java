@@ -3,6 +3,7 @@ package io.rowshard.storage.entry;
 import io.rowshard.storage.entry.EntrySource.Status;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,12 @@ public final class MergingCursor {
     }
   }
 
+  /** An input that has no key below {@code lowerBound}, and has not been read. */
+  private record DeferredInput(Input input, Slice lowerBound) {}
+
+  private final PriorityQueue<DeferredInput> deferred =
+      new PriorityQueue<>(Comparator.comparing(DeferredInput::lowerBound, Slice::compare));
+
   private final PriorityQueue<Input> ready = new PriorityQueue<>();
 
   /** The inputs that must advance before the next key is known. */
@@ -28,26 +35,38 @@ public final class MergingCursor {
 
   private final List<Slice> versions = new ArrayList<>();
   private boolean hasLargeVersion;
+  private int sourceCount;
+  private int openedDeferredCount;
 
   /** Merges {@code sources}, which are newest first. */
   public MergingCursor(List<EntrySource> sources) {
-    for (EntrySource source : sources) {
-      consumed.add(new Input(source, source.getEntry().getKey(), consumed.size()));
-    }
+    sources.forEach(this::addSource);
+  }
+
+  /** Adds a source that is older than all others. Call it only before the first key. */
+  public void addSource(EntrySource source) {
+    consumed.add(createInput(source));
+  }
+
+  /**
+   * As {@link #addSource}, for a source that has no key below {@code lowerBound}. It is not read
+   * until the cursor nears that bound.
+   */
+  public void addDeferredSource(EntrySource source, Slice lowerBound) {
+    deferred.add(new DeferredInput(createInput(source), lowerBound));
+  }
+
+  private Input createInput(EntrySource source) {
+    return new Input(source, source.getEntry().getKey(), sourceCount++);
   }
 
   public Status next() throws IOException {
-    for (int index = consumed.size() - 1; index >= 0; index--) {
-      Status status = consumed.get(index).source.next();
-      if (status == Status.READY) {
-        ready.add(consumed.remove(index));
-      } else if (status == Status.EXHAUSTED) {
-        consumed.remove(index);
+    do {
+      advanceConsumedInputs();
+      if (!consumed.isEmpty()) {
+        return Status.NEEDS_FETCH;
       }
-    }
-    if (!consumed.isEmpty()) {
-      return Status.NEEDS_FETCH;
-    }
+    } while (openDueInputs());
     if (ready.isEmpty()) {
       return Status.EXHAUSTED;
     }
@@ -65,6 +84,33 @@ public final class MergingCursor {
       }
     } while (!ready.isEmpty() && ready.element().key.compare(getKey()) == 0);
     return Status.READY;
+  }
+
+  private void advanceConsumedInputs() throws IOException {
+    for (int index = consumed.size() - 1; index >= 0; index--) {
+      Status status = consumed.get(index).source.next();
+      if (status == Status.READY) {
+        ready.add(consumed.remove(index));
+      } else if (status == Status.EXHAUSTED) {
+        consumed.remove(index);
+      }
+    }
+  }
+
+  /**
+   * Returns whether a deferred input may have the next key. It then opens as many as all earlier
+   * calls did, so a short scan reads few sources, and a long one waits for few rounds of reads.
+   */
+  private boolean openDueInputs() {
+    if (deferred.isEmpty()
+        || (!ready.isEmpty() && ready.element().key.compare(deferred.element().lowerBound) < 0)) {
+      return false;
+    }
+    do {
+      consumed.add(deferred.remove().input);
+    } while (!deferred.isEmpty() && consumed.size() < openedDeferredCount);
+    openedDeferredCount += consumed.size();
+    return true;
   }
 
   /** Returns whether the current key must be read through {@link #openFragments}. */

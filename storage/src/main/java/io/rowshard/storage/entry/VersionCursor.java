@@ -57,11 +57,6 @@ public final class VersionCursor {
     return target.append(name);
   }
 
-  /** Appends this cell with an empty value. */
-  public void appendWithoutValue(ByteBuilder target) {
-    appendPrefix(target, flagsAndNameLength & ~Version.NAME_LENGTH_MASK, 0);
-  }
-
   /** Appends this cell, a {@link Version#CELL_SUFFIX}, as a whole value after {@code base}. */
   public void appendWithBase(ByteBuilder target, byte[] base) {
     appendPrefix(target, flagsAndNameLength & Version.CELL_TIMESTAMP, base.length + valueLength)

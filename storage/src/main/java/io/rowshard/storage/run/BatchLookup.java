@@ -3,7 +3,6 @@ package io.rowshard.storage.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -19,7 +18,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest cell for each of many requests in a range's runs. It first consults the indexes
@@ -99,8 +100,9 @@ public final class BatchLookup {
   private Read createRead(
       long length, Iterable<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
     // The bytes arrive in a network buffer, are copied to the heap, and are decoded block by block.
+    int bufferBytes = context.buffers.getBufferBytes();
     return new Read(
-        2 * (length + context.buffers.getBufferBytes()),
+        length + Math.max(length, bufferBytes) + bufferBytes,
         () -> {
           CompletableFuture<Void> ended = new CompletableFuture<>();
           context.loop.observe(
@@ -126,36 +128,51 @@ public final class BatchLookup {
       reader = run.getReader();
     }
 
-    /** Fills {@link #blocks} with those that the Bloom filters do not rule out. */
+    /** Fills {@link #blocks} with those that the intervals and Bloom filters do not rule out. */
     CompletableFuture<Void> findBlocks(List<CellRequest> requests) {
+      List<CellRequest> covered = new ArrayList<>();
       List<Read> partitionReads = new ArrayList<>();
-      SectionIndex cached = reader.peekDirectory();
-      if (cached != null) {
-        searchDirectory(cached, requests, partitionReads);
-        return context.queue.runAll(partitionReads);
-      }
-      Read directoryRead =
-          createRead(
-              0, // The directory stays in memory, so it is not part of a load's budget.
+      return useIndex(
+              reader.peekIntervals(),
+              () -> reader.loadIntervals(Priority.FOREGROUND),
               requests,
-              () ->
-                  reader
-                      .loadDirectory(Priority.FOREGROUND)
-                      .thenAccept(loaded -> searchDirectory(loaded, requests, partitionReads)));
-      return context
-          .queue
-          .runAll(List.of(directoryRead))
+              intervals ->
+                  requests.stream()
+                      .filter(request -> intervals.contains(request.getKeyBytes()))
+                      .forEachOrdered(covered::add))
+          .thenCompose(
+              unused ->
+                  useIndex(
+                      reader.peekDirectory(),
+                      () -> reader.loadDirectory(Priority.FOREGROUND),
+                      covered,
+                      directory -> searchDirectory(directory, covered, partitionReads)))
           .thenCompose(unused -> context.queue.runAll(partitionReads));
+    }
+
+    /** Passes an index to {@code consumer} if there are {@code requests}, or else fails them. */
+    private <T> CompletableFuture<Void> useIndex(
+        @Nullable T cached,
+        Supplier<CompletableFuture<T>> loader,
+        List<CellRequest> requests,
+        Consumer<T> consumer) {
+      if (requests.isEmpty()) {
+        return completedFuture(null);
+      }
+      if (cached != null) {
+        consumer.accept(cached);
+        return completedFuture(null);
+      }
+      return context.queue.runAll(
+          List.of(createRead(0, requests, () -> loader.get().thenAccept(consumer))));
     }
 
     private void searchDirectory(
         SectionIndex directory, List<CellRequest> requests, List<Read> partitionReads) {
-      int firstIndex =
-          Iterables.indexOf(
-              requests, request -> request.id.key().getBytes().compare(directory.getHeader()) >= 0);
+      requests.removeIf(request -> request.getKeyBytes().compare(directory.getHeader()) < 0);
       LookupTarget.groupBySection(
           directory,
-          firstIndex < 0 ? List.of() : requests.subList(firstIndex, requests.size()),
+          requests,
           id -> id.key().getBytes(),
           (group, index) -> {
             SectionIndex cached = reader.peekPartition(directory, index);

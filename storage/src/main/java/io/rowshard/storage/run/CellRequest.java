@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ public final class CellRequest {
 
   CellId getId() {
     return id;
+  }
+
+  Slice getKeyBytes() {
+    return id.key().getBytes();
   }
 
   public void markRequired() {

@@ -114,10 +114,6 @@ record ColumnIndex(SectionIndex fragments) {
       maxLargeCellBytes = Math.max(maxLargeCellBytes, isLargeCell ? cellBytes : 0);
     }
 
-    long getVersionBytes() {
-      return versionBytes;
-    }
-
     byte[] encodeIndex() {
       return SectionIndex.encode(
           header.appendLong(versionBytes).appendInt(maxLargeCellBytes).toByteArray(), indexEntries);

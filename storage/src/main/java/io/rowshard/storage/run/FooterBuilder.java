@@ -11,6 +11,7 @@ import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a run's statistics, key intervals and hash sample from its entries, in key order. */
 final class FooterBuilder {
@@ -28,65 +29,81 @@ final class FooterBuilder {
   private final PriorityQueue<SampledRow> sample = new PriorityQueue<>(HASH_ORDER.reversed());
   private final VersionCursor cell = new VersionCursor();
 
-  // The bounds of the timestamps in the current entry's fragments.
-  private long oldestMillis = Long.MAX_VALUE;
-  private long newestMillis = Long.MIN_VALUE;
+  /** Those of the current entry's namespace. */
+  private NamespaceStatistics.Builder statistics = rows;
+
+  /** The current entry, if it belongs in the sample. */
+  private SampledRow.@Nullable Builder sampledRow;
 
   FooterBuilder(int minGapRatio) {
     rowIntervals = new KeyIntervalBuilder(minGapRatio, KeyIntervalBuilder.MAX_GAP_COUNT);
   }
 
-  /** Adds the timestamps of the next entry's version, or of one of its fragments. */
-  void addTimestamps(Slice version) {
-    addTimestamp(Version.getTimestampMillis(version));
-    if (Version.hasFlag(version, Version.HAS_CELL_FLAGS)) {
-      for (cell.wrap(version); cell.next(); ) {
-        addTimestamp(cell.getTimestampMillis());
+  /** Starts an entry, whose version has the header of {@code firstFragment}. */
+  void startEntry(Slice key, long keyHash, Slice firstFragment) {
+    boolean isRow = Namespace.of(key) == Namespace.ROW;
+    (isRow ? rowIntervals : keyIntervals).addKey(key);
+    statistics = isRow ? rows : idempotencyKeys;
+    long timestampMillis = Version.getTimestampMillis(firstFragment);
+    if (statistics.getEntryCount() == 0) {
+      statistics.setOldestTimestampMillis(timestampMillis);
+    }
+    statistics.setEntryCount(statistics.getEntryCount() + 1);
+    addTimestamp(timestampMillis);
+    if (isRow && (sample.size() < SAMPLED_ROW_COUNT || keyHash < sample.element().getKeyHash())) {
+      sampledRow =
+          SampledRow.newBuilder()
+              .setKeyHash(keyHash)
+              .setTimestampMillis(timestampMillis)
+              .setHidesOlder(Version.hasFlag(firstFragment, Version.HIDES_OLDER));
+    }
+    addRawBytes(EntryCursor.HEADER_BYTES + key.getLength() + Version.HEADER_BYTES);
+  }
+
+  /** Adds the cells of the current entry's version, or of its next fragment. */
+  void addCells(Slice fragment) {
+    addRawBytes(fragment.getLength() - Version.HEADER_BYTES);
+    if (sampledRow == null && !Version.hasFlag(fragment, Version.HAS_CELL_FLAGS)) {
+      return;
+    }
+    for (cell.wrap(fragment); cell.next(); ) {
+      addTimestamp(cell.getTimestampMillis());
+      if (sampledRow != null) {
+        if (sampledRow.getCellCount() == 0) {
+          sampledRow.setFirstColumnHash((int) cell.getName().computeHash());
+        }
+        sampledRow
+            .setCellCount(sampledRow.getCellCount() + 1)
+            .setTombstone(sampledRow.getTombstone() || cell.hasFlag(Version.CELL_TOMBSTONE));
+      }
+    }
+    cell.clear();
+  }
+
+  void endEntry() {
+    if (sampledRow != null) {
+      sample.add(
+          sampledRow
+              .setTombstone(sampledRow.getTombstone() || sampledRow.getCellCount() == 0)
+              .build());
+      sampledRow = null;
+      if (sample.size() > SAMPLED_ROW_COUNT) {
+        sample.remove();
       }
     }
   }
 
+  private void addRawBytes(int byteCount) {
+    statistics.setRawBytes(statistics.getRawBytes() + byteCount);
+    if (sampledRow != null) {
+      sampledRow.setRawBytes(sampledRow.getRawBytes() + byteCount);
+    }
+  }
+
   private void addTimestamp(long timestampMillis) {
-    oldestMillis = Math.min(oldestMillis, timestampMillis);
-    newestMillis = Math.max(newestMillis, timestampMillis);
-  }
-
-  /** Ends an entry, whose version of {@code versionBytes} starts with {@code firstFragment}. */
-  void addEntry(Slice key, long keyHash, Slice firstFragment, long versionBytes) {
-    boolean isRow = Namespace.of(key) == Namespace.ROW;
-    NamespaceStatistics.Builder statistics = isRow ? rows : idempotencyKeys;
-    if (statistics.getEntryCount() > 0) {
-      addTimestamp(statistics.getOldestTimestampMillis());
-      addTimestamp(statistics.getNewestTimestampMillis());
-    }
-    long rawBytes = EntryCursor.HEADER_BYTES + key.getLength() + versionBytes;
     statistics
-        .setEntryCount(statistics.getEntryCount() + 1)
-        .setRawBytes(statistics.getRawBytes() + rawBytes)
-        .setOldestTimestampMillis(oldestMillis)
-        .setNewestTimestampMillis(newestMillis);
-    oldestMillis = Long.MAX_VALUE;
-    newestMillis = Long.MIN_VALUE;
-    (isRow ? rowIntervals : keyIntervals).addKey(key);
-    if (isRow && (sample.size() < SAMPLED_ROW_COUNT || keyHash < sample.element().getKeyHash())) {
-      sampleRow(keyHash, firstFragment, rawBytes);
-    }
-  }
-
-  private void sampleRow(long keyHash, Slice version, long rawBytes) {
-    boolean hasCell = cell.wrap(version).next();
-    sample.add(
-        SampledRow.newBuilder()
-            .setKeyHash(keyHash)
-            .setRawBytes(rawBytes)
-            .setTimestampMillis(Version.getTimestampMillis(version))
-            .setHidesOlder(Version.hasFlag(version, Version.HIDES_OLDER))
-            .setTombstone(!hasCell || cell.hasFlag(Version.CELL_TOMBSTONE))
-            .setFirstColumnHash(hasCell ? (int) cell.getName().computeHash() : 0)
-            .build());
-    if (sample.size() > SAMPLED_ROW_COUNT) {
-      sample.remove();
-    }
+        .setOldestTimestampMillis(Math.min(statistics.getOldestTimestampMillis(), timestampMillis))
+        .setNewestTimestampMillis(Math.max(statistics.getNewestTimestampMillis(), timestampMillis));
   }
 
   RunSample buildSample() {

@@ -64,10 +64,20 @@ public final class KeyIntervals implements RunCache.Index {
     if (index == getCount()) {
       return null;
     }
-    int offset = boundOffsets[2 * index];
-    return compareWithBound(key, 2 * index) >= 0
-        ? key
-        : new Slice().wrap(bounds, offset, boundOffsets[2 * index + 1] - offset);
+    return compareWithBound(key, 2 * index) >= 0 ? key : getFirstKey(index);
+  }
+
+  public Slice getFirstKey(int index) {
+    return getBound(2 * index);
+  }
+
+  public Slice getLastKey(int index) {
+    return getBound(2 * index + 1);
+  }
+
+  private Slice getBound(int boundIndex) {
+    int offset = boundOffsets[boundIndex];
+    return new Slice().wrap(bounds, offset, boundOffsets[boundIndex + 1] - offset);
   }
 
   /** Returns the first interval whose last key is at least {@code key}, or else the count. */

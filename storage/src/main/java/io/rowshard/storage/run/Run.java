@@ -90,6 +90,11 @@ public final class Run {
     return reader.loadFooter(priority);
   }
 
+  /** Returns the key intervals, or null if they are not in memory. */
+  public @Nullable KeyIntervals peekIntervals() {
+    return reader.peekIntervals();
+  }
+
   public CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
     return reader.loadIntervals(priority);
   }
@@ -161,10 +166,17 @@ public final class Run {
   }
 
   /**
-   * Returns what the index and Bloom filter say about {@code key}, or null if they are not in
-   * memory.
+   * Returns what the intervals, index and Bloom filter say about {@code key}, or null if they are
+   * not in memory.
    */
   public @Nullable Presence peekPresence(EntryKey key) {
+    KeyIntervals intervals = reader.peekIntervals();
+    if (intervals == null) {
+      return null;
+    }
+    if (!intervals.contains(key.getBytes())) {
+      return Presence.ABSENT;
+    }
     SectionIndex directory = reader.peekDirectory();
     if (directory == null) {
       return null;
@@ -179,7 +191,13 @@ public final class Run {
 
   /** As {@link #peekPresence}, but reads what is missing. This reads no data block. */
   public CompletableFuture<Presence> loadPresence(EntryKey key) {
-    return loadPartition(key).thenApply(partition -> getPresence(partition, key));
+    return reader
+        .loadIntervals(Priority.FOREGROUND)
+        .thenCompose(
+            intervals ->
+                intervals.contains(key.getBytes())
+                    ? loadPartition(key).thenApply(partition -> getPresence(partition, key))
+                    : completedFuture(Presence.ABSENT));
   }
 
   private static Presence getPresence(@Nullable SectionIndex partition, EntryKey key) {

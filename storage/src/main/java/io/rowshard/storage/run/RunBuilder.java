@@ -16,8 +16,6 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.run.SectionIndex.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -72,7 +70,6 @@ public final class RunBuilder {
   private byte[] firstKey = Bytes.EMPTY;
   private @Nullable ByteBuf chunk;
   private ColumnIndex.@Nullable Builder largeEntry;
-  private byte[] largeVersionStart = Bytes.EMPTY;
   private long fileBytes;
   private long indexBytes;
   private int blockEntryCount;
@@ -100,15 +97,15 @@ public final class RunBuilder {
       endLargeEntry(key);
       return;
     }
-    enterNamespace(Namespace.of(key));
+    startEntry(key, version);
     if (version.getLength() >= layout.blockBytes) {
       endBlock(); // A read of a small row never has to decompress a large one.
     }
     int keyOffset = block.getLength() + EntryCursor.HEADER_BYTES;
     EntryCursor.append(block, key, version);
     lastKey.wrap(block.getArray(), keyOffset, key.getLength());
-    footerBuilder.addTimestamps(version);
-    countEntry(key, version, version.getLength());
+    footerBuilder.addCells(version);
+    footerBuilder.endEntry();
     int limitBytes = ++blockEntryCount < MANY_ENTRIES ? layout.blockBytes : layout.smallBlockBytes;
     if (block.getLength() >= limitBytes) {
       endBlock();
@@ -119,23 +116,12 @@ public final class RunBuilder {
   /** Adds the next cells of the large entry of {@code key}. The first fragment has its header. */
   public void addFragment(Slice key, Slice fragment) throws IOException {
     if (largeEntry == null) {
-      enterNamespace(Namespace.of(key));
+      startEntry(key, fragment);
       endBlock();
       largeEntry = new ColumnIndex.Builder(this, layout, fragment);
-      largeVersionStart = copyVersionStart(fragment);
     }
-    footerBuilder.addTimestamps(fragment);
+    footerBuilder.addCells(fragment);
     largeEntry.addCells(fragment);
-  }
-
-  /** Returns the header of {@code version}, and its first cell without the value. */
-  private static byte[] copyVersionStart(Slice version) {
-    ByteBuilder start = new ByteBuilder().append(Version.sliceHeader(version));
-    VersionCursor cell = new VersionCursor().wrap(version);
-    if (cell.next()) {
-      cell.appendWithoutValue(start);
-    }
-    return start.toByteArray();
   }
 
   public boolean hasOpenLargeEntry() {
@@ -148,7 +134,7 @@ public final class RunBuilder {
     largeEntry = null;
     lastKey.wrap(Slice.of(key.toByteArray()));
     writeIndex(entry.encodeIndex(), Kind.COLUMN_INDEX, partitionEntries);
-    countEntry(key, Slice.of(largeVersionStart), entry.getVersionBytes());
+    footerBuilder.endEntry();
     endPartitionIfFull();
   }
 
@@ -162,13 +148,14 @@ public final class RunBuilder {
     }
   }
 
-  private void countEntry(Slice key, Slice versionStart, long versionBytes) {
+  private void startEntry(Slice key, Slice firstFragment) throws IOException {
+    enterNamespace(Namespace.of(key));
     if (firstKey.length == 0) {
       firstKey = key.toByteArray();
     }
     long keyHash = key.computeHash();
     keyHashes.add(keyHash);
-    footerBuilder.addEntry(key, keyHash, versionStart, versionBytes);
+    footerBuilder.startEntry(key, keyHash, firstFragment);
   }
 
   /** Caches an added entry unless it is large, so that the finished run finds it without a read. */

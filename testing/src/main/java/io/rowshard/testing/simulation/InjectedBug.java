@@ -34,6 +34,7 @@ enum InjectedBug {
   LOG_RELEASED_EARLY,
   NO_RUN_CHECKSUM,
   STORE_FREED_DURING_LOAD,
+  INTERVAL_EXCLUDES_LAST_KEY,
   NO_FILE_ID_FLOOR,
   COORDINATOR_REPLY_BEFORE_COMMIT,
   NO_CLUSTER_CHECK,
@@ -134,6 +135,13 @@ enum InjectedBug {
               "startRound",
               "runTask",
               "$_ = (java.util.concurrent.CompletableFuture) $1.get();");
+      case INTERVAL_EXCLUDES_LAST_KEY ->
+          // Only before a gap, so that the first and last key of each run stay visible.
+          replaceUses(
+              "storage.run.KeyIntervals",
+              "findNextInterval",
+              "compareWithBound",
+              "$_ = $proceed($$); if ($_ == 0 && $2 < 2 * getCount() - 3) $_ = 1;");
       case NO_CLUSTER_CHECK ->
           replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
       case TABLE_CHANGE_NOT_AWAITED ->

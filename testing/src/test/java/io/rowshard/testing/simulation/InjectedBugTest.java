@@ -79,6 +79,7 @@ final class InjectedBugTest {
           LOG_RELEASED_EARLY ->
           Set.of(Kind.LOST_WRITE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
+      case INTERVAL_EXCLUDES_LAST_KEY -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case SESSIONS_NOT_FLUSHED,
           SESSIONS_NOT_REPLAYED,
@@ -132,7 +133,7 @@ final class InjectedBugTest {
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case SESSION_RELEASED_EARLY -> List.of(LATE_FRAMES, CLIENT_CLOSE);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
-      case UNSLICED_TASKS -> List.of(SERVER_KILL);
+      case UNSLICED_TASKS, INTERVAL_EXCLUDES_LAST_KEY -> List.of(SERVER_KILL);
       case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
       case NO_PREFIX_RULE,
           NEW_NONCE_ON_RETRY,
