@@ -17,9 +17,9 @@ import io.rowshard.runtime.Disk;
  * @param maxSealedCount the unreleased segments above which the log asks for a flush
  * @param runChunkBytes the unit in which runs are sent, written and scrubbed; a multiple of 4 KiB
  * @param lateLogNanos the least that a log replica may lag its peers before the log leaves it
- * @param lateRunNanos the least that a run replica may lag its peers before the write fails
+ * @param lateRunNanos the unit of the delay before a recovery asks a second holder
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
- * @param rpcTimeoutNanos the timeout of a call to a replica; bulk transfers get three times as long
+ * @param rpcTimeoutNanos how long a holder may make no progress before the calls to it fail
  * @param avoidNanos how long a late or failed server is avoided
  * @param reprotectDelayNanos the time from the loss of a log replica to the request for a flush
  * @param repairDelayNanos how long a server may be down before its runs are copied
@@ -78,7 +78,7 @@ public record SegmentConfig(
         .minCompressedBytes(Disk.BLOCK_BYTES)
         .minSpareCount(3)
         .maxSealedCount(64)
-        .runChunkBytes(1 << 20)
+        .runChunkBytes(256 << 10)
         .lateLogNanos(MILLISECONDS.toNanos(30))
         .lateRunNanos(MILLISECONDS.toNanos(200))
         .hedgeNanos(MILLISECONDS.toNanos(20))

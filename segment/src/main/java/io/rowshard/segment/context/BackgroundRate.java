@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The token bucket of a holder's background I/O. Its rate halves after each interval in which an
  * append was delayed, whether by the disk, the network or the CPU, and otherwise rises.
  *
- * <p>Each byte of log adds a token. It will be flushed, so a log that saturates the disk by itself
- * cannot starve its own flushes.
+ * <p>The minimum includes the rate of the local log replicas, so logs that saturate the disk by
+ * themselves do not starve their own flushes.
  */
 final class BackgroundRate {
   private static final long MAX_APPEND_DELAY_NANOS = MILLISECONDS.toNanos(50);
@@ -32,7 +32,9 @@ final class BackgroundRate {
   private long refillNanos;
   private long intervalStartNanos;
   private long intervalBytes;
+  private long intervalLogBytes;
   private boolean isAppendDelayed;
+  private boolean isCongested;
 
   BackgroundRate(long nowNanos) {
     refillNanos = nowNanos;
@@ -44,8 +46,14 @@ final class BackgroundRate {
     adjustRate(nowNanos);
   }
 
-  void addCredit(double byteCount) {
-    tokenBytes = Math.min(getWindowBytes(), tokenBytes + byteCount);
+  void recordLogBytes(long byteCount) {
+    intervalLogBytes += byteCount;
+  }
+
+  /** Returns whether the rate has reached its minimum, and not yet recovered. */
+  boolean isCongested(long nowNanos) {
+    adjustRate(nowNanos);
+    return isCongested;
   }
 
   void charge(long byteCount) {
@@ -61,7 +69,8 @@ final class BackgroundRate {
   /** Returns the time until the next operation may start, or 0. */
   long getDelayNanos(long nowNanos) {
     adjustRate(nowNanos);
-    addCredit(bytesPerSecond * (nowNanos - refillNanos) / NANOS_PER_SECOND);
+    double addedBytes = bytesPerSecond * (nowNanos - refillNanos) / NANOS_PER_SECOND;
+ tokenBytes = Math.min(getWindowBytes(), tokenBytes + addedBytes);
     refillNanos = nowNanos;
     return (long) Math.max(0, Math.ceil(-tokenBytes / bytesPerSecond * NANOS_PER_SECOND));
   }
@@ -72,7 +81,9 @@ final class BackgroundRate {
       return;
     }
     if (isAppendDelayed) {
-      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / 2);
+      double minBytesPerSecond = MIN_BYTES_PER_SECOND + intervalLogBytes * NANOS_PER_SECOND / elapsedNanos;
+      isCongested |= bytesPerSecond / 2 <= minBytesPerSecond;
+      bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond / 2);
     } else {
       double usedBytesPerSecond = intervalBytes * NANOS_PER_SECOND / elapsedNanos;
       bytesPerSecond =
@@ -80,9 +91,11 @@ final class BackgroundRate {
               bytesPerSecond
                   * StrictMath.pow(INCREASE_FACTOR, (double) elapsedNanos / INTERVAL_NANOS),
               Math.max(INITIAL_BYTES_PER_SECOND, 4 * usedBytesPerSecond));
+ isCongested &= bytesPerSecond < INITIAL_BYTES_PER_SECOND;
     }
     intervalStartNanos = nowNanos;
     intervalBytes = 0;
+    intervalLogBytes = 0;
     isAppendDelayed = false;
   }
 }

@@ -116,7 +116,12 @@ public final class IoScheduler {
 
   /** Reports bytes that are appended to a local log replica. */
   public void recordLogBytes(long byteCount) {
-    rate.addCredit((double) byteCount);
+    rate.recordLogBytes(byteCount);
+  }
+
+  /** Returns whether delayed appends have recently reduced background work to its minimum. */
+  public boolean isCongested() {
+    return rate.isCongested(loop.getMonotonicNanos());
   }
 
   private void dispatchOperations() {

@@ -1,5 +1,7 @@
 package io.rowshard.segment.peer;
 
+import java.util.concurrent.TimeUnit;
+import io.rowshard.protocol.proto.Empty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCountUtil;
@@ -42,7 +44,12 @@ public final class Peers {
     CompletableFuture<R> handle(Q request) throws IOException;
   }
 
-  private record Peer(ServerInfo server, Map<Traffic, RpcChannel> channels) {}
+  /** {@link PendingCalls} detects a failed holder much earlier. */
+  private static final long MAX_CALL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private record Link(RpcChannel channel, PendingCalls calls) {}
+
+  private record Peer(ServerInfo server, Map<Traffic, Link> links) {}
 
   private final SegmentContext context;
   private final EventLoop loop;
@@ -52,6 +59,7 @@ public final class Peers {
   private final long incarnation;
   private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<Traffic, PendingCalls> localCalls = new EnumMap<>(Traffic.class);
   private final SilentRacks silentRacks;
 
   public Peers(
@@ -100,24 +108,24 @@ public final class Peers {
       Q request,
       Consumer<R> onResponse,
       Consumer<IOException> onFailure) {
-    long timeoutNanos = context.config().rpcTimeoutNanos() * (traffic == Traffic.BULK ? 3 : 1);
     ServerInfo server = map.getServer(serverId);
     if (server == null) {
       String message = "serverId=" + serverId + " is not in the cluster map";
       loop.execute(() -> onFailure.accept(new RpcException(Code.UNREACHABLE, message)));
     } else if (server.getIncarnation() == incarnation) {
-      @SuppressWarnings("unchecked") // register stored it with the same method.
-      Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
-      new LocalCall<>(method, timeoutNanos, onResponse, onFailure)
-          .await(invokeHandler(handler, request));
+      callLocally(serverId, traffic, method, request, onResponse, onFailure);
     } else {
+      Link link = getLink(server, traffic);
+      long callId = link.calls.addCall(onFailure);
       loop.observe(
-          getChannel(server, traffic).call(method, request, timeoutNanos),
+          link.channel.call(method, request, MAX_CALL_NANOS),
           response -> {
             silentRacks.recordResponse(server);
-            onResponse.accept(response);
+            if (link.calls.tryRemove(callId)) {
+              onResponse.accept(response);
+            }
           },
-          onFailure);
+          failure -> failCall(link.calls, callId, failure, onFailure));
     }
   }
 
@@ -132,25 +140,74 @@ public final class Peers {
       if (current.getIncarnation() != peer.server.getIncarnation()
           || (peer.server.getLive() && !current.getLive())) {
         peers.remove(serverId);
-        peer.channels.values().forEach(RpcChannel::disconnect);
+        peer.links.values().forEach(link -> link.channel.disconnect());
       } else {
-        peers.put(serverId, new Peer(current, peer.channels));
+        peers.put(serverId, new Peer(current, peer.links));
       }
     }
   }
 
-  private RpcChannel getChannel(ServerInfo server, Traffic traffic) {
+  /** A local call times out like a remote one, because a disk can stall. */
+  private <Q, R> void callLocally(
+      int serverId,
+      Traffic traffic,
+      Method<Q, R> method,
+      Q request,
+      Consumer<R> onResponse,
+      Consumer<IOException> onFailure) {
+    PendingCalls calls =
+        localCalls.computeIfAbsent(
+            traffic,
+            unused -> new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
+    long callId = calls.addCall(onFailure);
+    @SuppressWarnings("unchecked") // register stored it with the same method.
+    Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
+    CompletableFuture<R> response = invokeHandler(handler, request);
+    Runnable observation =
+        () ->
+            loop.observe(
+                response,
+                value -> {
+                  if (calls.tryRemove(callId)) {
+                    onResponse.accept(value);
+                  }
+                  ReferenceCountUtil.release(value);
+                },
+                failure -> failCall(calls, callId, failure, onFailure));
+    if (response.isDone()) {
+      loop.execute(observation);
+    } else {
+      observation.run();
+    }
+  }
+
+  private static void failCall(
+      PendingCalls calls, long callId, IOException failure, Consumer<IOException> onFailure) {
+    if (calls.tryRemove(callId)) {
+      onFailure.accept(failure);
+    }
+  }
+
+  private Link getLink(ServerInfo server, Traffic traffic) {
     Peer peer = peers.get(server.getServerId());
     if (peer == null) {
       peer = new Peer(server, new EnumMap<>(Traffic.class));
       peers.put(server.getServerId(), peer);
     }
-    RpcChannel channel = peer.channels.get(traffic);
-    if (channel == null) {
-      channel = new RpcChannel(loop, network, Address.parse(server.getPeerAddress()));
-      peer.channels.put(traffic, channel);
-    }
-    return channel;
+    return peer.links.computeIfAbsent(traffic, unused -> createLink(server));
+  }
+
+  private Link createLink(ServerInfo server) {
+    RpcChannel channel = new RpcChannel(loop, network, Address.parse(server.getPeerAddress()));
+    return new Link(
+        channel,
+        new PendingCalls(
+            context,
+            server.getServerId(),
+            () ->
+                channel.call(
+                    SegmentMethods.AWAIT_PROGRESS, Empty.getDefaultInstance(), MAX_CALL_NANOS),
+            channel::disconnect));
   }
 
   private static <Q, R> CompletableFuture<R> invokeHandler(Handler<Q, R> handler, Q request) {
@@ -158,59 +215,6 @@ public final class Peers {
       return handler.handle(request);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
-    }
-  }
-
-  /** A call to the local holder. It times out like a remote one, because a disk can stall. */
-  private final class LocalCall<R> {
-    private final Consumer<R> onResponse;
-    private final Consumer<IOException> onFailure;
-    private EventLoop.@Nullable Timer timer;
-
-    LocalCall(
-        Method<?, R> method,
-        long timeoutNanos,
-        Consumer<R> onResponse,
-        Consumer<IOException> onFailure) {
-      this.onResponse = onResponse;
-      this.onFailure = onFailure;
-      this.timer =
-          loop.schedule(
-              timeoutNanos,
-              () ->
-                  fail(
-                      new RpcException(
-                          Code.TIMEOUT, method.name() + " on the local disk timed out")));
-    }
-
-    void await(CompletableFuture<R> response) {
-      if (response.isDone()) {
-        loop.execute(() -> loop.observe(response, this::succeed, this::fail));
-      } else {
-        loop.observe(response, this::succeed, this::fail);
-      }
-    }
-
-    private void succeed(R response) {
-      if (tryFinish()) {
-        onResponse.accept(response);
-      }
-      ReferenceCountUtil.release(response);
-    }
-
-    private void fail(IOException failure) {
-      if (tryFinish()) {
-        onFailure.accept(failure);
-      }
-    }
-
-    private boolean tryFinish() {
-      if (timer == null) {
-        return false;
-      }
-      timer.cancel();
-      timer = null;
-      return true;
     }
   }
 }

@@ -49,6 +49,14 @@ public final class SegmentMethods {
   public static final Method<FileRequest, Empty> DISCARD =
       defineMethod(72, "Discard", FileRequest.parser(), EMPTY);
 
+  /** Succeeds once the holder's oldest running disk operation has ended, or at once without one. */
+  public static final Method<Empty, Empty> AWAIT_PROGRESS =
+      defineMethod(80, "AwaitProgress", Empty.parser(), EMPTY);
+
+  /** Fails the appends to a log replica whose write has not started. */
+  public static final Method<FileRequest, Empty> CANCEL_APPENDS =
+      defineMethod(81, "CancelAppends", FileRequest.parser(), EMPTY);
+
   private SegmentMethods() {}
 
   private static <Q extends MessageLite, R> Method<Q, R> defineMethod(

@@ -67,10 +67,11 @@ public final class LocalDisk {
     setFreeBytes(Math.max(0, freeBytes - byteCount));
   }
 
+  /** Runs {@code task} at once, as an operation that the holder's callers wait for. */
   CompletableFuture<Void> submit(Pool pool, Task task) {
     return context
-        .loop()
-        .submit(
+        .scheduler()
+        .submitForeground(
             pool,
             () -> {
               task.run();
@@ -87,7 +88,7 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            submit(Pool.DELETE, () -> files.delete(name.toString())),
+            context.loop().submit(Pool.DELETE, () -> { files.delete(name.toString()); return name; }),
             deleted -> {},
             failure -> {
               LOG.warn("Cannot delete {}: {}", name, failure.toString());

@@ -39,6 +39,11 @@ final class LogAppender {
     final List<CompletableFuture<Empty>> acknowledgements = new ArrayList<>(1);
     long byteCount;
     long lastLsn;
+    final long arrivalNanos;
+
+    Batch(long arrivalNanos) {
+      this.arrivalNanos = arrivalNanos;
+    }
   }
 
   private final SegmentContext context;
@@ -48,6 +53,7 @@ final class LogAppender {
 
   private @Nullable Batch queuedBatch;
   private boolean writing;
+  private boolean cancelled;
   private long writeOffset;
   private long fileBytes;
   private long firstLsn;
@@ -105,7 +111,7 @@ final class LogAppender {
     }
     lastAcceptedLsn = request.lsn();
     if (queuedBatch == null) {
-      queuedBatch = new Batch();
+      queuedBatch = new Batch(context.getNowNanos());
     }
     CompletableFuture<Empty> acknowledgement = new CompletableFuture<>();
     queuedBatch.acknowledgements.add(acknowledgement);
@@ -116,21 +122,20 @@ final class LogAppender {
 
   /** Returns whether a part of the file that appends will reach has never been written. */
   boolean needsPrewrite() {
-    return refusal == null && fileBytes < context.config().segmentBytes();
+    return refusal == null && !cancelled && fileBytes < context.config().segmentBytes();
   }
 
   /**
    * Extends the file with zeros, unless it is busy. A later write over them changes no file system
    * metadata, so its sync is several times faster.
    */
-  void prewriteFile(Runnable onComplete) {
-    if (writing) {
-      onComplete.run();
-      return;
+  CompletableFuture<Void> prewriteFile() {
+    if (writing || !needsPrewrite()) {
+      return CompletableFuture.completedFuture(null);
     }
     writing = true;
     long offset = fileBytes;
-    int byteCount = (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - offset);
+    int byteCount = getPrewriteBytes();
     disk.allocateBytes(byteCount);
     LocalDisk.Task task =
         () -> {
@@ -138,20 +143,30 @@ final class LogAppender {
           AlignedBufferPool.fillZeros(zeros, byteCount);
           writeBuffers(offset, List.of(zeros));
         };
+    CompletableFuture<Void> written = disk.submit(Pool.LOG, task);
     context
         .loop()
         .observe(
-            disk.submit(Pool.LOG, task),
-            written -> {
+            written,
+            unused -> {
               fileBytes = offset + byteCount;
               finishOperation();
-              onComplete.run();
             },
             failure -> {
               refuseAppends(failure);
               finishOperation();
-              onComplete.run();
             });
+    return written;
+  }
+
+  /** Returns the size of the next {@link #prewriteFile}. */
+  int getPrewriteBytes() {
+    return (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - fileBytes);
+  }
+
+  /** Drops the groups that wait for the disk. The owner has sent them to another segment. */
+  void cancelAppends() {
+    cancelled = true;
   }
 
   /** Closes the file, and runs {@code callback} when no write can reach it any more. */
@@ -238,6 +253,9 @@ final class LogAppender {
   }
 
   private void writeBatch(Batch batch) {
+    if (cancelled) {
+      refuseAppends(new RpcException(Code.UNAVAILABLE, name + " is abandoned by its owner"));
+    }
     if (refusal != null) {
       batch.buffers.forEach(disk.buffers::release);
       acknowledgeBatch(batch);
@@ -247,13 +265,17 @@ final class LogAppender {
     long offset = writeOffset;
     writeOffset += batch.byteCount;
     fileBytes = Math.max(fileBytes, writeOffset);
+    context.scheduler().recordLogBytes(batch.byteCount);
     context.metrics().syncs.increment(batch.buffers.size());
     context.metrics().logBytes.increment((double) batch.byteCount);
     context
         .loop()
         .observe(
             disk.submit(Pool.LOG, () -> writeBuffers(offset, batch.buffers)),
-            written -> acknowledgeBatch(batch),
+            written -> {
+ context.scheduler().recordAppendDelay(context.getNowNanos() - batch.arrivalNanos);
+ acknowledgeBatch(batch);
+ },
             failure -> {
               refuseAppends(failure);
               acknowledgeBatch(batch);

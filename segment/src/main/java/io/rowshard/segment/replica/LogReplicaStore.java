@@ -1,5 +1,6 @@
 package io.rowshard.segment.replica;
 
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -37,7 +38,6 @@ public final class LogReplicaStore implements Scrubber.Store {
   /** Runs cannot use the space of recycled files, so these take at most this share of a disk. */
   private static final double MAX_FREE_DISK_SHARE = 0.0625;
 
-  private static final long PREWRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** {@code appender} is null if an earlier process created the file. */
   private record Replica(ReplicaName name, @Nullable LogAppender appender) {}
@@ -104,9 +104,10 @@ public final class LogReplicaStore implements Scrubber.Store {
     long expectedLsn = appender.getLastLsn();
     long byteCount = appender.getGroupBytes();
     return context
-        .loop()
+        .scheduler()
         .submit(
-            Pool.REPLICA,
+            IoClass.MAINTENANCE,
+            byteCount,
             () -> {
               verifyGroups(name, expectedLsn);
               return byteCount;
@@ -131,8 +132,8 @@ public final class LogReplicaStore implements Scrubber.Store {
       context.metrics().recycledFiles.increment();
     }
     return context
-        .loop()
-        .submit(Pool.LOG, () -> createFile(name, freeFile))
+        .scheduler()
+        .submitForeground(Pool.LOG, () -> createFile(name, freeFile))
         .whenComplete(
             (appender, failure) -> {
               if (failure != null) {
@@ -157,6 +158,10 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   public CompletableFuture<Empty> append(AppendRequest request) throws IOException {
     return getAppender(request.fileId()).append(request);
+  }
+
+  public void cancelAppends(long fileId) throws IOException {
+    getAppender(fileId).cancelAppends();
   }
 
   public void checkWritable(long fileId) throws IOException {
@@ -239,17 +244,28 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
   }
 
-  /** Pre-writes new files in small steps, oldest first, which is the order of their use. */
+  /**
+   * Pre-writes new files in small steps, oldest first, which is the order of their use. That doubles
+   * the bytes of a log, so a congested holder omits it.
+   */
   private void prewriteNextFile() {
     prewriting = false;
-    if (disk.isFull()) {
+    if (disk.isFull() || context.scheduler().isCongested()) {
       return;
     }
     for (Replica replica : replicas.values()) {
-      if (replica.appender != null && replica.appender.needsPrewrite()) {
+      LogAppender appender = replica.appender;
+      if (appender != null && appender.needsPrewrite()) {
         prewriting = true;
-        replica.appender.prewriteFile(
-            () -> context.loop().schedule(PREWRITE_INTERVAL_NANOS, this::prewriteNextFile));
+        Runnable next = () -> context.loop().execute(this::prewriteNextFile);
+        context
+            .loop()
+            .observe(
+                context
+                    .scheduler()
+                    .schedule(IoClass.MAINTENANCE, appender.getPrewriteBytes(), appender::prewriteFile),
+                written -> next.run(),
+                failure -> next.run());
         return;
       }
     }

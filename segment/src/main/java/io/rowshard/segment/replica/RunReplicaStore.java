@@ -1,5 +1,7 @@
 package io.rowshard.segment.replica;
 
+import java.util.concurrent.Callable;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
@@ -109,9 +111,12 @@ public final class RunReplicaStore implements Scrubber.Store {
           Code.INVALID_ARGUMENT,
           "%s cannot be read at offset=%d with length=%d".formatted(name, offset, length));
     }
-    Pool pool = request.getForeground() ? Pool.READ : Pool.REPLICA;
+    Callable<ByteBuf> task = () -> readContent(name, offset, length);
     return recordCorruption(
-        name, context.loop().submit(pool, () -> readContent(name, offset, length)));
+        name,
+        request.getForeground()
+            ? context.scheduler().submitForeground(Pool.READ, task)
+            : context.scheduler().submit(IoClass.MERGE, length, task));
   }
 
   @Override
@@ -120,11 +125,16 @@ public final class RunReplicaStore implements Scrubber.Store {
     if (byteCount == 0 || !hasRun(name.fileId())) {
       return CompletableFuture.completedFuture(0L);
     }
-    LocalDisk.Task task =
-        () ->
-            disk.buffers.release(
-                readBlocks(name, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
-    return disk.submit(Pool.REPLICA, task).thenApply(verified -> byteCount);
+    return context
+        .scheduler()
+        .submit(
+            IoClass.MAINTENANCE,
+            byteCount,
+            () -> {
+              disk.buffers.release(
+                  readBlocks(name, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
+              return byteCount;
+            });
   }
 
   @Override
@@ -156,7 +166,7 @@ public final class RunReplicaStore implements Scrubber.Store {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
     RunUpload existing = uploads.get(fileId);
-    RunUpload upload = existing == null ? new RunUpload(disk, fileId) : existing;
+    RunUpload upload = existing == null ? new RunUpload(context.scheduler(), disk, fileId) : existing;
     if (byteCount % BLOCK_BYTES != 0
         || byteCount > AlignedBufferPool.MAX_BUFFER_BYTES
         || runs.containsKey(fileId)

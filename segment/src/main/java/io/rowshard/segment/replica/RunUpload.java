@@ -1,5 +1,7 @@
 package io.rowshard.segment.replica;
 
+import io.rowshard.segment.context.IoScheduler;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -22,17 +24,20 @@ import org.jspecify.annotations.Nullable;
  * failure fails all later ones. The file gets its final name only when its content is synced.
  */
 final class RunUpload {
+  private final IoScheduler scheduler;
   private final LocalDisk disk;
   private final ReplicaName partialName;
   private CompletableFuture<Void> lastOperation = CompletableFuture.completedFuture(null);
   private long blockCount;
   private boolean complete;
+  private boolean aborted;
 
   // Used only by the operations, whose order gives them exclusive access.
   private final RunFormat format;
   private Disk.@Nullable File file;
 
-  RunUpload(LocalDisk disk, long fileId) {
+  RunUpload(IoScheduler scheduler, LocalDisk disk, long fileId) {
+ this.scheduler = scheduler;
     this.disk = disk;
     this.partialName = new ReplicaName(fileId, 0, Kind.PARTIAL);
     this.format = new RunFormat(fileId);
@@ -56,24 +61,40 @@ final class RunUpload {
     long firstBlockIndex = blockCount;
     blockCount += source.readableBytes() / BLOCK_BYTES;
     complete = request.last();
-    ReplicaName finalName = complete ? getFinalName() : null;
-    LocalDisk.Task task =
-        () -> {
-          writeBlocks(blocks, firstBlockIndex);
-          if (finalName != null) {
-            publishFile(finalName);
-          }
+    IoClass ioClass =
+        switch (request.writeClass()) {
+          case FLUSH -> IoClass.FLUSH;
+          case MERGE -> IoClass.MERGE;
+          case REPAIR -> IoClass.REPAIR;
         };
     lastOperation =
         lastOperation
-            .thenCompose(previous -> disk.submit(Pool.REPLICA, task))
+            .thenCompose(
+                previous ->
+                    scheduler.schedule(
+                        ioClass,
+                        blocks.remaining(),
+                        () -> submitUnlessAborted(() -> writeBlocks(blocks, firstBlockIndex))))
             .whenComplete((written, failure) -> disk.buffers.release(blocks));
+    if (complete) {
+      // The syncs take long but transfer little, so they do not occupy the scheduler's window.
+      ReplicaName finalName = getFinalName();
+      lastOperation =
+          lastOperation.thenCompose(written -> submitUnlessAborted(() -> publishFile(finalName)));
+    }
     return lastOperation;
   }
 
-  /** Deletes the file, under either name, after the operations in progress. */
-  CompletableFuture<Void> abort() {
+  private CompletableFuture<Void> submitUnlessAborted(LocalDisk.Task task) {
+    return aborted
+        ? CompletableFuture.failedFuture(
+            new RpcException(Code.NOT_FOUND, partialName + " is deleted"))
+        : disk.submit(Pool.REPLICA, task);
+  }
 
+  /** Drops the waiting operations, and deletes the file, under either name, after the running one. */
+  CompletableFuture<Void> abort() {
+    aborted = true;
     // The callers of write have received any earlier failure.
     return lastOperation
         .exceptionally(failure -> null)

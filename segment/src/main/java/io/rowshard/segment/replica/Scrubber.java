@@ -29,6 +29,9 @@ public final class Scrubber {
     void markCorrupt(ReplicaName name, Throwable cause);
   }
 
+  /** A congested holder scrubs this many times slower. */
+  private static final int CONGESTION_FACTOR = 16;
+
   private final SegmentContext context;
   private final Store store;
   private final ArrayDeque<ReplicaName> pendingNames = new ArrayDeque<>();
@@ -71,6 +74,7 @@ public final class Scrubber {
   }
 
   private long computeDelayNanos(long byteCount) {
-    return SECONDS.toNanos(byteCount) / context.config().scrubBytesPerSecond();
+    long delayNanos = SECONDS.toNanos(byteCount) / context.config().scrubBytesPerSecond();
+ return context.scheduler().isCongested() ? CONGESTION_FACTOR * delayNanos : delayNanos;
   }
 }

@@ -11,6 +11,7 @@ final class LatenessTimer {
 
   private final EventLoop loop;
   private final LatenessPolicy policy;
+  private final int timeoutFactor;
   private final Supplier<@Nullable ReplicatedCall> oldestCall;
   private final Consumer<ReplicatedCall> onLate;
   private EventLoop.@Nullable Timer timer;
@@ -19,10 +20,12 @@ final class LatenessTimer {
   LatenessTimer(
       EventLoop loop,
       LatenessPolicy policy,
+ int timeoutFactor,
       Supplier<@Nullable ReplicatedCall> oldestCall,
       Consumer<ReplicatedCall> onLate) {
     this.loop = loop;
     this.policy = policy;
+ this.timeoutFactor = timeoutFactor;
     this.oldestCall = oldestCall;
     this.onLate = onLate;
   }
@@ -30,7 +33,7 @@ final class LatenessTimer {
   /** Must follow each new call. */
   void start() {
     if (timer == null) {
-      scheduleCheck(policy.getBaseNanos(), false);
+      scheduleCheck(getIntervalNanos(), false);
     }
   }
 
@@ -42,6 +45,10 @@ final class LatenessTimer {
     }
   }
 
+  private long getIntervalNanos() {
+ return timeoutFactor * policy.getBaseNanos();
+}
+
   private void scheduleCheck(long delayNanos, boolean confirming) {
     timer = loop.schedule(delayNanos, () -> checkOldestCall(confirming));
   }
@@ -52,9 +59,10 @@ final class LatenessTimer {
     if (call == null) {
       return;
     }
-    long remainingNanos = policy.getRemainingNanos(call, loop.getMonotonicNanos());
+    long nowNanos = loop.getMonotonicNanos();
+    long remainingNanos = call.getAcknowledgedCount() == 0 ? getIntervalNanos() : call.getSentNanos() + timeoutFactor * policy.getTimeoutNanos(call, nowNanos) - nowNanos;
     if (remainingNanos > 0) {
-      scheduleCheck(Math.min(remainingNanos, policy.getBaseNanos()), false);
+      scheduleCheck(Math.min(remainingNanos, getIntervalNanos()), false);
     } else if (confirming) {
       onLate.accept(call);
       start();

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>When a segment is full, the next group <em>rolls</em> to a spare. When a replica is late or
  * fails, the log <em>switches</em>: it sends every uncommitted group again, to a spare. The earlier
- * segment may still complete first, in which case it commits those groups.
+ * segment may still complete first, in which case it commits those groups. Otherwise its appends are cancelled.
  */
 final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -95,6 +95,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       SegmentContext context,
       WriterContext writer,
       ReplicaHealthMonitor healthMonitor,
+      LatenessPolicy latenessPolicy,
       ReplicatedLog.Listener listener) {
     this.context = context;
     this.writer = writer;
@@ -104,9 +105,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     this.unblockedNanos = sampleNanos;
     this.catalog = new SegmentCatalog(context, healthMonitor, () -> committedLsn, listener);
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
-    this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
+    this.latenessPolicy = latenessPolicy;
     this.latenessTimer =
-        new LatenessTimer(context.loop(), latenessPolicy, this::findOldestCall, this::onLateCall);
+        new LatenessTimer(context.loop(), latenessPolicy, /* timeoutFactor= */ 1, this::findOldestCall, this::onLateCall);
     context.loop().execute(this::maintainPeriodically);
   }
 
@@ -259,6 +260,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       spares.pauseCreation();
       abandonSegments();
     }
+    segment.cancelAppends();
     if (segment.getDurableLsn() < segment.getFirstLsn()) {
       // Removing it now bounds the manifest while one spare after another fails.
       unsealedSegments.remove(segment);
@@ -371,6 +373,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       boolean isBarrierPending = !segment.isAbandoned() && segment.hasBarrierInFlight();
       if (segment != current && !isBarrierPending && segment.getLastLsn() <= committedLsn) {
         unsealedSegments.remove(i);
+        segment.cancelAppends();
         catalog.sealSegment(segment.getFileId(), segment.getFirstLsn(), segment.getDurableLsn());
       }
     }

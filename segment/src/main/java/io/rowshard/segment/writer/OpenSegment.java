@@ -48,6 +48,7 @@ final class OpenSegment {
   private long byteCount;
   private long backlogBytes;
   private boolean abandoned;
+  private boolean cancelled;
 
   OpenSegment(
       SegmentContext context,
@@ -110,6 +111,24 @@ final class OpenSegment {
 
   void abandon() {
     abandoned = true;
+  }
+
+  /** Makes the replicas drop the groups that they have not written, and waits for no response. */
+  void cancelAppends() {
+    if (cancelled || appends.isEmpty()) {
+      return;
+    }
+    cancelled = true;
+    FileRequest request = FileRequest.newBuilder().setFileId(getFileId()).build();
+    for (SegmentReplica replica : getReplicas()) {
+      peers.call(
+          replica.getServerId(),
+          Traffic.LOG,
+          SegmentMethods.CANCEL_APPENDS,
+          request,
+          response -> {},
+          failure -> {});
+    }
   }
 
   @Nullable ReplicatedCall getOldestCall() {
@@ -177,6 +196,10 @@ final class OpenSegment {
             long nowNanos = context.getNowNanos();
             call.acknowledge(replicaIndex, nowNanos);
             latenessPolicy.recordLatency(serverId, call, nowNanos);
+            if (!abandoned && !peers.isLocal(serverId) && call.tryRecordRemoteResponse()) {
+              // A delay that all remote replicas share is probably that of the local machine.
+              context.scheduler().recordAppendDelay(call.getLatencyNanos());
+            }
             if (call.isComplete()) {
               onComplete.run();
             }

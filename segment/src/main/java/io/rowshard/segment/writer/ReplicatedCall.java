@@ -12,6 +12,7 @@ final class ReplicatedCall {
   private final long backlogBytes;
   private int acknowledgedMask;
   private long latencyNanos;
+  private boolean hasRemoteResponse;
 
   /** {@code backlogBytes} counts this request and the incomplete ones before it. */
   ReplicatedCall(List<SegmentReplica> replicas, long sentNanos, long backlogBytes) {
@@ -23,6 +24,13 @@ final class ReplicatedCall {
   void acknowledge(int replicaIndex, long nowNanos) {
     acknowledgedMask |= 1 << replicaIndex;
     latencyNanos = nowNanos - sentNanos;
+  }
+
+  /** Returns true for the first response of a remote replica. */
+  boolean tryRecordRemoteResponse() {
+    boolean isFirst = !hasRemoteResponse;
+    hasRemoteResponse = true;
+    return isFirst;
   }
 
   int getAcknowledgedCount() {

@@ -20,7 +20,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final ReplicaHealthMonitor healthMonitor;
   private final LogWriter log;
   private final RunFiles runFiles = new ReplicatedRunFiles();
-  private final LatenessPolicy runLatenessPolicy;
+  private final LatenessPolicy latenessPolicy;
   private final List<RunWriter> runWriters = new ArrayList<>();
   private int runCount;
   private boolean closed;
@@ -31,8 +31,8 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.writer = writer;
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
-    this.log = new LogWriter(context, writer, healthMonitor, listener);
-    this.runLatenessPolicy = new LatenessPolicy(context.config().lateRunNanos());
+    this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
+    this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
   }
 
   @Override
@@ -79,7 +79,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     public RunFiles.Writer createWriter(WriteClass writeClass) {
       RunWriter runWriter =
           new RunWriter(
-              context, writer, writeClass, runLatenessPolicy, runCount++, runWriters::remove);
+              context, writer, writeClass, latenessPolicy, runCount++, runWriters::remove);
       runWriters.add(runWriter);
       if (closed) {
         abortRun(runWriter);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads runs, from the local replica if there is a healthy one. It asks the next replica as soon as
- * one fails, or in addition when one is late.
+ * one fails, or, for a foreground read, in addition when one is late.
  */
 final class RunReader {
   /** The transfer time allowed before a read counts as late: 100 MB/s. */
@@ -136,14 +136,12 @@ final class RunReader {
           request,
           content -> onContent(serverId, content, local),
           failure -> onFailure(serverId, failure));
-      if (askedCount < serverIds.size()) {
-        SegmentConfig config = context.config();
-        long delayNanos = request.getForeground() ? config.hedgeNanos() : 2 * config.lateRunNanos();
+      if (request.getForeground() && askedCount < serverIds.size()) {
         hedgeTimer =
             context
                 .loop()
                 .schedule(
-                    delayNanos + (long) request.getLength() * NANOS_PER_BYTE,
+                    context.config().hedgeNanos() + (long) request.getLength() * NANOS_PER_BYTE,
                     () -> {
                       context.metrics().hedgedReads.increment();
                       askNextReplica();

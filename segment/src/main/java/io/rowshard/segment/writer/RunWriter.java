@@ -1,5 +1,7 @@
 package io.rowshard.segment.writer;
 
+import io.rowshard.segment.peer.Placement;
+import io.rowshard.protocol.proto.Empty;
 import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
@@ -27,16 +29,22 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one run to three replicas, with a few requests in flight. A replica that fails, or that
- * is late while another server could replace it, fails the whole file.
+ * Streams one run to three replicas, with a few requests in flight. A replica that fails
+ * fails the whole file.
+ *
+ * <p>A late request may only be waiting in its holder's scheduler. A flush therefore probes the
+ * holders, and fails only if the probe is late too and a healthy server could replace its holder.
+ * Merges and repairs wait, because they would lose more work and no write waits for them.
  */
 final class RunWriter implements RunFiles.Writer {
   private static final int MAX_IN_FLIGHT_COUNT = 4;
 
+  /** A request, and then its probe, may each take this many times as long as an append. */
+  private static final int TIMEOUT_FACTOR = 3;
+
   private final SegmentContext context;
   private final WriterContext writer;
   private final WriteClass writeClass;
-  private final LatenessPolicy latenessPolicy;
   private final LatenessTimer latenessTimer;
   private final Consumer<RunWriter> onClose;
   private final long fileId;
@@ -52,6 +60,7 @@ final class RunWriter implements RunFiles.Writer {
   /** Empty until the first request, so that the choice reflects the latest failures. */
   private List<SegmentReplica> replicas = List.of();
 
+  private @Nullable ReplicatedCall probe;
   private long length;
   private long unsentBytes;
   private long sentBlockCount;
@@ -69,9 +78,8 @@ final class RunWriter implements RunFiles.Writer {
     this.context = context;
     this.writer = writer;
     this.writeClass = writeClass;
-    this.latenessPolicy = latenessPolicy;
     this.latenessTimer =
-        new LatenessTimer(context.loop(), latenessPolicy, calls::peekFirst, this::onLateCall);
+        new LatenessTimer(context.loop(), latenessPolicy, TIMEOUT_FACTOR, this::findWatchedCall, this::onLateCall);
     this.onClose = onClose;
     this.fileId = writer.fileIds().allocate();
     this.rotation = rotation;
@@ -187,7 +195,9 @@ final class RunWriter implements RunFiles.Writer {
     }
     sentBlockCount += blocks.readableBytes() / BLOCK_BYTES;
     blocks.release();
-    latenessTimer.start();
+    if (writeClass == WriteClass.FLUSH) {
+ latenessTimer.start();
+}
   }
 
   private ByteBuf encodeBlocks(int contentBytes) {
@@ -219,9 +229,7 @@ final class RunWriter implements RunFiles.Writer {
   }
 
   private void onAcknowledged(ReplicatedCall call, int replicaIndex) {
-    long nowNanos = context.getNowNanos();
-    call.acknowledge(replicaIndex, nowNanos);
-    latenessPolicy.recordLatency(replicas.get(replicaIndex).getServerId(), call, nowNanos);
+    call.acknowledge(replicaIndex, context.getNowNanos());
     while (!calls.isEmpty() && calls.getFirst().isComplete()) {
       calls.removeFirst();
     }
@@ -247,12 +255,52 @@ final class RunWriter implements RunFiles.Writer {
     }
   }
 
-  private void onLateCall(ReplicatedCall call) {
-    IntList lateServerIds = call.getPendingServerIds();
-    lateServerIds.forEach(writer.placement()::reportLate);
-    if (!writer.placement().chooseRunReplicas(rotation, lateServerIds).isEmpty()) {
+  private @Nullable ReplicatedCall findWatchedCall() {
+    return probe == null || calls.isEmpty() ? calls.peekFirst() : probe;
+  }
 
+  private void onLateCall(ReplicatedCall call) {
+    if (call != probe) {
+      sendProbe();
+      return;
+    }
+    IntList lateServerIds = call.getPendingServerIds();
+    lateServerIds.retainAll(calls.getLast().getPendingServerIds());
+    if (lateServerIds.isEmpty()) {
+      probe = null;
+      return;
+    }
+    Placement placement = writer.placement();
+    lateServerIds.forEach(placement::reportLate);
+    List<SegmentReplica> replacement = placement.chooseRunReplicas(rotation, lateServerIds);
+    if (!replacement.isEmpty()
+        && replacement.stream().noneMatch(replica -> placement.isSuspect(replica.getServerId()))) {
       fail(Code.TIMEOUT, "servers " + lateServerIds + " are late");
+    }
+  }
+
+  private void sendProbe() {
+    ReplicatedCall call =
+        new ReplicatedCall(replicas, context.getNowNanos(), calls.getLast().getBacklogBytes());
+    probe = call;
+    for (int i = 0; i < replicas.size(); i++) {
+      int replicaIndex = i;
+      int serverId = replicas.get(i).getServerId();
+      writer
+          .peers()
+          .call(
+              serverId,
+              Traffic.BULK,
+              SegmentMethods.AWAIT_PROGRESS,
+              Empty.getDefaultInstance(),
+              progressed -> {
+                call.acknowledge(replicaIndex, context.getNowNanos());
+                if (call.isComplete() && probe == call) {
+                  probe = null;
+                }
+              },
+              // The requests that this holder has not acknowledged fail too.
+              cause -> {});
     }
   }
 
