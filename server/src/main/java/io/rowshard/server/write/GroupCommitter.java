@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group costs nearly the same CPU whatever its size, so it stays open until the earliest time
  * that one of its requests is due. It is then appended after the I/O that is ready or, if the
- * pipeline is full, after the next commit.
+ * pipeline is full, after the next commit or a short delay.
  */
 public final class GroupCommitter {
   private static final int MAX_GROUP_BYTES = 1 << 20;
   private static final int MAX_PARTIAL_GROUPS_IN_FLIGHT = 2;
+  private static final long MAX_PIPELINE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long DUE = 0;
   private static final long NOT_DUE = Long.MAX_VALUE;
 
@@ -41,6 +43,7 @@ public final class GroupCommitter {
   private final ServerMetrics metrics;
   private final ReplicatedLog log;
   private final Runnable afterAppend;
+  private final CommitWindow window = new CommitWindow();
   private @Nullable ByteBuf group;
   private List<Waiter> groupWaiters = new ArrayList<>();
 
@@ -72,6 +75,11 @@ public final class GroupCommitter {
     this.afterAppend = afterAppend;
   }
 
+  /** Returns whether a client with {@code demandBytes} of waiting writes may add records. */
+  boolean admits(long demandBytes) {
+    return window.admits(demandBytes) && memory.admits(demandBytes);
+  }
+
   /** Returns the open group. After adding a whole record to it, call {@link #finishRecord}. */
   ByteBuf getGroup() {
     if (group == null) {
@@ -81,7 +89,7 @@ public final class GroupCommitter {
   }
 
   void finishRecord() {
-    if (getOpenBytes() >= MAX_GROUP_BYTES) {
+    if (getOpenBytes() >= Math.min(MAX_GROUP_BYTES, window.getBytes() / 2)) {
       appendGroup();
     }
   }
@@ -110,6 +118,7 @@ public final class GroupCommitter {
   }
 
   private void markDue() {
+    dueTimer = null;
     dueNanos = DUE;
     appendIfDue();
   }
@@ -139,22 +148,29 @@ public final class GroupCommitter {
     lastGroupBytes = length;
     appendedBytes += length;
     memory.reserve(length);
+ long chargedBytes = window.chargeGroup(length);
     metrics.logGroups.increment();
     metrics.logBytes.increment(length);
-    appendedLsn = log.append(records, () -> finishCommit(length));
+    appendedLsn = log.append(records, () -> finishCommit(length, chargedBytes));
     afterAppend.run();
   }
 
   private void appendIfDue() {
-    if (dueNanos == DUE && appendedLsn - committedLsn < MAX_PARTIAL_GROUPS_IN_FLIGHT) {
+    if (dueNanos != DUE) {
+      return;
+    }
+    if (appendedLsn - committedLsn < MAX_PARTIAL_GROUPS_IN_FLIGHT) {
       appendGroup();
+    } else if (dueTimer == null) {
+      dueTimer = loop.schedule(MAX_PIPELINE_WAIT_NANOS, this::appendGroup);
     }
   }
 
-  private void finishCommit(int length) {
+  private void finishCommit(int length, long chargedBytes) {
     committedLsn++;
     committedBytes += length;
     memory.release(length);
+ window.recordCommit(chargedBytes, loop.getMonotonicNanos());
     appendIfDue();
     releaseOldestWaiters();
   }

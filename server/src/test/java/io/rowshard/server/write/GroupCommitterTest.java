@@ -75,6 +75,36 @@ final class GroupCommitterTest {
   }
 
   @Test
+  void partialGroupDoesNotWaitForASlowCommit() {
+    List.of("a", "b", "c").forEach(name -> writeRecord(name, 0));
+    simulation.runFor(Duration.ofMillis(20));
+    assertThat(log.getGroupCount()).isEqualTo(3);
+  }
+
+  @Test
+  void bulkWriterIsLimitedByTheCommitRateAndASmallOnePasses() {
+    long slowBytes = measureWindowBytes(Duration.ofMillis(500));
+    assertThat(slowBytes).isLessThan(1 << 20);
+    assertThat(groups.admits(2 << 10)).isTrue();
+
+    assertThat(measureWindowBytes(Duration.ofMillis(10))).isGreaterThan(4 * slowBytes);
+    assertThat(measureWindowBytes(Duration.ofMillis(500))).isLessThan(1 << 20);
+  }
+
+  /** Keeps the window full for 30 commits of {@code latency} each, and returns its last size. */
+  private long measureWindowBytes(Duration latency) {
+    for (int i = 0; i < 30; i++) {
+      simulation.runFor(latency);
+      log.completeAll();
+      while (groups.admits(1 << 20)) {
+        groups.getGroup().writeZero(16 << 10);
+        groups.finishRecord();
+      }
+    }
+    return memory.getUsedBytes();
+  }
+
+  @Test
   void readWaitsForABarrierBehindEarlierGroups() {
     writeRecord("write", 0);
     groups.holdForAppendedGroups(createWaiter("read"));

@@ -85,7 +85,7 @@ final class WriteProcessorTest {
         new Flusher(loop, 256 << 20, budget.memtableBytes(), () -> 0, groups, log, metrics);
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
     writeAdmission =
-        new WriteAdmission(admission, sessionMemory, flusher, loop.getRandom(), () -> 0);
+        new WriteAdmission(admission, groups, sessionMemory, flusher, loop.getRandom(), () -> 0);
     pendingRecords =
         new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =
@@ -192,6 +192,7 @@ final class WriteProcessorTest {
   void largestRequestYieldsAfterEachSlice() {
     CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, MAX_COUNT);
     while (store.appliedSequences.size() < MAX_COUNT) {
+      log.completeAll();
       int previousCount = store.appliedSequences.size();
       simulation.runUntil(() -> store.appliedSequences.size() > previousCount);
       assertThat(store.appliedSequences.size() - previousCount)
