@@ -4,7 +4,9 @@ import io.rowshard.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 
 /**
  * A file's content, as readers see it and as the device holds it. Pages are immutable, and stored
@@ -15,6 +17,10 @@ final class Inode {
   private static final int SECTOR_BYTES = 512;
   private static final byte[] ZERO_RUN = new byte[64];
   private static final byte[] ZERO_PAGE = new byte[0];
+
+  /** Recently written pages by hash, so that the replicas of a file share their memory. */
+  private static final AtomicReferenceArray<byte[]> RECENT_PAGES =
+      new AtomicReferenceArray<>(1 << 14);
 
   private final BitSet dirtyPages = new BitSet();
   private byte[][] pages = new byte[0][];
@@ -55,7 +61,7 @@ final class Inode {
       int count = (int) Math.min(PAGE_BYTES - pageOffset, end - position);
       byte[] page = expandPage(pages[index]);
       source.get(page, pageOffset, count);
-      pages[index] = trimPage(page);
+      pages[index] = deduplicatePage(trimPage(page));
       dirtyPages.set(index);
       position += count;
     }
@@ -142,6 +148,18 @@ final class Inode {
 
   private static byte[] expandPage(byte[] page) {
     return Arrays.copyOf(page, PAGE_BYTES);
+  }
+
+  private static byte[] deduplicatePage(byte[] page) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(page);
+    int index = (int) (checksum.getValue() % RECENT_PAGES.length());
+    byte[] recentPage = RECENT_PAGES.get(index);
+    if (Arrays.equals(page, recentPage)) {
+      return recentPage;
+    }
+    RECENT_PAGES.set(index, page);
+    return page;
   }
 
   private static byte[] trimPage(byte[] page) {

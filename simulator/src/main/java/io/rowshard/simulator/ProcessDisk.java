@@ -89,6 +89,11 @@ final class ProcessDisk implements Disk {
     return Math.max(0, disk.getCapacityBytes() - disk.getUsedBytes());
   }
 
+  private void transferBytes(int byteCount) {
+    long startNanos = process.getMachine().simulation.getNowNanos() + elapsedNanos;
+    elapsedNanos += disk.queueTransfer(startNanos, byteCount);
+  }
+
   private void begin(Operation operation, String name) throws IOException {
     if (!tryBegin(operation, name)) {
       throw createError(operation, name);
@@ -126,7 +131,9 @@ final class ProcessDisk implements Disk {
     public int read(long offset, ByteBuffer target) throws IOException {
       checkAccess(offset, target);
       begin(Operation.READ, name);
-      return inode.read(offset, target);
+      int byteCount = inode.read(offset, target);
+      transferBytes(Math.max(0, byteCount));
+      return byteCount;
     }
 
     @Override
@@ -143,6 +150,7 @@ final class ProcessDisk implements Disk {
         throw new IOException("No space left on device: file=" + name);
       }
       writePrefix(offset, source, byteCount);
+      transferBytes(byteCount);
       if (mode == Mode.DIRECT_SYNC) {
         syncRange(offset, offset + byteCount);
       }

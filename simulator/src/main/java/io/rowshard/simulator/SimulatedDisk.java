@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk as a test sees it: its content and its faults. It outlives each process. */
@@ -62,6 +63,8 @@ public final class SimulatedDisk {
   private double errorProbability;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long extraLatencyNanos;
+  private long bytesPerSecond;
+  private long busyUntilNanos;
   private boolean isTearing = true;
 
   SimulatedDisk(SplittableRandom random) {
@@ -85,6 +88,13 @@ public final class SimulatedDisk {
   /** Delays each background task by about {@code latency}, and again for each of its syncs. */
   public void setExtraLatency(Duration latency) {
     extraLatencyNanos = latency.toNanos();
+  }
+
+  /**
+   * Makes reads and writes share one FIFO queue of this bandwidth; 0, the default, is unlimited.
+   */
+  public void setBandwidth(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** Sets whether a power loss keeps random parts of the unsynced data (the default) or none. */
@@ -149,6 +159,16 @@ public final class SimulatedDisk {
   boolean shouldFail(Operation operation, String fileName) {
     return (interceptor != null && interceptor.shouldFail(operation, fileName))
         || (errorProbability > 0 && random.nextDouble() < errorProbability);
+  }
+
+  /** Queues a transfer that arrives at {@code startNanos}, and returns the time until it ends. */
+  long queueTransfer(long startNanos, int byteCount) {
+    if (bytesPerSecond == 0) {
+      return 0;
+    }
+    busyUntilNanos =
+        Math.max(busyUntilNanos, startNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    return busyUntilNanos - startNanos;
   }
 
   long drawStallNanos() {

@@ -70,7 +70,7 @@ final class BackgroundRate {
   long getDelayNanos(long nowNanos) {
     adjustRate(nowNanos);
     double addedBytes = bytesPerSecond * (nowNanos - refillNanos) / NANOS_PER_SECOND;
- tokenBytes = Math.min(getWindowBytes(), tokenBytes + addedBytes);
+    tokenBytes = Math.min(getWindowBytes(), tokenBytes + addedBytes);
     refillNanos = nowNanos;
     return (long) Math.max(0, Math.ceil(-tokenBytes / bytesPerSecond * NANOS_PER_SECOND));
   }
@@ -81,7 +81,8 @@ final class BackgroundRate {
       return;
     }
     if (isAppendDelayed) {
-      double minBytesPerSecond = MIN_BYTES_PER_SECOND + intervalLogBytes * NANOS_PER_SECOND / elapsedNanos;
+      double minBytesPerSecond =
+          MIN_BYTES_PER_SECOND + intervalLogBytes * NANOS_PER_SECOND / elapsedNanos;
       isCongested |= bytesPerSecond / 2 <= minBytesPerSecond;
       bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond / 2);
     } else {
@@ -91,7 +92,7 @@ final class BackgroundRate {
               bytesPerSecond
                   * StrictMath.pow(INCREASE_FACTOR, (double) elapsedNanos / INTERVAL_NANOS),
               Math.max(INITIAL_BYTES_PER_SECOND, 4 * usedBytesPerSecond));
- isCongested &= bytesPerSecond < INITIAL_BYTES_PER_SECOND;
+      isCongested &= bytesPerSecond < INITIAL_BYTES_PER_SECOND;
     }
     intervalStartNanos = nowNanos;
     intervalBytes = 0;

@@ -1,11 +1,10 @@
 package io.rowshard.segment.peer;
 
-import java.util.concurrent.TimeUnit;
-import io.rowshard.protocol.proto.Empty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCountUtil;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -24,8 +23,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the holders of replicas by server ID. The local holder is called like any other, but
@@ -158,7 +157,8 @@ public final class Peers {
     PendingCalls calls =
         localCalls.computeIfAbsent(
             traffic,
-            unused -> new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
+            unused ->
+                new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
     long callId = calls.addCall(onFailure);
     @SuppressWarnings("unchecked") // register stored it with the same method.
     Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));

@@ -88,7 +88,14 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            context.loop().submit(Pool.DELETE, () -> { files.delete(name.toString()); return name; }),
+            context
+                .loop()
+                .submit(
+                    Pool.DELETE,
+                    () -> {
+                      files.delete(name.toString());
+                      return name;
+                    }),
             deleted -> {},
             failure -> {
               LOG.warn("Cannot delete {}: {}", name, failure.toString());

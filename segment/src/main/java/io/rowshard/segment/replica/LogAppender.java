@@ -273,9 +273,9 @@ final class LogAppender {
         .observe(
             disk.submit(Pool.LOG, () -> writeBuffers(offset, batch.buffers)),
             written -> {
- context.scheduler().recordAppendDelay(context.getNowNanos() - batch.arrivalNanos);
- acknowledgeBatch(batch);
- },
+              context.scheduler().recordAppendDelay(context.getNowNanos() - batch.arrivalNanos);
+              acknowledgeBatch(batch);
+            },
             failure -> {
               refuseAppends(failure);
               acknowledgeBatch(batch);

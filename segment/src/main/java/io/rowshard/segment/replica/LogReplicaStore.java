@@ -1,8 +1,5 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.IoScheduler.IoClass;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FenceRequest;
@@ -13,6 +10,7 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
@@ -37,7 +35,6 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   /** Runs cannot use the space of recycled files, so these take at most this share of a disk. */
   private static final double MAX_FREE_DISK_SHARE = 0.0625;
-
 
   /** {@code appender} is null if an earlier process created the file. */
   private record Replica(ReplicaName name, @Nullable LogAppender appender) {}
@@ -245,8 +242,8 @@ public final class LogReplicaStore implements Scrubber.Store {
   }
 
   /**
-   * Pre-writes new files in small steps, oldest first, which is the order of their use. That doubles
-   * the bytes of a log, so a congested holder omits it.
+   * Pre-writes new files in small steps, oldest first, which is the order of their use. That
+   * doubles the bytes of a log, so a congested holder omits it.
    */
   private void prewriteNextFile() {
     prewriting = false;
@@ -263,7 +260,8 @@ public final class LogReplicaStore implements Scrubber.Store {
             .observe(
                 context
                     .scheduler()
-                    .schedule(IoClass.MAINTENANCE, appender.getPrewriteBytes(), appender::prewriteFile),
+                    .schedule(
+                        IoClass.MAINTENANCE, appender.getPrewriteBytes(), appender::prewriteFile),
                 written -> next.run(),
                 failure -> next.run());
         return;

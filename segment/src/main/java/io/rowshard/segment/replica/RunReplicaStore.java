@@ -1,7 +1,5 @@
 package io.rowshard.segment.replica;
 
-import java.util.concurrent.Callable;
-import io.rowshard.segment.context.IoScheduler.IoClass;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
@@ -13,6 +11,7 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
 import io.rowshard.segment.format.ReplicaName;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,7 +166,8 @@ public final class RunReplicaStore implements Scrubber.Store {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
     RunUpload existing = uploads.get(fileId);
-    RunUpload upload = existing == null ? new RunUpload(context.scheduler(), disk, fileId) : existing;
+    RunUpload upload =
+        existing == null ? new RunUpload(context.scheduler(), disk, fileId) : existing;
     if (byteCount % BLOCK_BYTES != 0
         || byteCount > AlignedBufferPool.MAX_BUFFER_BYTES
         || runs.containsKey(fileId)

@@ -1,7 +1,5 @@
 package io.rowshard.segment.replica;
 
-import io.rowshard.segment.context.IoScheduler;
-import io.rowshard.segment.context.IoScheduler.IoClass;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,8 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler;
+import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
 import io.rowshard.segment.format.RunFormat;
@@ -37,7 +37,7 @@ final class RunUpload {
   private Disk.@Nullable File file;
 
   RunUpload(IoScheduler scheduler, LocalDisk disk, long fileId) {
- this.scheduler = scheduler;
+    this.scheduler = scheduler;
     this.disk = disk;
     this.partialName = new ReplicaName(fileId, 0, Kind.PARTIAL);
     this.format = new RunFormat(fileId);
@@ -92,7 +92,9 @@ final class RunUpload {
         : disk.submit(Pool.REPLICA, task);
   }
 
-  /** Drops the waiting operations, and deletes the file, under either name, after the running one. */
+  /**
+   * Drops the waiting operations, and deletes the file, under either name, after the running one.
+   */
   CompletableFuture<Void> abort() {
     aborted = true;
     // The callers of write have received any earlier failure.

@@ -75,6 +75,6 @@ public final class Scrubber {
 
   private long computeDelayNanos(long byteCount) {
     long delayNanos = SECONDS.toNanos(byteCount) / context.config().scrubBytesPerSecond();
- return context.scheduler().isCongested() ? CONGESTION_FACTOR * delayNanos : delayNanos;
+    return context.scheduler().isCongested() ? CONGESTION_FACTOR * delayNanos : delayNanos;
   }
 }

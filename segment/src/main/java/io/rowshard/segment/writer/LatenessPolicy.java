@@ -55,7 +55,8 @@ final class LatenessPolicy {
 
   /** Records that {@code serverId} has just acknowledged {@code call}. */
   void recordLatency(int serverId, ReplicatedCall call, long nowNanos) {
-    if (call.getAcknowledgedCount() == 2 && call.getLatencyNanos() >= getMajorityPeakNanos(nowNanos)) {
+    if (call.getAcknowledgedCount() == 2
+        && call.getLatencyNanos() >= getMajorityPeakNanos(nowNanos)) {
       majorityPeak = new Peak(call.getLatencyNanos(), nowNanos);
     }
     long latencyNanos =

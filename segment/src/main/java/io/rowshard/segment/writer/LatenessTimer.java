@@ -20,12 +20,12 @@ final class LatenessTimer {
   LatenessTimer(
       EventLoop loop,
       LatenessPolicy policy,
- int timeoutFactor,
+      int timeoutFactor,
       Supplier<@Nullable ReplicatedCall> oldestCall,
       Consumer<ReplicatedCall> onLate) {
     this.loop = loop;
     this.policy = policy;
- this.timeoutFactor = timeoutFactor;
+    this.timeoutFactor = timeoutFactor;
     this.oldestCall = oldestCall;
     this.onLate = onLate;
   }
@@ -46,8 +46,8 @@ final class LatenessTimer {
   }
 
   private long getIntervalNanos() {
- return timeoutFactor * policy.getBaseNanos();
-}
+    return timeoutFactor * policy.getBaseNanos();
+  }
 
   private void scheduleCheck(long delayNanos, boolean confirming) {
     timer = loop.schedule(delayNanos, () -> checkOldestCall(confirming));
@@ -60,7 +60,12 @@ final class LatenessTimer {
       return;
     }
     long nowNanos = loop.getMonotonicNanos();
-    long remainingNanos = call.getAcknowledgedCount() == 0 ? getIntervalNanos() : call.getSentNanos() + timeoutFactor * policy.getTimeoutNanos(call, nowNanos) - nowNanos;
+    long remainingNanos =
+        call.getAcknowledgedCount() == 0
+            ? getIntervalNanos()
+            : call.getSentNanos()
+                + timeoutFactor * policy.getTimeoutNanos(call, nowNanos)
+                - nowNanos;
     if (remainingNanos > 0) {
       scheduleCheck(Math.min(remainingNanos, getIntervalNanos()), false);
     } else if (confirming) {

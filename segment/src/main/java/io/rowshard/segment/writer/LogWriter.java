@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>When a segment is full, the next group <em>rolls</em> to a spare. When a replica is late or
  * fails, the log <em>switches</em>: it sends every uncommitted group again, to a spare. The earlier
- * segment may still complete first, in which case it commits those groups. Otherwise its appends are cancelled.
+ * segment may still complete first, in which case it commits those groups. Otherwise its appends
+ * are cancelled.
  */
 final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -107,7 +108,12 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
     this.latenessPolicy = latenessPolicy;
     this.latenessTimer =
-        new LatenessTimer(context.loop(), latenessPolicy, /* timeoutFactor= */ 1, this::findOldestCall, this::onLateCall);
+        new LatenessTimer(
+            context.loop(),
+            latenessPolicy,
+            /* timeoutFactor= */ 1,
+            this::findOldestCall,
+            this::onLateCall);
     context.loop().execute(this::maintainPeriodically);
   }
 

@@ -12,7 +12,6 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
-import io.rowshard.segment.SegmentConfig;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.peer.Peers;

@@ -1,13 +1,12 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.Placement;
-import io.rowshard.protocol.proto.Empty;
 import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.rpc.RpcException;
@@ -18,6 +17,7 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.RunFormat;
 import io.rowshard.segment.peer.Peers.Traffic;
+import io.rowshard.segment.peer.Placement;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.segment.peer.WriteRunRequest;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -29,8 +29,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one run to three replicas, with a few requests in flight. A replica that fails
- * fails the whole file.
+ * Streams one run to three replicas, with a few requests in flight. A replica that fails fails the
+ * whole file.
  *
  * <p>A late request may only be waiting in its holder's scheduler. A flush therefore probes the
  * holders, and fails only if the probe is late too and a healthy server could replace its holder.
@@ -79,7 +79,12 @@ final class RunWriter implements RunFiles.Writer {
     this.writer = writer;
     this.writeClass = writeClass;
     this.latenessTimer =
-        new LatenessTimer(context.loop(), latenessPolicy, TIMEOUT_FACTOR, this::findWatchedCall, this::onLateCall);
+        new LatenessTimer(
+            context.loop(),
+            latenessPolicy,
+            TIMEOUT_FACTOR,
+            this::findWatchedCall,
+            this::onLateCall);
     this.onClose = onClose;
     this.fileId = writer.fileIds().allocate();
     this.rotation = rotation;
@@ -196,8 +201,8 @@ final class RunWriter implements RunFiles.Writer {
     sentBlockCount += blocks.readableBytes() / BLOCK_BYTES;
     blocks.release();
     if (writeClass == WriteClass.FLUSH) {
- latenessTimer.start();
-}
+      latenessTimer.start();
+    }
   }
 
   private ByteBuf encodeBlocks(int contentBytes) {

@@ -46,7 +46,8 @@ final class CommitWindow {
 
   void recordCommit(long chargedBytes, long nowNanos) {
     usedBytes -= chargedBytes;
-    recentBytes = chargedBytes + recentBytes * StrictMath.exp((commitNanos - nowNanos) / AVERAGING_NANOS);
+    recentBytes =
+        chargedBytes + recentBytes * StrictMath.exp((commitNanos - nowNanos) / AVERAGING_NANOS);
     commitNanos = nowNanos;
   }
 

@@ -1,6 +1,5 @@
 package io.rowshard.server.write;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,7 @@ public final class GroupCommitter {
     lastGroupBytes = length;
     appendedBytes += length;
     memory.reserve(length);
- long chargedBytes = window.chargeGroup(length);
+    long chargedBytes = window.chargeGroup(length);
     metrics.logGroups.increment();
     metrics.logBytes.increment(length);
     appendedLsn = log.append(records, () -> finishCommit(length, chargedBytes));
@@ -170,7 +170,7 @@ public final class GroupCommitter {
     committedLsn++;
     committedBytes += length;
     memory.release(length);
- window.recordCommit(chargedBytes, loop.getMonotonicNanos());
+    window.recordCommit(chargedBytes, loop.getMonotonicNanos());
     appendIfDue();
     releaseOldestWaiters();
   }
