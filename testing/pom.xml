@@ -13,6 +13,11 @@
   <artifactId>rowshard-testing</artifactId>
   <description>The history checker, the cluster simulation and the real-process fault suite.</description>
 
+  <properties>
+    <!-- Each concurrent simulation takes a few hundred MiB. -->
+    <test.jvmOptions>-Xmx10g</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.rowshard</groupId>

@@ -1,11 +1,13 @@
 package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,7 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest
+  @Execution(CONCURRENT)
   @EnumSource
   void clusterSurvivesRepeatedFaultsOfOneType(FaultType type) {
     String counter = "fault." + type.name().toLowerCase(Locale.ROOT);
@@ -81,6 +84,7 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest
+  @Execution(CONCURRENT)
   @ValueSource(longs = {101, 102, 103, 104, 105})
   void seedReplaysExactly(long seed) {
     SeedRunner.Result first = RUNNER.runSeed(seed, ALL_FAULTS);

@@ -22,12 +22,14 @@ import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,6 +39,7 @@ final class InjectedBugTest {
   private static final int MAX_SEED_COUNT = 1_000;
 
   @ParameterizedTest
+  @Execution(CONCURRENT)
   @EnumSource
   void simulationCatchesBug(InjectedBug bug) {
     SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
