@@ -39,7 +39,7 @@ import java.util.function.Function;
 
 /** The state and the components of one term. All of it is discarded when the term ends. */
 final class ActiveCoordinator implements GroupCommitter.Listener {
-  private static final int TICKS_PER_SILENCE_TIMEOUT = 15;
+  private static final int TICKS_PER_STALL_TIMEOUT = 15;
   private static final int TICKS_PER_PAUSE = 3;
 
   private final CoordinatorMetrics metrics;
@@ -74,7 +74,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
       Consumer<String> stepDown) {
     this.metrics = metrics;
     this.stepDown = stepDown;
-    tickNanos = config.silenceTimeoutNanos() / TICKS_PER_SILENCE_TIMEOUT;
+    tickNanos = config.stallTimeoutNanos() / TICKS_PER_STALL_TIMEOUT;
     this.metadata = metadata;
     network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
@@ -129,12 +129,12 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void start(MetadataStore.Term term) {
+    failureDetector.monitorSilence();
     runTick();
     loop.observe(term.getEndFuture(), unused -> stepDown.accept("the term has ended"));
   }
 
   private void runTick() {
-    failureDetector.checkSilence();
     clocks.pollClocks();
     expiryTime.advanceTo(clocks.getTime());
     evaluateHealth();

@@ -19,7 +19,8 @@ import java.util.List;
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
- * @param silenceTimeoutNanos how long a server may send no heartbeat, or its log may stall
+ * @param silenceTimeoutNanos how long a server may send no heartbeat
+ * @param stallTimeoutNanos how long its log or event loop may stall; at least {@code silenceTimeoutNanos}
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
  * @param serverRetryCycleNanos how long a server may take to call every coordinator; an election
  *     without all coordinators waits this long after a start
@@ -43,6 +44,7 @@ public record CoordinatorConfig(
     boolean evictionEnabled,
     boolean balancingEnabled,
     long silenceTimeoutNanos,
+    long stallTimeoutNanos,
     long startupGraceNanos,
     long serverRetryCycleNanos,
     long slowTimeoutNanos,
@@ -54,6 +56,7 @@ public record CoordinatorConfig(
     int mapBytesPerSecond) {
   public CoordinatorConfig {
     coordinators = List.copyOf(coordinators);
+    stallTimeoutNanos = Math.max(stallTimeoutNanos, silenceTimeoutNanos);
   }
 
   /** Starts from the default settings. */
@@ -71,7 +74,8 @@ public record CoordinatorConfig(
         .heapBytes(1152L << 20)
         .evictionEnabled(true)
         .balancingEnabled(true)
-        .silenceTimeoutNanos(MILLISECONDS.toNanos(1500))
+        .silenceTimeoutNanos(MILLISECONDS.toNanos(600))
+        .stallTimeoutNanos(MILLISECONDS.toNanos(1500))
         .startupGraceNanos(SECONDS.toNanos(10))
         // A server waits up to 2 s for a coordinator that is silent.
         .serverRetryCycleNanos(MILLISECONDS.toNanos(2500))
@@ -108,6 +112,8 @@ public record CoordinatorConfig(
     Builder balancingEnabled(boolean value);
 
     Builder silenceTimeoutNanos(long value);
+
+    Builder stallTimeoutNanos(long value);
 
     Builder startupGraceNanos(long value);
 

@@ -42,13 +42,55 @@ class FailureDetectionTest {
   }
 
   @Test
-  void silentServerIsEvictedAfterTheSilenceTimeout() {
+  void silentServerIsEvictedAfterTheStallTimeoutIfServersHaveJustJoined() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.getServerProcess(0).pause();
     cluster.runForSeconds(1.2);
     assertThat(cluster.getCount("evictions")).isZero();
     cluster.runForSeconds(0.5);
     assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {10, 10.06, 10.12, 10.18})
+  void silentServerIsEvictedAfterTheSilenceTimeout(double uptimeSeconds) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.runForSeconds(uptimeSeconds);
+    cluster.getServerProcess(0).pause();
+    cluster.runForSeconds(0.33);
+    assertThat(cluster.getCount("evictions")).isZero();
+    cluster.runForSeconds(0.32);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+  }
+
+  @Test
+  void crashAfterAFailedProbeEndsTheLongerTimeout() {
+    ControlPlane cluster = new ControlPlane(12, 60);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    cluster.serverMachines.get(1).cutPower();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getCount("evictions")).isOne();
+    cluster.serverMachines.get(1).startProcess(); // The machine now refuses connections.
+    cluster.runForSeconds(0.5);
+    assertThat(cluster.getCount("evictions")).isEqualTo(2);
+  }
+
+  @Test
+  void serversEvictedJustBeforeAnOutageShareTheRecovery() {
+    ControlPlane cluster = new ControlPlane(12, 120);
+    cluster.servers.forEach(server -> server.opensRanges = false);
+    IntStream.range(0, 3).forEach(index -> cluster.getServerProcess(index).kill());
+    cluster.runForSeconds(0.1);
+    assertThat(cluster.getCount("evictions")).isEqualTo(3);
+    IntStream.range(3, 12).forEach(index -> cluster.getServerProcess(index).kill());
+    cluster.runForSeconds(5);
+    for (int index = 0; index < 12; index++) {
+      cluster.startServer(index);
+      cluster.runForSeconds(0.05);
+    }
+    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(9, 11));
+    assertThat(cluster.getCount("moves")).isZero();
   }
 
   @Test
@@ -75,9 +117,10 @@ class FailureDetectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.8, 1.6, 5, 40})
+  @ValueSource(doubles = {0.3, 0.5, 0.8, 1.6, 5, 40})
   void coordinatorPauseEvictsNoServer(double pauseSeconds) {
     ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.runForSeconds(10);
     SimulatedProcess coordinator = cluster.getActiveCoordinator();
     coordinator.pause();
     cluster.runForSeconds(pauseSeconds);
@@ -87,9 +130,10 @@ class FailureDetectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {2, 14.9, 40})
+  @ValueSource(doubles = {0.5, 0.7, 2, 14.9, 40})
   void coordinatorPartitionEvictsNoServer(double partitionSeconds) {
     ControlPlane cluster = new ControlPlane(12, 60);
+    cluster.runForSeconds(10);
     cluster.simulation.getNetwork().partition(cluster.coordinatorMachines);
     cluster.runForSeconds(partitionSeconds);
     cluster.simulation.getNetwork().heal();

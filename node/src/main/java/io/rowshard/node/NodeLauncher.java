@@ -93,6 +93,7 @@ public final class NodeLauncher {
   }
 
   private Supplier<NodeState> startServer(Disk disk) throws IOException {
+    NettyRuntime heartbeatRuntime = NettyRuntime.create("heartbeat", NettyRuntime::halt);
     StorageServer server =
         runtime.call(
             () ->
@@ -100,6 +101,8 @@ public final class NodeLauncher {
                     config.createServerConfig(),
                     runtime.getEventLoop(),
                     runtime.createNetwork(credentials),
+                    heartbeatRuntime.getEventLoop(),
+                    heartbeatRuntime.createNetwork(credentials),
                     disk,
                     registry));
     return () -> new NodeState(PID, server.isReady(), false);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.MetricsSnapshot;
@@ -165,16 +166,24 @@ final class AdminService {
       responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
       return;
     }
+    long timeoutNanos = MILLISECONDS.toNanos(request.getTimeoutMillis());
+    long startNanos = loop.getMonotonicNanos();
+    // A ping takes several steps on this loop, so its timeout proves nothing if the loop was late.
+    AtomicBoolean wasStalled = new AtomicBoolean();
+    loop.schedule(
+        timeoutNanos / 2,
+        () -> wasStalled.set(loop.getMonotonicNanos() - startNanos > timeoutNanos * 3 / 4));
     Consumer<Boolean> respond =
         reachable -> {
           channel.disconnect();
-          responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
+          if (!reachable && wasStalled.get()) {
+            responder.fail(Code.UNAVAILABLE, "this witness was stalled during the probe");
+          } else {
+            responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
+          }
         };
     loop.observe(
-        channel.call(
-            Methods.PING,
-            Empty.getDefaultInstance(),
-            MILLISECONDS.toNanos(request.getTimeoutMillis())),
+        channel.call(Methods.PING, Empty.getDefaultInstance(), timeoutNanos),
         response -> respond.accept(true),
         failure -> respond.accept(false));
   }

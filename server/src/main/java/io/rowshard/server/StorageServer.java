@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.cluster.HeartbeatSender;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
@@ -45,9 +46,11 @@ public final class StorageServer {
 
   /**
    * Opens the disk and the peer port, and starts to join the cluster. Call this on {@code loop}.
+   *
+   * @param heartbeatLoop runs only the heartbeats, over {@code heartbeatTransport}
    */
   public static StorageServer start(
-      ServerConfig config, EventLoop loop, Network transport, Disk disk, MeterRegistry registry)
+      ServerConfig config, EventLoop loop, Network transport, EventLoop heartbeatLoop, Network heartbeatTransport, Disk disk, MeterRegistry registry)
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
     IdentityFile identity = new IdentityFile(loop, disk);
@@ -90,7 +93,7 @@ public final class StorageServer {
             network,
             registry,
             incarnation);
-    Membership membership = new Membership(context, network, incarnation, mapService::onMapChanged);
+    Membership membership = new Membership(context, network, handler -> new HeartbeatSender(heartbeatLoop, ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId()), loop, context.coordinator(), identity::getMetadataVersion, config.tickNanos(), handler), incarnation, mapService::onMapChanged);
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);

@@ -26,7 +26,7 @@ public final class FailureDetector {
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /**
-   * After this many silence timeouts a server has failed even if it answers pings: without the
+   * After this many stall timeouts a server has failed even if it answers pings: without the
    * coordinator it can neither truncate its log nor open a range.
    */
   private static final int ISOLATION_TIMEOUT_COUNT = 10;
@@ -80,7 +80,7 @@ public final class FailureDetector {
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
     contact.isLogStalled =
-        MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) >= config.silenceTimeoutNanos();
+        MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) >= config.stallTimeoutNanos();
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
@@ -99,36 +99,47 @@ public final class FailureDetector {
     responder.setDisconnectListener(() -> loop.execute(() -> probeServer(server, List.of())));
   }
 
-  /** Probes the servers whose heartbeats are overdue. */
-  public void checkSilence() {
+  /**
+   * Probes each server from the moment its heartbeat is overdue until it returns or is evicted, so
+   * that no eviction rests on an old probe. Runs until the term ends.
+   */
+  public void monitorSilence() {
     long nowNanos = loop.getMonotonicNanos();
+    long overdueNanos = config.silenceTimeoutNanos() - probeTimeoutNanos;
+    long nextCheckNanos = nowNanos + overdueNanos;
     List<Server> overdueServers = new ArrayList<>();
     for (Server server : metadata.getServers()) {
       ServerContact contact = server.contact;
-      long silenceNanos = nowNanos - contact.lastContactNanos;
-      if (server.log == null
-          || contact.liveness.isAtLeast(Liveness.FAILED)
-          || silenceNanos < config.silenceTimeoutNanos() - probeTimeoutNanos) {
+      if (server.log == null || contact.liveness == Liveness.DEAD) {
         continue;
       }
-      if (silenceNanos > ISOLATION_TIMEOUT_COUNT * config.silenceTimeoutNanos()) {
+      long dueNanos = Math.max(contact.lastContactNanos, contact.lastProbeNanos) + overdueNanos;
+      if (isIsolated(contact)) {
         contact.liveness = Liveness.FAILED;
-      } else if (contact.liveness == Liveness.RESPONSIVE) {
-        contact.liveness = Liveness.SILENT;
-        overdueServers.add(server);
-      } else if (nowNanos >= contact.nextProbeNanos) {
+      } else if (nowNanos < dueNanos) {
+        nextCheckNanos = Math.min(nextCheckNanos, dueNanos);
+      } else {
+        if (contact.liveness == Liveness.RESPONSIVE) {
+          contact.liveness = Liveness.SILENT;
+        }
+        contact.lastProbeNanos = nowNanos;
         overdueServers.add(server);
       }
     }
+    loop.schedule(nextCheckNanos - nowNanos, this::monitorSilence);
     if (overdueServers.isEmpty()) {
       return;
     }
     List<Server> responsiveServers =
         metadata.getServers().stream().filter(Server::isResponsive).toList();
     for (Server server : overdueServers) {
-      server.contact.nextProbeNanos = nowNanos + probeTimeoutNanos * 3 / 2;
       probeServer(server, chooseWitnesses(server, responsiveServers));
     }
+  }
+
+  private boolean isIsolated(ServerContact contact) {
+    return loop.getMonotonicNanos() - contact.lastContactNanos
+        > ISOLATION_TIMEOUT_COUNT * config.stallTimeoutNanos();
   }
 
   private List<Server> chooseWitnesses(Server suspect, List<Server> responsiveServers) {
@@ -166,7 +177,7 @@ public final class FailureDetector {
           boolean stillSilent =
               contact.lastContactNanos == contactNanos
                   && contact.liveness != Liveness.RESPONSIVE
-                  && !contact.liveness.isAtLeast(Liveness.FAILED);
+                  && contact.liveness != Liveness.DEAD && !isIsolated(contact);
           if (server.log == log && (stillSilent || result == Liveness.DEAD)) {
             contact.liveness = result;
             if (result.isAtLeast(Liveness.FAILED)) {

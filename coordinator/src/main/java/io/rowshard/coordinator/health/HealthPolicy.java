@@ -31,10 +31,10 @@ import java.util.stream.Collectors;
  * one rack is a single fault, however many servers it has.
  */
 final class HealthPolicy {
-  /** How long the recoveries after an eviction load the cluster, in silence timeouts. */
+  /** How long the recoveries after an eviction load the cluster, in stall timeouts. */
   private static final int RECOVERY_TIMEOUTS = 6;
 
-  /** The silence timeouts of a server under extra load. With fewer, evictions can cascade. */
+  /** The stall timeouts of a server under extra load. With fewer, evictions can cascade. */
   private static final int LOADED_TIMEOUTS = 4;
 
   private static final int SHED_STEP_COUNT = 4;
@@ -76,6 +76,7 @@ final class HealthPolicy {
   private final CoordinatorConfig config;
   private final long nowNanos;
   private final long timeoutNanos;
+  private final long silenceTimeoutNanos;
   private final List<Member> members;
   private final List<Evict> recentEvictions;
   private final List<Action> actions = new ArrayList<>();
@@ -85,7 +86,13 @@ final class HealthPolicy {
       CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
     this.config = config;
     this.nowNanos = nowNanos;
-    timeoutNanos = config.silenceTimeoutNanos();
+    timeoutNanos = config.stallTimeoutNanos();
+    // A return means cold processes and recoveries, or a silence that was no failure.
+    boolean hasRecentReturn =
+        observations.stream()
+            .mapToLong(Observation::lastReturnNanos)
+            .anyMatch(nanos -> nanos != 0 && nowNanos - nanos < RECOVERY_TIMEOUTS * timeoutNanos);
+    silenceTimeoutNanos = hasRecentReturn ? timeoutNanos : config.silenceTimeoutNanos();
     graceEndNanos = previous.graceEndNanos();
     members =
         observations.stream()
@@ -107,7 +114,7 @@ final class HealthPolicy {
       policy.updateSlowness(member, isLatencyHigh.test(member.observed), elapsedTimeouts);
     }
     // At the start of a term, the extent of an outage is not known yet.
-    if (nowNanos >= policy.timeoutNanos) {
+    if (nowNanos >= policy.silenceTimeoutNanos) {
       List<Member> lostRack = policy.findLostRack();
       policy.detectOutage(lostRack);
       policy.evictMissingServers(lostRack);
@@ -229,7 +236,7 @@ final class HealthPolicy {
   private boolean hasFailed(Member member) {
     return member.observed.liveness() == Liveness.DEAD
         || (member.observed.liveness() == Liveness.FAILED
-            && nowNanos - member.observed.lastContactNanos() >= getTimeoutNanos(member));
+            && nowNanos - member.observed.lastContactNanos() >= getTimeoutNanos(member, silenceTimeoutNanos));
   }
 
   /**
@@ -294,7 +301,7 @@ final class HealthPolicy {
         recentEvictions.stream().filter(eviction -> eviction.cause() == Cause.LOG_STALL).count();
     stalled.stream()
         .filter(member -> member.observed.rangeCount() > 0)
-        .filter(member -> member.observed.logStallNanos() >= getTimeoutNanos(member))
+        .filter(member -> member.observed.logStallNanos() >= getTimeoutNanos(member, timeoutNanos))
         // The lack of a coordinator can stall a log, so this term must have seen the stall last.
         .filter(member -> nowNanos - member.health.sinceNanos() >= timeoutNanos / 2)
         .limit(Math.max(0, (long) getMaxDisplacedServerCount() - recentCount))
@@ -359,14 +366,13 @@ final class HealthPolicy {
   }
 
   /** Returns how long a server may be silent, or its log stalled. */
-  private long getTimeoutNanos(Member member) {
+  private long getTimeoutNanos(Member member, long unloadedNanos) {
     // A server that fell silent before an eviction was not silenced by its recoveries.
     boolean isLoadedByRecovery =
         recentEvictions.stream()
             .mapToLong(eviction -> member.observed.lastContactNanos() - eviction.timeNanos())
             .anyMatch(nanos -> nanos > 0 && nanos < RECOVERY_TIMEOUTS * timeoutNanos);
-    return timeoutNanos
-        * (isLoadedByRecovery || member.health.slowness().isSlow() ? LOADED_TIMEOUTS : 1);
+    return isLoadedByRecovery || member.health.slowness().isSlow() ? LOADED_TIMEOUTS * timeoutNanos : unloadedNanos;
   }
 
   /** Returns whether more than a quarter of the servers, and more than two, have a fault. */

@@ -13,8 +13,8 @@ public final class ServerContact {
   /** The time of the last registration, or of a later heartbeat that ended an absence, or 0. */
   long lastReturnNanos;
 
-  /** The earliest time for another probe of a silent server. */
-  long nextProbeNanos;
+  /** The start of the last probe for silence, or 0. */
+  long lastProbeNanos;
 
   /** The highest recent write or heartbeat latency, and the time of its report. */
   int peakLatencyMillis;
@@ -35,7 +35,7 @@ public final class ServerContact {
     return heartbeat;
   }
 
-  /** Returns whether the last heartbeat reported a log stall of at least the silence timeout. */
+  /** Returns whether the last heartbeat reported a log stall of at least the stall timeout. */
   public boolean isLogStalled() {
     return isLogStalled;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -90,7 +91,24 @@ public final class Assigner {
       metadata.closeLog(server.log);
     }
     metadata.openLog(server, registrationToken);
-    ranges.forEach(range -> assignRange(range, range.decodeRecord().toBuilder(), server));
+    // In an outage, the first servers to fail are evicted. They return without ranges, while the
+    // others return with ranges that they never opened, and would be the last to recover.
+    List<Server> targets = new ArrayList<>(listHealthyServers());
+    targets.removeIf(target -> target == server || !target.contact.isEstablished());
+    int keptCount = ranges.size();
+    for (Range range : ranges) {
+      RangeRecord record = range.decodeRecord();
+      Log dataLog = metadata.getLog(record.getDataLogId());
+      Server owner = server;
+      if (dataLog != null && dataLog.server != server && !targets.isEmpty()) {
+        Server target = Collections.min(targets, BY_RANGE_COUNT);
+        if (target.getPlannedRangeCount() + 1 < keptCount) {
+          owner = target;
+          keptCount--;
+        }
+      }
+      assignRange(range, record.toBuilder(), owner);
+    }
   }
 
   /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */

@@ -49,12 +49,16 @@ final class HealthPolicyTest {
       textBlock =
           """
           crash                           |  6 | 5 DEAD 0                          | 5.0 CRASH 0
-          crash at the start of a term    |  6 | 0 DEAD 0                          | 1.5 CRASH 0
-          short pause                     |  6 | 5 PAUSED 0, 6.25 NONE 0           | none
-          long pause                      |  6 | 5 PAUSED 0                        | 6.5 SILENCE 0
-          pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 6.5 SILENCE 1
+          crash at the start of a term    |  6 | 0 DEAD 0                          | 0.6 CRASH 0
+          short pause                     |  6 | 5 PAUSED 0, 5.5 NONE 0            | none
+          long pause                      |  6 | 5 PAUSED 0                        | 5.6 SILENCE 0
+          short pause after a return      |  6 | 2 NONE 1, 5 PAUSED 0, 6.25 NONE 0 | none
+          long pause after a return       |  6 | 2 NONE 1, 5 PAUSED 0              | 6.5 SILENCE 0
+          pause long after a return       |  6 | 2 NONE 1, 11 PAUSED 0             | 11.6 SILENCE 0
+          late server after a restart     |  6 | 0 DEAD 0-5, 0.25 NONE 1-5, 1.25 NONE 0 | none
+          pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 5.6 SILENCE 1
           pause during recoveries         | 12 | 5 DEAD 0, 6 PAUSED 1              | 5.0 CRASH 0, 12.0 SILENCE 1
-          pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 16.5 SILENCE 1
+          pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 15.6 SILENCE 1
           pause of a slow server          |  6 | 2 SLOW 0, 5 PAUSED 0, 9 NONE 0    | none
           coordinator cut off             |  6 | 5 PARTITIONED 0-5, 40 NONE 0-5    | none
           a quarter crash                 | 12 | 5 DEAD 0-2                        | 5.0 CRASH 0 1 2
@@ -66,17 +70,17 @@ final class HealthPolicyTest {
           two machines remain             |  3 | 5 DEAD 0                          | none
           stalled log                     |  6 | 5 STALLED 0                       | 6.5 LOG_STALL 0
           all logs stalled                |  6 | 5 STALLED 0-5                     | none
-          stall behind a silent follower  |  6 | 5 PAUSED 0, 5 STALLED 1, 7 NONE 1 | 6.5 SILENCE 0
+          stall behind a silent follower  |  6 | 5 PAUSED 0, 5 STALLED 1, 7 NONE 1 | 5.6 SILENCE 0
           many stalled logs               | 20 | 5 STALLED 0-3                     | 6.5 LOG_STALL 0 1, 21.6 LOG_STALL 2 3
           slow server                     |  6 | 5 SLOW 0                          | 15.0 KEEP_15 0, 17.5 KEEP_10 0, 20.0 KEEP_5 0, 22.5 KEEP_0 0
           slow until it sheds             |  6 | 5 SLOW 0, 16 NONE 0               | 15.0 KEEP_15 0
           slow server releases nothing    |  6 | 5 STUCK 0                         | 15.0 KEEP_15 0, 25.0 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           server with a hot range         |  6 | 5 BUSY 0                          | none
-          rack cut off                    | 12/3 | 5 PAUSED 0-3                    | 6.5 SILENCE 0 1 2 3
-          rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3   | 6.8 SILENCE 0 1 2 3
-          small rack falls silent         | 12/6 | 5 PAUSED 0, 5.25 PAUSED 1       | 6.8 SILENCE 0 1
-          rack lost with the coordinator  | 12/3 | 0 PAUSED 0-3                    | 1.5 SILENCE 0 1 2 3
+          rack cut off                    | 12/3 | 5 PAUSED 0-3                    | 5.6 SILENCE 0 1 2 3
+          rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3   | 5.9 SILENCE 0 1 2 3
+          small rack falls silent         | 12/6 | 5 PAUSED 0, 5.25 PAUSED 1       | 5.9 SILENCE 0 1
+          rack lost with the coordinator  | 12/3 | 0 PAUSED 0-3                    | 0.6 SILENCE 0 1 2 3
           rack crashes gradually          | 18/3 | 5 DEAD 0-4, 6 DEAD 5            | 5.0 CRASH 0 1 2 3 4, 6.0 CRASH 5
           rest of a rack ends its grace   | 10/2 | 5 DEAD 0-3, 7 DEAD 4            | 7.0 CRASH 0 1 2 3 4
           rack with an unconfirmed server | 12/3 | 5 PAUSED 0-2, 5 PARTITIONED 3   | 8.0 SILENCE 0 1 2
@@ -219,10 +223,10 @@ final class HealthPolicyTest {
     }
 
     private static Liveness getSilenceStage(int ageMillis, Liveness probeResult) {
-      if (ageMillis < 900) {
+      if (ageMillis < 360) {
         return Liveness.RESPONSIVE;
       }
-      return ageMillis < 1500 ? Liveness.SILENT : probeResult;
+      return ageMillis < 600 ? Liveness.SILENT : probeResult;
     }
 
     boolean lowerRangeLimit(int limit) {

@@ -44,6 +44,15 @@ public final class CoordinatorClient {
     return channels;
   }
 
+  /** Redirects calls to a coordinator that is known to be active, and fails those to another. */
+  void selectCoordinator(int index) {
+    if (index != activeIndex) {
+      RpcChannel previous = channels.get(activeIndex);
+      activeIndex = index;
+      previous.disconnect();
+    }
+  }
+
   /** Makes one attempt. A failure that suggests another coordinator redirects later calls. */
   public <Q, R> void call(
       Method<Q, R> method,

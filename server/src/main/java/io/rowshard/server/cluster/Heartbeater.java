@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.MetadataPressure;
@@ -18,25 +19,20 @@ import io.rowshard.server.range.Range;
 import io.rowshard.storage.StorageEngine;
 import java.util.List;
 
-/** Reports one log's health and load to the active coordinator, with one request outstanding. */
+/** Reports one log's health and load to the active coordinator, and applies its responses. */
 public final class Heartbeater {
-  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
-
   private final EventLoop loop;
   private final ServerClock clock;
   private final SegmentService segments;
   private final StorageEngine engine;
-  private final CoordinatorClient coordinator;
+  private final HeartbeatSender sender;
   private final IdentityFile identity;
   private final long certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final int logId;
   private final ReplicatedLog log;
   private final GarbageCollector garbageCollector;
-  private final Runnable onLogClosed;
 
-  private List<RangeLoad> unsentLoads = List.of();
-  private boolean outstanding;
   private long lastSendNanos;
   private double lastRowCount;
   private long roundTripNanos;
@@ -47,26 +43,24 @@ public final class Heartbeater {
       ServerClock clock,
       SegmentService segments,
       StorageEngine engine,
-      CoordinatorClient coordinator,
+      HeartbeatSender sender,
       IdentityFile identity,
       long certificateExpiryMillis,
       ServerMetrics metrics,
       int logId,
       ReplicatedLog log,
-      GarbageCollector garbageCollector,
-      Runnable onLogClosed) {
+      GarbageCollector garbageCollector) {
     this.loop = loop;
     this.clock = clock;
     this.segments = segments;
     this.engine = engine;
-    this.coordinator = coordinator;
+    this.sender = sender;
     this.identity = identity;
     this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
     this.logId = logId;
     this.log = log;
     this.garbageCollector = garbageCollector;
-    this.onLogClosed = onLogClosed;
 
     lastRowCount = metrics.writeRows.count();
   }
@@ -76,19 +70,12 @@ public final class Heartbeater {
    * measuredRanges}.
    */
   public void send(List<Range> ranges, List<Range> measuredRanges) {
-    if (!measuredRanges.isEmpty()) {
-      unsentLoads = measuredRanges.stream().map(Heartbeater::describeLoad).toList();
-    }
-    if (outstanding) {
-      return;
-    }
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
-            .setHighestMetadataVersion(identity.getMetadataVersion())
             .setLogStallMillis(toMillis(getStallNanos()))
             .setMaxWriteLatencyMillis(toMillis(metrics.takeMaxWriteLatencyNanos()))
             .addAllLateServerIds(segments.getLateServerIds())
@@ -97,7 +84,7 @@ public final class Heartbeater {
             .setDiskFull(disk.full())
             .setReplicas(segments.getReplicaReport())
             .setRoundTripMillis(toMillis(roundTripNanos))
-            .addAllRangeLoads(unsentLoads)
+            .addAllRangeLoads(measuredRanges.stream().map(Heartbeater::describeLoad).toList())
             .addAllFailedRangeIds(
                 ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
@@ -105,27 +92,16 @@ public final class Heartbeater {
             .setRowsPerSecond(
                 (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)))
             .build();
-    unsentLoads = List.of();
     lastSendNanos = nowNanos;
     lastRowCount = rowCount;
-    outstanding = true;
-    coordinator.call(
-        Methods.HEARTBEAT,
-        request,
-        TIMEOUT_NANOS,
-        response -> {
-          outstanding = false;
-          if (response.getLogClosed()) {
-            onLogClosed.run();
-            return;
-          }
-          roundTripNanos = loop.getMonotonicNanos() - nowNanos;
-          clock.applyHeartbeat(response, roundTripNanos);
-          metadataPressure = response.getMetadataPressure();
-          garbageCollector.deleteFiles(
-              response.getGarbageFileIdsList(), response.getMetadataVersion());
-        },
-        failure -> outstanding = false);
+    sender.sendStatus(request);
+  }
+
+  public void handleResponse(HeartbeatResponse response, long roundTripNanos) {
+    this.roundTripNanos = roundTripNanos;
+    clock.applyHeartbeat(response, roundTripNanos);
+    metadataPressure = response.getMetadataPressure();
+    garbageCollector.deleteFiles(response.getGarbageFileIdsList(), response.getMetadataVersion());
   }
 
   /** Returns the value of the last response. */

@@ -37,7 +37,7 @@ public final class IdentityFile {
   private final ByteBuffer block;
   private final List<Waiter> waiters = new ArrayList<>();
   private String clusterId = "";
-  private long metadataVersion;
+  private volatile long metadataVersion;
   private long durableVersion;
   private int nextSlot;
   private boolean writing;
@@ -82,6 +82,7 @@ public final class IdentityFile {
     this.clusterId = clusterId;
   }
 
+  /** Thread-safe. */
   public long getMetadataVersion() {
     return metadataVersion;
   }

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.Function;
+import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.RegisterRequest;
@@ -36,6 +39,7 @@ public final class Membership {
 
   private final ServerContext context;
   private final ClusterNetwork network;
+  private final Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory;
   private final long incarnation;
   private final Runnable onMapChanged;
   private final CompletableFuture<Void> firstRegistration = new CompletableFuture<>();
@@ -46,9 +50,10 @@ public final class Membership {
   private @Nullable AssignmentList pendingAssignments;
 
   public Membership(
-      ServerContext context, ClusterNetwork network, long incarnation, Runnable onMapChanged) {
+      ServerContext context, ClusterNetwork network, Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory, long incarnation, Runnable onMapChanged) {
     this.context = context;
     this.network = network;
+    this.senderFactory = senderFactory;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
 
@@ -104,7 +109,7 @@ public final class Membership {
                   response.getMetadataVersion(),
                   () -> {
                     registration = new Registration(response.getServerId(), response.getLogId());
-                    registration.watchCoordinator();
+                    registration.start();
                   });
             });
   }
@@ -122,6 +127,7 @@ public final class Membership {
             context.metrics(),
             network,
             onMapChanged);
+    private final HeartbeatSender heartbeats = senderFactory.apply(this::applyHeartbeatResponse);
     private long assignmentTag;
 
     Registration(int serverId, int logId) {
@@ -133,7 +139,21 @@ public final class Membership {
       return registration == this;
     }
 
-    void watchCoordinator() {
+    void start() {
+      heartbeats.start(logId);
+      watchCoordinator();
+    }
+
+    private void applyHeartbeatResponse(HeartbeatResponse response, long roundTripNanos) {
+      RangeHost currentHost = host;
+      if (response.getLogClosed()) {
+        handleLogClosed();
+      } else if (currentHost != null) {
+        currentHost.getHeartbeater().handleResponse(response, roundTripNanos);
+      }
+    }
+
+    private void watchCoordinator() {
       if (!isCurrent()) {
         return;
       }
@@ -175,7 +195,7 @@ public final class Membership {
       if (response.getMap().getComplete()) {
         if (host == null) {
           LOG.info("Serving as server {} with log {}", serverId, logId);
-          host = new RangeHost(context, serverId, logId, this::handleLogClosed);
+          host = new RangeHost(context, serverId, logId, heartbeats, this::handleLogClosed);
         }
         if (response.hasAssignments()) {
           assignmentTag = response.getAssignments().getTag();
@@ -197,6 +217,7 @@ public final class Membership {
       LOG.warn("Log {} is closed; dropping every range and registering again", logId);
       context.metrics().closedLogs.increment();
       registration = null;
+      heartbeats.close();
       pendingAssignments = null;
       RangeHost closedHost = host;
       host = null;

@@ -37,7 +37,7 @@ final class RandomSettings {
   private static void configureCoordinator(CoordinatorConfig.Builder builder, Choices choices) {
     builder
         .balancingEnabled(choices.isChosen(0.8))
-        .silenceTimeoutNanos(choices.chooseNanos(800, 1_500))
+        .stallTimeoutNanos(choices.chooseNanos(800, 1_500))
         .startupGraceNanos(choices.chooseNanos(1_000, 10_000))
         .slowTimeoutNanos(choices.chooseNanos(2_000, 10_000))
         .quarantineNanos(choices.chooseNanos(500, 10_000))
