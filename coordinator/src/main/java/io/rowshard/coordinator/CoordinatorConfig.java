@@ -20,7 +20,8 @@ import java.util.List;
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
  * @param silenceTimeoutNanos how long a server may send no heartbeat
- * @param stallTimeoutNanos how long its log or event loop may stall; at least {@code silenceTimeoutNanos}
+ * @param stallTimeoutNanos how long its log or event loop may stall; at least {@code
+ *     silenceTimeoutNanos}
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
  * @param serverRetryCycleNanos how long a server may take to call every coordinator; an election
  *     without all coordinators waits this long after a start

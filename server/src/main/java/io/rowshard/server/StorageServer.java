@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.cluster.HeartbeatSender;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
@@ -18,6 +17,7 @@ import io.rowshard.segment.Segments;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.cluster.CoordinatorClient;
+import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
@@ -50,7 +50,13 @@ public final class StorageServer {
    * @param heartbeatLoop runs only the heartbeats, over {@code heartbeatTransport}
    */
   public static StorageServer start(
-      ServerConfig config, EventLoop loop, Network transport, EventLoop heartbeatLoop, Network heartbeatTransport, Disk disk, MeterRegistry registry)
+      ServerConfig config,
+      EventLoop loop,
+      Network transport,
+      EventLoop heartbeatLoop,
+      Network heartbeatTransport,
+      Disk disk,
+      MeterRegistry registry)
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
     IdentityFile identity = new IdentityFile(loop, disk);
@@ -93,7 +99,21 @@ public final class StorageServer {
             network,
             registry,
             incarnation);
-    Membership membership = new Membership(context, network, handler -> new HeartbeatSender(heartbeatLoop, ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId()), loop, context.coordinator(), identity::getMetadataVersion, config.tickNanos(), handler), incarnation, mapService::onMapChanged);
+    Membership membership =
+        new Membership(
+            context,
+            network,
+            handler ->
+                new HeartbeatSender(
+                    heartbeatLoop,
+                    ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId()),
+                    loop,
+                    context.coordinator(),
+                    identity::getMetadataVersion,
+                    config.tickNanos(),
+                    handler),
+            incarnation,
+            mapService::onMapChanged);
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);

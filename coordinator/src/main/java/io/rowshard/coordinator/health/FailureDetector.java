@@ -177,7 +177,8 @@ public final class FailureDetector {
           boolean stillSilent =
               contact.lastContactNanos == contactNanos
                   && contact.liveness != Liveness.RESPONSIVE
-                  && contact.liveness != Liveness.DEAD && !isIsolated(contact);
+                  && contact.liveness != Liveness.DEAD
+                  && !isIsolated(contact);
           if (server.log == log && (stillSilent || result == Liveness.DEAD)) {
             contact.liveness = result;
             if (result.isAtLeast(Liveness.FAILED)) {

@@ -236,7 +236,8 @@ final class HealthPolicy {
   private boolean hasFailed(Member member) {
     return member.observed.liveness() == Liveness.DEAD
         || (member.observed.liveness() == Liveness.FAILED
-            && nowNanos - member.observed.lastContactNanos() >= getTimeoutNanos(member, silenceTimeoutNanos));
+            && nowNanos - member.observed.lastContactNanos()
+                >= getTimeoutNanos(member, silenceTimeoutNanos));
   }
 
   /**
@@ -372,7 +373,9 @@ final class HealthPolicy {
         recentEvictions.stream()
             .mapToLong(eviction -> member.observed.lastContactNanos() - eviction.timeNanos())
             .anyMatch(nanos -> nanos > 0 && nanos < RECOVERY_TIMEOUTS * timeoutNanos);
-    return isLoadedByRecovery || member.health.slowness().isSlow() ? LOADED_TIMEOUTS * timeoutNanos : unloadedNanos;
+    return isLoadedByRecovery || member.health.slowness().isSlow()
+        ? LOADED_TIMEOUTS * timeoutNanos
+        : unloadedNanos;
   }
 
   /** Returns whether more than a quarter of the servers, and more than two, have a fault. */

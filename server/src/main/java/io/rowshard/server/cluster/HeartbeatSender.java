@@ -16,9 +16,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one log's heartbeats from a thread and on connections of their own, so that they wait behind
- * no other work. While the server's loop is late, it repeats the last status and reports the delay as
- * a stall. Silence therefore means that the process or its network has stopped.
+ * Sends one log's heartbeats from a thread and on connections of their own, so that they wait
+ * behind no other work. While the server's loop is late, it repeats the last status and reports the
+ * delay as a stall. Silence therefore means that the process or its network has stopped.
  *
  * <p>The public methods are called on the server's loop, and all others run on the sender's.
  */
@@ -129,13 +129,18 @@ public final class HeartbeatSender {
     // Any coordinator may have replaced one that has failed or is late.
     isDeferred = activeIndex >= 0 && outstandingIndexes.get(activeIndex);
     for (int index = 0; index < channels.size(); index++) {
-      if (!outstandingIndexes.get(index) && (index == activeIndex || activeIndex < 0 || isDeferred)) {
+      if (!outstandingIndexes.get(index)
+          && (index == activeIndex || activeIndex < 0 || isDeferred)) {
         callCoordinator(index, request);
       }
     }
     if (!isDeferred) {
       status =
-          status.toBuilder().clearFailedRangeIds().clearRangeLoads().clearMaxWriteLatencyMillis().build();
+          status.toBuilder()
+              .clearFailedRangeIds()
+              .clearRangeLoads()
+              .clearMaxWriteLatencyMillis()
+              .build();
     }
   }
 

@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.Function;
-import io.rowshard.protocol.proto.HeartbeatResponse;
-import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.WatchRequest;
@@ -17,9 +15,11 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.ServerContext;
+import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.lifecycle.RangeHost;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,11 @@ public final class Membership {
   private @Nullable AssignmentList pendingAssignments;
 
   public Membership(
-      ServerContext context, ClusterNetwork network, Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory, long incarnation, Runnable onMapChanged) {
+      ServerContext context,
+      ClusterNetwork network,
+      Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory,
+      long incarnation,
+      Runnable onMapChanged) {
     this.context = context;
     this.network = network;
     this.senderFactory = senderFactory;

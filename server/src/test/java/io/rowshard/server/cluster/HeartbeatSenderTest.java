@@ -30,7 +30,8 @@ final class HeartbeatSenderTest {
   private final SimulatedProcess serverLoop = simulation.addMachine("server").startProcess();
   private final SimulatedProcess senderLoop = simulation.addMachine("sender").startProcess();
   private final CoordinatorClient client =
-      new CoordinatorClient(serverLoop, serverLoop.getNetwork(), List.of(first.address, second.address));
+      new CoordinatorClient(
+          serverLoop, serverLoop.getNetwork(), List.of(first.address, second.address));
   private long metadataVersion;
   private int responseCount;
   private final HeartbeatSender sender =
@@ -70,7 +71,10 @@ final class HeartbeatSenderTest {
     assertThat(first.listFailedRangeIds()).containsExactly(3L);
 
     simulation.runFor(Duration.ofSeconds(30));
-    assertThat(first.heartbeats).last().extracting(HeartbeatRequest::getLogStallMillis).satisfies(millis -> assertThat(millis).isBetween(9_700, 10_000));
+    assertThat(first.heartbeats)
+        .last()
+        .extracting(HeartbeatRequest::getLogStallMillis)
+        .satisfies(millis -> assertThat(millis).isBetween(9_700, 10_000));
   }
 
   @Test
@@ -88,7 +92,11 @@ final class HeartbeatSenderTest {
     second.isActive = true;
     List<WatchResponse> responses = new ArrayList<>();
     client.callUntilAnswered(
-        Methods.WATCH, WatchRequest::getDefaultInstance, SECONDS.toNanos(12), () -> true, responses::add);
+        Methods.WATCH,
+        WatchRequest::getDefaultInstance,
+        SECONDS.toNanos(12),
+        () -> true,
+        responses::add);
 
     sendStatuses(2);
 
@@ -150,12 +158,16 @@ final class HeartbeatSenderTest {
               responder.fail(Code.NOT_ACTIVE, "a standby");
             }
           });
-      server.register(Methods.WATCH, (request, responder) -> responder.respond(WatchResponse.getDefaultInstance()));
+      server.register(
+          Methods.WATCH,
+          (request, responder) -> responder.respond(WatchResponse.getDefaultInstance()));
       server.listen(address, 1 << 20);
     }
 
     List<Long> listFailedRangeIds() {
-      return heartbeats.stream().flatMap(heartbeat -> heartbeat.getFailedRangeIdsList().stream()).toList();
+      return heartbeats.stream()
+          .flatMap(heartbeat -> heartbeat.getFailedRangeIdsList().stream())
+          .toList();
     }
   }
 }

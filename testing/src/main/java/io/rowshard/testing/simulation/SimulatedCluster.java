@@ -120,7 +120,13 @@ final class SimulatedCluster {
                 new StartedServer(
                     process,
                     StorageServer.start(
-                        config, process, process.getNetwork(), process, process.getNetwork(), process.getDisk(), registry))));
+                        config,
+                        process,
+                        process.getNetwork(),
+                        process,
+                        process.getNetwork(),
+                        process.getDisk(),
+                        registry))));
   }
 
   /** Returns the machines of the servers in the rack of {@code server}, including its own. */
