@@ -94,6 +94,7 @@ public final class NodeLauncher {
 
   private Supplier<NodeState> startServer(Disk disk) throws IOException {
     NettyRuntime heartbeatRuntime = NettyRuntime.create("heartbeat", NettyRuntime::halt);
+    StorageServer.loadNativeLibraries(config.getDataDirectory().toFile());
     StorageServer server =
         runtime.call(
             () ->

@@ -25,6 +25,7 @@ import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
 import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
+import java.io.File;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +43,11 @@ public final class StorageServer {
   private StorageServer(ServerContext context, Membership membership) {
     this.context = context;
     this.membership = membership;
+  }
+
+  /** Loads the libraries that have no Java fallback. Call it before {@link #start}. */
+  public static void loadNativeLibraries(File fallbackDirectory) throws IOException {
+    StorageEngines.loadNativeLibraries(fallbackDirectory);
   }
 
   /**

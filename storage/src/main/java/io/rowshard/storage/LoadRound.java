@@ -11,6 +11,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellId;
 import io.rowshard.storage.run.CellRequest;
+import io.rowshard.storage.run.CombinedFilter;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
 import io.rowshard.storage.run.ValueBudget;
@@ -157,7 +158,7 @@ final class LoadRound {
    * Gives every request its outcome, and returns whether the limits on memory or work ended the
    * read-ahead. The future never fails.
    */
-  CompletableFuture<Boolean> readCells(BatchLookup.Context context) {
+  CompletableFuture<Boolean> readCells(BatchLookup.Context context, IdempotencyFilter keyFilter) {
     ValueBudget budget =
         new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
     Cutoffs cutoffs = state.clock.readCutoffs();
@@ -165,7 +166,8 @@ final class LoadRound {
     requestsByNamespace.forEach(
         (namespace, selected) -> {
           List<Run> liveRuns = RangeState.selectLiveRuns(runs, namespace, cutoffs);
-          lookups.add(BatchLookup.findCells(context, liveRuns, selected, budget));
+          CombinedFilter filter = namespace == Namespace.ROW ? null : keyFilter.prepareLookup();
+          lookups.add(BatchLookup.findCells(context, liveRuns, selected, budget, filter));
         });
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> budget.isExhausted());

@@ -6,6 +6,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.BlockBufferPool;
 import io.rowshard.storage.run.LookupQueue;
+import io.rowshard.storage.run.ReadQueue;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -21,6 +22,7 @@ import java.util.Set;
 final class LoadScheduler {
   private final EventLoop loop;
   private final BatchLookup.Context lookupContext;
+  private final ReadQueue filterWrites;
   private final long capacityBytes;
   private final Set<RangeLoader> sharedQueue = new LinkedHashSet<>();
   private final Set<RangeLoader> exclusiveQueue = new LinkedHashSet<>();
@@ -30,6 +32,7 @@ final class LoadScheduler {
 
   LoadScheduler(StorageConfig config, EventLoop loop, MeterRegistry registry) {
     this.loop = loop;
+    filterWrites = new ReadQueue(loop, 0);
     long readBufferBytes = config.loadBytes() / 4;
     capacityBytes = config.loadBytes() - readBufferBytes;
     lookupContext =
@@ -46,6 +49,11 @@ final class LoadScheduler {
 
   BatchLookup.Context getLookupContext() {
     return lookupContext;
+  }
+
+  /** Returns the queue in which ranges write their {@link IdempotencyFilter} one at a time. */
+  ReadQueue getFilterWrites() {
+    return filterWrites;
   }
 
   /** Queues a range that has waiting loads and no running round. */

@@ -25,16 +25,22 @@ final class RangeLoader {
   private final RangeState state;
   private final CellResolver resolver;
   private final LoadScheduler scheduler;
+  private final IdempotencyFilter keyFilter;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
 
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
 
-  RangeLoader(RangeState state, CellResolver resolver, LoadScheduler scheduler) {
+  RangeLoader(
+      RangeState state,
+      CellResolver resolver,
+      LoadScheduler scheduler,
+      IdempotencyFilter keyFilter) {
     this.state = state;
     this.resolver = resolver;
     this.scheduler = scheduler;
+    this.keyFilter = keyFilter;
   }
 
   RangeStore.Load startLoad(WriteBatch batch) {
@@ -109,7 +115,7 @@ final class RangeLoader {
         .thenCompose(
             unused -> {
               started.memory.shrinkTo(round.getMemoryBytes());
-              return round.readCells(scheduler.getLookupContext());
+              return round.readCells(scheduler.getLookupContext(), keyFilter);
             });
   }
 

@@ -99,7 +99,8 @@ final class RedoReplay {
     List<Run> runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
     // An orphan without its base would lose saved data, so no limit may skip a value.
     ValueBudget budget = new ValueBudget(Long.MAX_VALUE, 0);
-    return BatchLookup.findCells(lookupContext, runs, List.copyOf(baseRequests.values()), budget)
+    return BatchLookup.findCells(
+            lookupContext, runs, List.copyOf(baseRequests.values()), budget, null)
         .thenCompose(
             unused ->
                 state

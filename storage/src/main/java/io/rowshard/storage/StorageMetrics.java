@@ -11,6 +11,7 @@ final class StorageMetrics {
   final JobCounters flush;
   final JobCounters compaction;
   final JobCounters repair;
+  final JobCounters filter;
   final Counter expiredRuns;
   final Counter loads;
   final Counter replayedRecords;
@@ -25,6 +26,11 @@ final class StorageMetrics {
     flush = registerJob("flush");
     compaction = registerJob("compaction");
     repair = registerJob("repair");
+    filter =
+        new JobCounters(
+            registerCounter("filter.files", "Combined filters of idempotency keys written"),
+            registerCounter("filter.failures", "Failed attempts to write a combined filter"),
+            registerCounter("filter.bytes", "Bytes of combined filters written"));
     expiredRuns = registerCounter("expired.runs", "Runs dropped whole because they had expired");
     loads = registerCounter("loads", "Batched reads of runs for increments and appends");
     replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");

@@ -46,12 +46,15 @@ public final class BatchLookup {
 
   private final Context context;
   private final ValueBudget budget;
+  private final @Nullable CombinedFilter filter;
   private final int requestCount;
   private long workBytes;
 
-  private BatchLookup(Context context, ValueBudget budget, int requestCount) {
+  private BatchLookup(
+      Context context, ValueBudget budget, @Nullable CombinedFilter filter, int requestCount) {
     this.context = context;
     this.budget = budget;
+    this.filter = filter;
     this.requestCount = requestCount;
   }
 
@@ -60,14 +63,52 @@ public final class BatchLookup {
    * failed read concerns only the requests that needed it.
    *
    * @param runs newest first
+   * @param filter may cover any of the runs, if all requests are for idempotency keys
    */
   public static CompletableFuture<Void> findCells(
-      Context context, List<Run> runs, List<CellRequest> requests, ValueBudget budget) {
-    BatchLookup lookup = new BatchLookup(context, budget, requests.size());
+      Context context,
+      List<Run> runs,
+      List<CellRequest> requests,
+      ValueBudget budget,
+      @Nullable CombinedFilter filter) {
+    BatchLookup lookup = new BatchLookup(context, budget, filter, requests.size());
     return lookup
         .compute(
             () -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests))
-        .thenCompose(sorted -> lookup.searchRuns(runs, sorted));
+        .thenCompose(
+            sorted ->
+                lookup.testFilter(sorted).thenCompose(unused -> lookup.searchRuns(runs, sorted)));
+  }
+
+  private CompletableFuture<Void> testFilter(List<CellRequest> requests) {
+    CombinedFilter combined = filter;
+    if (combined == null) {
+      return completedFuture(null);
+    }
+    return compute(() -> combined.findPages(requests, context.buffers.getBufferBytes()))
+        .thenCompose(
+            spans ->
+                context.queue.runAll(
+                    spans.stream().map(span -> createFilterRead(combined, span)).toList()));
+  }
+
+  /** The requests of a page that cannot be read use the runs' own filters. */
+  private Read createFilterRead(CombinedFilter combined, List<CombinedFilter.Page> span) {
+    return createRead(
+        CombinedFilter.getLength(span),
+        failure -> combined.markFailed(),
+        () -> {
+          if (combined.hasFailed()) {
+            return completedFuture(null);
+          }
+          ByteBuilder bytes = context.buffers.acquire();
+          return combined
+              .readPages(span, bytes)
+              .thenCompose(
+                  unused -> compute(() -> CombinedFilter.testRequests(span, bytes.getArray())))
+              .whenComplete((pageCount, failure) -> context.buffers.release(bytes))
+              .thenAccept(pageCount -> {});
+        });
   }
 
   /** Runs {@code task} on a background thread, unless the handover would cost more than it. */
@@ -98,7 +139,13 @@ public final class BatchLookup {
 
   /** Returns a read of {@code length} file bytes, whose failure fails {@code requests}. */
   private Read createRead(
-      long length, Iterable<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
+      long length, List<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
+    return createRead(
+        length, failure -> requests.forEach(request -> request.fail(failure)), action);
+  }
+
+  private Read createRead(
+      long length, Consumer<IOException> onFailure, Supplier<CompletableFuture<Void>> action) {
     // The bytes arrive in a network buffer, are copied to the heap, and are decoded block by block.
     int bufferBytes = context.buffers.getBufferBytes();
     return new Read(
@@ -109,7 +156,7 @@ public final class BatchLookup {
               action.get(),
               ended::complete,
               failure -> {
-                requests.forEach(request -> request.fail(failure));
+                onFailure.accept(failure);
                 ended.complete(null);
               });
           return ended;
@@ -129,7 +176,10 @@ public final class BatchLookup {
     }
 
     /** Fills {@link #blocks} with those that the intervals and Bloom filters do not rule out. */
-    CompletableFuture<Void> findBlocks(List<CellRequest> requests) {
+    CompletableFuture<Void> findBlocks(List<CellRequest> allRequests) {
+      int runIndex = filter == null ? -1 : filter.findRunIndex(run);
+      List<CellRequest> requests =
+          allRequests.stream().filter(request -> request.isCandidateRun(runIndex)).toList();
       List<CellRequest> covered = new ArrayList<>();
       List<Read> partitionReads = new ArrayList<>();
       return useIndex(
@@ -179,6 +229,9 @@ public final class BatchLookup {
             if (cached != null) {
               searchPartition(cached, group);
               return;
+            }
+            if (group.get(0).id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
+              run.countKeyPartitionRead();
             }
             partitionReads.add(
                 createRead(

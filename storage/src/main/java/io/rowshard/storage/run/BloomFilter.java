@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * of one 32-byte block, so a probe touches one block of memory.
  */
 final class BloomFilter {
-  private static final int BLOCK_BYTES = 32;
+  static final int BLOCK_BYTES = 32;
 
   /** Sixteen bits for each key, because a new counter probes the filters of all runs. */
   private static final int KEYS_PER_BLOCK = 16;
@@ -34,12 +34,16 @@ final class BloomFilter {
   }
 
   static boolean mightContain(Slice filter, long hash) {
-    if (filter.getLength() < BLOCK_BYTES) {
-      return true;
-    }
-    int offset = filter.getOffset() + getBlockOffset(hash, filter.getLength());
+    return filter.getLength() < BLOCK_BYTES
+        || mightContain(
+            filter.getArray(), filter.getOffset() + getBlockOffset(hash, filter.getLength()), hash);
+  }
+
+  /** Tests {@code hash} against its block, which is at {@code blockOffset}. */
+  static boolean mightContain(byte[] array, int blockOffset, long hash) {
+    int offset = blockOffset;
     for (int salt : SALTS) {
-      if ((Bytes.getInt(filter.getArray(), offset) & getMask(hash, salt)) == 0) {
+      if ((Bytes.getInt(array, offset) & getMask(hash, salt)) == 0) {
         return false;
       }
       offset += Integer.BYTES;
@@ -47,8 +51,13 @@ final class BloomFilter {
     return true;
   }
 
+  /** Returns which of {@code count} equal intervals of hashes contains {@code hash}. */
+  static int scaleHash(long hash, int count) {
+    return (int) (((hash >>> 32) * count) >>> 32);
+  }
+
   private static int getBlockOffset(long hash, int filterBytes) {
-    return (int) (((hash >>> 32) * (filterBytes / BLOCK_BYTES)) >>> 32) * BLOCK_BYTES;
+    return scaleHash(hash, filterBytes / BLOCK_BYTES) * BLOCK_BYTES;
   }
 
   private static int getMask(long hash, int salt) {

@@ -2,6 +2,7 @@ package io.rowshard.storage.run;
 
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ public final class CellRequest {
   /** Whether a value that is longer than a counter is needed, and not only its length. */
   boolean needsLongValue;
 
+  /** The runs of a {@link CombinedFilter} that may have the key, or null if it was not tested. */
+  @Nullable BitSet candidateRuns;
+
   private boolean isFinished;
   private @Nullable StoredCell cell = StoredCell.ABSENT;
   private @Nullable IOException failure;
@@ -31,6 +35,13 @@ public final class CellRequest {
 
   Slice getKeyBytes() {
     return id.key().getBytes();
+  }
+
+  /**
+   * Returns false if a {@link CombinedFilter} ruled out its run {@code runIndex}, which may be -1.
+   */
+  boolean isCandidateRun(int runIndex) {
+    return runIndex < 0 || candidateRuns == null || candidateRuns.get(runIndex);
   }
 
   public void markRequired() {

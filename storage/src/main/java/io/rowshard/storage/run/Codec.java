@@ -4,8 +4,10 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
+import java.io.File;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Queue;
@@ -36,6 +38,26 @@ public enum Codec {
 
   Codec(int id) {
     this.id = (byte) id;
+  }
+
+  /**
+   * Loads zstd, which has no Java fallback, so that a server fails at its start and not in its
+   * first merge. The library is unpacked in the temporary directory, or else in {@code
+   * fallbackDirectory}.
+   */
+  public static void loadNativeLibrary(File fallbackDirectory) throws IOException {
+    try {
+      Native.load();
+    } catch (LinkageError firstFailure) {
+      try {
+        Native.load(fallbackDirectory);
+      } catch (LinkageError e) {
+        throw new IOException(
+            "cannot load the zstd library from java.io.tmpdir=%s or from %s; one must be writable and not mounted noexec: %s"
+                .formatted(System.getProperty("java.io.tmpdir"), fallbackDirectory, e.getMessage()),
+            e);
+      }
+    }
   }
 
   static Codec fromId(int id) throws IOException {

@@ -55,6 +55,7 @@ public final class Run {
   private final RunCache cache;
   private final long runId;
   private final RunReader reader;
+  private long keyPartitionReadCount;
 
   Run(RunContext context, RunInfo info, long runId, @Nullable RunFooter footer) throws IOException {
     this.info = info;
@@ -102,6 +103,19 @@ public final class Run {
   /** Reads the hash sample, which is empty in format versions 1 and 2. */
   public CompletableFuture<RunSample> loadSample(Priority priority) {
     return reader.loadSample(priority);
+  }
+
+  /** Returns how many partitions the lookups of idempotency keys have read since the last reset. */
+  public long getKeyPartitionReadCount() {
+    return keyPartitionReadCount;
+  }
+
+  public void resetKeyPartitionReadCount() {
+    keyPartitionReadCount = 0;
+  }
+
+  void countKeyPartitionRead() {
+    keyPartitionReadCount++;
   }
 
   RunReader getReader() {

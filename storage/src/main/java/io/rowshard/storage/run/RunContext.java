@@ -1,8 +1,11 @@
 package io.rowshard.storage.run;
 
 import io.micrometer.core.instrument.Counter;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.storage.entry.ByteBuilder;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a run needs in order to be read.
@@ -19,4 +22,18 @@ public record RunContext(
     Counter reads,
     Counter readBytes,
     int fragmentFetchBytes,
-    ReadQueue unindexedReads) {}
+    ReadQueue unindexedReads) {
+  /** Appends a part of {@code file} to {@code target}. */
+  CompletableFuture<Void> read(
+      FileInfo file, long offset, int length, RunFiles.Priority priority, ByteBuilder target) {
+    reads.increment();
+    readBytes.increment(length);
+    return files
+        .read(file, offset, length, priority)
+        .thenAccept(
+            bytes -> {
+              target.append(bytes, bytes.readerIndex(), length);
+              bytes.release();
+            });
+  }
+}

@@ -3,7 +3,6 @@ package io.rowshard.storage.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunSample;
@@ -268,7 +267,7 @@ final class RunReader {
               Callable<T> decode =
                   () -> {
                     try {
-                      return parser.parse(Sections.decode(section.getArray(), (int) length));
+                      return parser.parse(Sections.decode(section.getArray(), 0, (int) length));
                     } catch (IOException e) {
                       throw describeCorruption(offset, e);
                     }
@@ -287,16 +286,7 @@ final class RunReader {
       return failedFuture(
           describeCorruption(offset, new IOException("length " + length + " is out of bounds")));
     }
-    context.reads().increment();
-    context.readBytes().increment((double) length);
-    return context
-        .files()
-        .read(file, offset, (int) length, priority)
-        .thenAccept(
-            (ByteBuf bytes) -> {
-              target.append(bytes, bytes.readerIndex(), (int) length);
-              bytes.release();
-            });
+    return context.read(file, offset, (int) length, priority, target);
   }
 
   IOException describeCorruption(long offset, IOException cause) {

@@ -93,9 +93,9 @@ final class Sections {
   }
 
   /** Verifies a section and returns its contents. */
-  static byte[] decode(byte[] section, int length) throws IOException {
-    byte[] raw = new byte[verifyChecksum(section, 0, length)];
-    decode(section, 0, length, raw);
+  static byte[] decode(byte[] array, int offset, int length) throws IOException {
+    byte[] raw = new byte[verifyChecksum(array, offset, length)];
+    decode(array, offset, length, raw);
     return raw;
   }
 

@@ -1,0 +1,140 @@
+package io.rowshard.storage;
+
+import static io.rowshard.storage.TestMutation.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.storage.RangeStore.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks random idempotency keys in a range of nine runs, whose filters take 60 KB. */
+class IdempotencyFilterTest {
+  private static final int RUN_COUNT = 9;
+  private static final int KEYS_PER_RUN = 2_000;
+  private static final long SMALL_CACHE_BYTES = 8 << 10;
+
+  private final Random random = new Random(1);
+  private final List<TestMutation> storedMutations = new ArrayList<>();
+  private StoreFixture fixture = createFixture(SMALL_CACHE_BYTES);
+
+  @AfterEach
+  void assertNoLeak() {
+    fixture.closeAndAssertNoLeak();
+  }
+
+  private static StoreFixture createFixture(long cacheBytes) {
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            StorageConfig.builder(cacheBytes)
+                .blockBytes(2 << 10)
+                .partitionBytes(512)
+                .loadBytes(1 << 20)
+                .build());
+    fixture.setExpiry(Duration.ZERO, Duration.ofHours(1));
+    return fixture;
+  }
+
+  private TestMutation generateMutation() {
+    return increment("counter" + random.nextInt(3), "n", 1)
+        .withIdempotencyKey(Long.toHexString(random.nextLong()));
+  }
+
+  private boolean isDuplicate(TestMutation mutation) {
+    return ((Result.Applied) fixture.apply(mutation)).isDuplicate();
+  }
+
+  private void writeRuns() {
+    while (storedMutations.size() < RUN_COUNT * KEYS_PER_RUN) {
+      TestMutation mutation = generateMutation();
+      assertThat(isDuplicate(mutation)).isFalse();
+      storedMutations.add(mutation);
+      if (storedMutations.size() % KEYS_PER_RUN == 0) {
+        fixture.flush();
+      }
+    }
+    assertThat(fixture.store.getRuns()).hasSize(RUN_COUNT);
+  }
+
+  private double measureReadsPerNewKey() {
+    fixture.files.readCount = 0;
+    for (int count = 0; count < 1_000; count++) {
+      assertThat(isDuplicate(generateMutation())).isFalse();
+    }
+    return fixture.files.readCount / 1_000.0;
+  }
+
+  private long getFilterFileId() {
+    assertThat(fixture.store.getPinnedFiles()).hasSize(1);
+    return fixture.store.getPinnedFiles().get(0).getFileId();
+  }
+
+  @Test
+  void newKeyCostsOneReadAndEveryStoredKeyIsFound() {
+    writeRuns();
+    measureReadsPerNewKey();
+
+    assertThat(measureReadsPerNewKey()).isBetween(0.9, 1.1);
+    assertThat(storedMutations).allMatch(this::isDuplicate);
+  }
+
+  @Test
+  void batchFindsEveryStoredKey() {
+    writeRuns();
+    measureReadsPerNewKey();
+    getFilterFileId();
+
+    List<Result> results =
+        fixture.simulation.await(
+            fixture.applyBatch(
+                fixture.store,
+                TestMutation.createBatch(
+                    storedMutations.stream().map(TestMutation::encode).toList()),
+                new ArrayList<>()));
+
+    assertThat(results)
+        .hasSameSizeAs(storedMutations)
+        .allMatch(result -> ((Result.Applied) result).isDuplicate());
+  }
+
+  @Test
+  void writesNoFileWhileFiltersFitInCache() {
+    fixture = createFixture(1 << 20);
+    writeRuns();
+    fixture.reopen(1, "", "");
+    measureReadsPerNewKey();
+
+    assertThat(measureReadsPerNewKey()).isLessThan(0.05);
+    assertThat(fixture.getCount("filter.files")).isZero();
+  }
+
+  @Test
+  void replacesCorruptFileWithoutMissingKey() {
+    writeRuns();
+    measureReadsPerNewKey();
+    long fileId = getFilterFileId();
+
+    Arrays.fill(fixture.files.contents.get(fileId), (byte) 0);
+
+    assertThat(storedMutations.subList(0, 500)).allMatch(this::isDuplicate);
+    assertThat(getFilterFileId()).isNotEqualTo(fileId);
+    assertThat(measureReadsPerNewKey()).isLessThan(1.1);
+  }
+
+  @Test
+  void releasesFileThatNeedsRepairOrWhoseKeysExpired() {
+    writeRuns();
+    fixture.files.damagedFileIds.add(getFilterFileId());
+    assertThat(fixture.store.getPinnedFiles()).isEmpty();
+
+    measureReadsPerNewKey();
+    getFilterFileId();
+    fixture.simulation.runFor(Duration.ofMinutes(61));
+    assertThat(fixture.store.getPinnedFiles()).isEmpty();
+  }
+}
