@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.health;
 
+import java.util.concurrent.TimeUnit;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.EVICTED;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.IN_OUTAGE;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.MISSING;
@@ -297,10 +298,15 @@ final class HealthPolicy {
     if (isFailurePending || isWidespread(stalled) || !canRecoverRanges(selectMembers(SERVING))) {
       return;
     }
+    long loadDelayNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Slowness.computeLatencyLimitMillis(
+                selectMembers(SERVING, STALLED).stream().map(member -> member.observed).toList()));
     // The limit also contains a stall that follows the ranges to each next owner.
     long recentCount =
         recentEvictions.stream().filter(eviction -> eviction.cause() == Cause.LOG_STALL).count();
     stalled.stream()
+        .filter(member -> member.observed.logStallNanos() > loadDelayNanos)
         .filter(member -> member.observed.rangeCount() > 0)
         .filter(member -> member.observed.logStallNanos() >= getTimeoutNanos(member, timeoutNanos))
         // The lack of a coordinator can stall a log, so this term must have seen the stall last.

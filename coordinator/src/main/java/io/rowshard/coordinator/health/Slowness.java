@@ -15,25 +15,34 @@ public record Slowness(double score, int rangeLimit, long limitNanos) {
   private static final double SLOW_SCORE = 0.25;
   private static final double RECOVERED_SCORE = 0.5;
   private static final int MIN_HIGH_LATENCY_MILLIS = 250;
-  private static final int HIGH_TO_MEDIAN_RATIO = 5;
+  private static final int HIGH_TO_QUARTILE_RATIO = 5;
   private static final double BUSY_TO_MEAN_RATIO = 2;
   private static final double MIN_BUSY_ROWS_PER_SECOND = 5000;
 
   /**
-   * Returns the test for a high latency among {@code servers}. An idle server has no latency to
-   * compare with. A server far above the mean load is exempt: its ranges would slow any other too.
+   * Returns the latency up to which a delay counts as the cluster's load, and not as one server's
+   * fault. An idle server has no latency to compare with.
    */
-  static Predicate<Observation> createLatencyTest(List<Observation> servers) {
-    double meanRate = servers.stream().mapToDouble(Observation::rowsPerSecond).average().orElse(0);
+  static long computeLatencyLimitMillis(List<Observation> servers) {
+    boolean isClusterIdle = servers.stream().allMatch(server -> server.rowsPerSecond() == 0);
     int[] latenciesMillis =
         servers.stream()
-            .filter(server -> meanRate == 0 || server.rowsPerSecond() > 0)
+            .filter(server -> isClusterIdle || server.rowsPerSecond() > 0)
             .mapToInt(Observation::latencyMillis)
             .sorted()
             .toArray();
-    long medianMillis =
-        latenciesMillis.length == 0 ? 0 : latenciesMillis[(latenciesMillis.length - 1) / 2];
-    long limitMillis = Math.max(MIN_HIGH_LATENCY_MILLIS, HIGH_TO_MEDIAN_RATIO * medianMillis);
+    long upperQuartileMillis =
+        latenciesMillis.length == 0 ? 0 : latenciesMillis[(latenciesMillis.length - 1) * 3 / 4];
+    return Math.max(MIN_HIGH_LATENCY_MILLIS, HIGH_TO_QUARTILE_RATIO * upperQuartileMillis);
+  }
+
+  /**
+   * Returns the test for a high latency among {@code servers}. A server far above the mean load is
+   * exempt: its ranges would slow any other too.
+   */
+  static Predicate<Observation> createLatencyTest(List<Observation> servers) {
+    long limitMillis = computeLatencyLimitMillis(servers);
+    double meanRate = servers.stream().mapToDouble(Observation::rowsPerSecond).average().orElse(0);
     double busyRate = Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate);
     return server -> server.latencyMillis() > limitMillis && server.rowsPerSecond() < busyRate;
   }

@@ -76,6 +76,9 @@ final class HealthPolicyTest {
           slow until it sheds             |  6 | 5 SLOW 0, 16 NONE 0               | 15.0 KEEP_15 0
           slow server releases nothing    |  6 | 5 STUCK 0                         | 15.0 KEEP_15 0, 25.0 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
+          load saturates a third          | 12 | 5 SLOW 0-3                        | none
+          long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
+          stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.1 LOG_STALL 0
           server with a hot range         |  6 | 5 BUSY 0                          | none
           rack cut off                    | 12/3 | 5 PAUSED 0-3                    | 5.6 SILENCE 0 1 2 3
           rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3   | 5.9 SILENCE 0 1 2 3
