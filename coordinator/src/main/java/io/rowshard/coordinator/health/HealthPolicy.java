@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.health;
 
-import java.util.concurrent.TimeUnit;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.EVICTED;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.IN_OUTAGE;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.MISSING;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 

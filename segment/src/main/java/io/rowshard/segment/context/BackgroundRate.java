@@ -20,7 +20,7 @@ final class BackgroundRate {
   private static final double INITIAL_BYTES_PER_SECOND = 128 << 20;
 
   /** The time that the bucket's capacity, and the running operations, take at the current rate. */
-  private static final double WINDOW_SECONDS = 0.03;
+  private static final double WINDOW_SECONDS = 0.015;
 
   private static final double NANOS_PER_SECOND = SECONDS.toNanos(1);
 

@@ -1,0 +1,130 @@
+package io.rowshard.segment;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.segment.RunFiles.WriteClass;
+import io.rowshard.segment.TestCluster.Server;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Slow holders cause no repeated work, and background work yields. Durations are virtual. */
+final class SlowHolderTest {
+  private static final int MIB = 1 << 20;
+
+  private final TestCluster cluster = new TestCluster(1, 5, SegmentConfig.defaults());
+  private final Simulation simulation = cluster.simulation;
+  private final TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();
+
+  @Test
+  void groupsThatQueueBeyondTheTimeoutAreWrittenOnce() {
+    setBandwidth(MIB / 4);
+
+    for (int i = 0; i < 12; i++) {
+      log.append(MIB / 4);
+      simulation.runFor(ofMillis(300));
+    }
+    log.awaitCommit();
+
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isGreaterThan(ofSeconds(7));
+    assertThat(cluster.sumCounter("log.switches.failed")).isZero();
+    assertThat(cluster.sumCounter("log.switches.late")).isZero();
+  }
+
+  @Test
+  void abandonedReplicaDropsTheGroupsThatWaitForItsDisk() {
+    Server follower = log.getHolders(log.getFirstSegment()).get(1);
+    follower.getDisk().setExtraLatency(ofMillis(500));
+    long startBytes = follower.getCounter("log.bytes");
+
+    for (int i = 0; i < 10; i++) {
+      log.append(100_000);
+    }
+    log.awaitCommit();
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(log.owner.getCounter("log.switches.late")).isOne();
+    assertThat(follower.getCounter("log.bytes") - startBytes).isLessThan(200_000);
+  }
+
+  @Test
+  void mergesWaitForALateReplica() {
+    cluster.getServer(3).getDisk().setExtraLatency(ofSeconds(1));
+
+    assertThat(awaitRuns(startRuns(log, WriteClass.MERGE, 4, MIB)))
+        .anyMatch(file -> file.getServerIdsList().contains(3));
+  }
+
+  @Test
+  void mergeFailsWhenItsHolderMakesNoProgress() {
+    cluster.getServer(3).getDisk().setExtraLatency(ofSeconds(60));
+    List<CompletableFuture<FileInfo>> files = startRuns(log, WriteClass.MERGE, 4, MIB);
+
+    simulation.runUntil(() -> files.stream().allMatch(CompletableFuture::isDone), ofSeconds(7));
+
+    assertThatThrownBy(() -> awaitRuns(files)).hasMessageContaining("serverId=3 made no progress");
+  }
+
+  @Test
+  void flushesWaitInTheQueueOfABusyHolder() {
+    cluster.getServer(3).getDisk().setBandwidth(32 * MIB);
+    TestLog busyOwner = cluster.openLog(cluster.getServer(3)).warmUp();
+    simulation.runFor(ofSeconds(3));
+
+    List<CompletableFuture<FileInfo>> backlog = startRuns(busyOwner, WriteClass.FLUSH, 40, MIB);
+    List<FileInfo> files = awaitRuns(startRuns(log, WriteClass.FLUSH, 4, MIB));
+
+    assertThat(files).anyMatch(file -> file.getServerIdsList().contains(3));
+    assertThat(awaitRuns(backlog)).hasSize(40);
+  }
+
+  @Test
+  void repairsThatSaturateTheDisksDoNotDelayTheLog() {
+    setBandwidth(32 * MIB);
+    List<CompletableFuture<FileInfo>> files = startRuns(log, WriteClass.REPAIR, 32, 4 * MIB);
+    long startNanos = simulation.getNowNanos();
+
+    while (!files.stream().allMatch(CompletableFuture::isDone)) {
+      log.commitGroups(1);
+    }
+
+    assertThat(awaitRuns(files)).hasSize(32);
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(150));
+    long writtenBytes = log.owner.getCounter("run.bytes") + log.owner.getCounter("log.bytes");
+    assertThat(writtenBytes * 1e9 / (simulation.getNowNanos() - startNanos))
+        .as("bytes per second")
+        .isGreaterThan(0.8 * 32 * MIB);
+  }
+
+  private void setBandwidth(long bytesPerSecond) {
+    cluster.servers.forEach(server -> server.getDisk().setBandwidth(bytesPerSecond));
+  }
+
+  private static List<CompletableFuture<FileInfo>> startRuns(
+      TestLog ownerLog, WriteClass writeClass, int runCount, int runBytes) {
+    return Stream.generate(
+            () -> {
+              ByteBuf content =
+                  ownerLog.owner.process.getNetwork().getAllocator().ioBuffer(runBytes);
+              return ownerLog
+                  .writer
+                  .getRunFiles()
+                  .createWriter(writeClass)
+                  .finish(content.writeZero(runBytes));
+            })
+        .limit(runCount)
+        .toList();
+  }
+
+  private List<FileInfo> awaitRuns(List<CompletableFuture<FileInfo>> files) {
+    return files.stream().map(simulation::await).toList();
+  }
+}
