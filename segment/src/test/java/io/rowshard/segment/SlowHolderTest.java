@@ -90,6 +90,7 @@ final class SlowHolderTest {
   void repairsThatSaturateTheDisksDoNotDelayTheLog() {
     setBandwidth(32 * MIB);
     List<CompletableFuture<FileInfo>> files = startRuns(log, WriteClass.REPAIR, 32, 4 * MIB);
+    long startBytes = log.owner.getDisk().getUsedBytes();
     long startNanos = simulation.getNowNanos();
 
     while (!files.stream().allMatch(CompletableFuture::isDone)) {
@@ -98,10 +99,10 @@ final class SlowHolderTest {
 
     assertThat(awaitRuns(files)).hasSize(32);
     assertThat(Duration.ofNanos(log.maxCommitNanos)).isLessThan(ofMillis(150));
-    long writtenBytes = log.owner.getCounter("run.bytes") + log.owner.getCounter("log.bytes");
+    long writtenBytes = log.owner.getDisk().getUsedBytes() - startBytes;
     assertThat(writtenBytes * 1e9 / (simulation.getNowNanos() - startNanos))
         .as("bytes per second")
-        .isGreaterThan(0.8 * 32 * MIB);
+        .isGreaterThan(0.9 * 32 * MIB);
   }
 
   private void setBandwidth(long bytesPerSecond) {
