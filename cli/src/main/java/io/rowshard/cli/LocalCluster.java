@@ -229,14 +229,16 @@ public final class LocalCluster implements AutoCloseable {
     stopNodes(getNodes());
   }
 
-  /** Nodes have no shutdown procedure. Coordinators end first, so that they start no failover. */
+  /** Coordinators end first, so that they start no failover. They have no shutdown procedure. */
   private static void stopNodes(List<LocalNode> nodes) throws IOException {
-    List<ProcessHandle> processes = new ArrayList<>();
+    List<ProcessHandle> coordinators = new ArrayList<>();
+    List<ProcessHandle> servers = new ArrayList<>();
     for (LocalNode node : nodes) {
-      int index = node.getRole() == NodeRole.COORDINATOR ? 0 : processes.size();
-      node.findProcess().ifPresent(process -> processes.add(index, process));
+      node.findProcess()
+          .ifPresent((node.getRole() == NodeRole.COORDINATOR ? coordinators : servers)::add);
     }
-    Processes.killAll(processes);
+    Processes.killAll(coordinators);
+    Processes.terminateAll(servers);
   }
 
   @Override

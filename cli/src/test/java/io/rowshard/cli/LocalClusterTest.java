@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -63,6 +64,44 @@ final class LocalClusterTest {
       runClusterCommand("start-coordinator", String.valueOf(coordinator.getIndex()));
       assertThat(runCommand("wait-ready", getHttpAddress(coordinator)).exitCode()).isZero();
       assertThat(incrementCounter(cluster)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void cleanStopNeedsAnOperatorOnlyWithoutACoordinatorAndAServer() throws IOException {
+    try (LocalCluster cluster =
+        TestPorts.buildCluster(LocalCluster.builder(directory).serverCount(4))) {
+      cluster.start();
+      try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+        client.admin().createTable("counters", List.of());
+      }
+      assertThat(incrementCounter(cluster)).isEqualTo(1);
+      runClusterCommand("stop");
+      LocalNode lostServer = cluster.getServers().get(0);
+      LocalNode lostCoordinator = cluster.getCoordinators().get(0);
+      assertThat(lostServer.getLogFile()).content().contains("Stopped cleanly");
+      for (LocalNode node : cluster.getNodes()) {
+        if (node != lostServer && node != lostCoordinator) {
+          node.start();
+        }
+      }
+      String servers = "--bootstrap-servers=" + cluster.getBootstrapServers();
+      String nextStep = "'rowshard declare-lost " + lostServer.getAddress() + "'";
+
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1),
+                  () -> runCommand("status", "--timeout=1s", servers).output().contains(nextStep)))
+          .isTrue();
+      CommandResult preview =
+          runCommand("declare-lost", lostServer.getAddress(), "--timeout=1s", servers);
+      assertThat(preview.error()).contains("may be lost undetected", "confirm with --yes");
+      assertThat(cluster.findActiveCoordinator()).isEmpty();
+      CommandResult declaration =
+          runCommand("declare-lost", lostServer.getAddress(), "--yes", "--timeout=5s", servers);
+
+      assertThat(declaration.exitCode()).as(declaration.error()).isZero();
+      assertThat(incrementCounter(cluster)).isEqualTo(2);
     }
   }
 

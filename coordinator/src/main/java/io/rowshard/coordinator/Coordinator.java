@@ -116,6 +116,10 @@ public final class Coordinator {
                     .setMachine(config.machine())
                     .setWallClockMillis(loop.getWallClockMillis())
                     .build()));
+    rpcServer.register(
+        Methods.ELECTION,
+        (request, responder) ->
+            responder.respond(store.updateElection(request.getLostServersList())));
     long incarnation = loop.getRandom().nextLong();
     rpcServer.register(
         Methods.GET_METRICS,

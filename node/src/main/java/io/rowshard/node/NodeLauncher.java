@@ -1,6 +1,7 @@
 package io.rowshard.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -21,15 +22,18 @@ import io.rowshard.server.StorageServer;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.security.cert.CertificateException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes this process a server or a coordinator. There is no shutdown: stopping equals a crash. */
+/** Makes this process a server or a coordinator. */
 public final class NodeLauncher {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLauncher.class);
+  private static final long STOP_TIMEOUT_SECONDS = 5;
   private static final long PID = ProcessHandle.current().pid();
 
   private final NodeRole role;
@@ -38,6 +42,8 @@ public final class NodeLauncher {
   private final NettyRuntime runtime;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  private @Nullable StorageServer runningServer;
 
   private NodeLauncher(NodeRole role, NodeConfig config, @Nullable TlsCredentials credentials) {
     this.role = role;
@@ -54,10 +60,17 @@ public final class NodeLauncher {
     try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
       config.checkPortsFree();
       Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> NettyRuntime.halt(failure));
-      new NodeLauncher(role, config, credentials).startServices(disk);
+      NodeLauncher launcher = new NodeLauncher(role, config, credentials);
+      launcher.startServices(disk);
       PrintStream log = new PrintStream(AsyncLogStream.start(System.err), false, UTF_8);
       System.setErr(log);
-      Runtime.getRuntime().addShutdownHook(new Thread(log::close));
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    launcher.prepareStop();
+                    log.close();
+                  }));
       ClassArchive.maintainArchive();
       new CountDownLatch(1).await();
     }
@@ -106,7 +119,27 @@ public final class NodeLauncher {
                     heartbeatRuntime.createNetwork(credentials),
                     disk,
                     registry));
-    return () -> new NodeState(PID, server.isReady(), false);
+    runningServer = server;
+    return () -> new NodeState(PID, server.isReady(), false, config.getCoordinators());
+  }
+
+  /** Runs after SIGTERM or SIGINT. A coordinator has nothing to prepare. */
+  private void prepareStop() {
+    StorageServer server = runningServer;
+    if (server == null) {
+      return;
+    }
+    try {
+      CompletableFuture.completedFuture(server)
+          .thenComposeAsync(StorageServer::prepareStop, runtime.getEventLoop())
+          .orTimeout(STOP_TIMEOUT_SECONDS, SECONDS)
+          .join();
+      LOG.info("Stopped cleanly");
+    } catch (CompletionException e) {
+      LOG.warn(
+          "This stop equals a crash, because the final records are not written: {}",
+          e.getMessage());
+    }
   }
 
   private Supplier<NodeState> startCoordinator() throws IOException {
@@ -117,7 +150,8 @@ public final class NodeLauncher {
             credentials,
             runtime,
             registry);
-    return () -> new NodeState(PID, coordinator.isReady(), coordinator.isActive());
+    return () ->
+        new NodeState(PID, coordinator.isReady(), coordinator.isActive(), config.getCoordinators());
   }
 
   private static @Nullable TlsCredentials loadVerifiedCredentials(NodeConfig config)

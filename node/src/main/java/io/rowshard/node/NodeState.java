@@ -1,5 +1,6 @@
 package io.rowshard.node;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.PeerIdentity.Role;
@@ -10,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready whether a server has joined the cluster, or a coordinator belongs to a quorum
  * @param active whether the node is the active coordinator
+ * @param coordinators as the node is configured
  */
-public record NodeState(long pid, boolean ready, boolean active) {
+public record NodeState(long pid, boolean ready, boolean active, List<Address> coordinators) {
   private static final int TIMEOUT_MILLIS = 2_000;
 
   /** Requests the state of the node whose HTTP port is {@code address}. */
@@ -38,11 +41,15 @@ public record NodeState(long pid, boolean ready, boolean active) {
           Splitter.on('\n')
               .omitEmptyStrings()
               .withKeyValueSeparator('=')
-              .split(new String(body.readNBytes(1024), StandardCharsets.UTF_8));
+              .split(new String(body.readNBytes(4096), StandardCharsets.UTF_8));
       return new NodeState(
           Long.parseLong(fields.getOrDefault("pid", "")),
           Boolean.parseBoolean(fields.get("ready")),
-          Boolean.parseBoolean(fields.get("active")));
+          Boolean.parseBoolean(fields.get("active")),
+          Splitter.on(',')
+              .splitToStream(fields.getOrDefault("coordinators", ""))
+              .map(Address::parse)
+              .toList());
     } catch (IllegalArgumentException e) {
       throw new IOException(uri + " is not a Rowshard node", e);
     } finally {
@@ -51,6 +58,7 @@ public record NodeState(long pid, boolean ready, boolean active) {
   }
 
   public String format() {
-    return "pid=" + pid + "\nready=" + ready + "\nactive=" + active + "\n";
+    return "pid=%d\nready=%b\nactive=%b\ncoordinators=%s\n"
+        .formatted(pid, ready, active, Joiner.on(',').join(coordinators));
   }
 }

@@ -10,6 +10,8 @@ import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
@@ -200,6 +202,15 @@ public final class Methods {
           Role.NODE,
           Codec.of(FenceRequest.parser()),
           Codec.of(FenceResponse.parser()));
+
+  /** Every coordinator answers this, also without a quorum. */
+  public static final Method<ElectionRequest, ElectionStatus> ELECTION =
+      new Method<>(
+          41,
+          "Election",
+          Role.ADMIN,
+          Codec.of(ElectionRequest.parser()),
+          Codec.of(ElectionStatus.parser()));
 
   /** Coordinators answer this too, also as standbys. */
   public static final Method<Empty, ReadClockResponse> READ_CLOCK =

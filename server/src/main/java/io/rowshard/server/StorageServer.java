@@ -27,12 +27,11 @@ import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
 import java.io.File;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * One storage server. It runs until its process or simulated node ends: there is no clean shutdown.
- */
+/** One storage server. It runs until its process or simulated node ends. */
 public final class StorageServer {
 
   private static final long MAX_PENDING_PEER_BYTES = 256 << 20;
@@ -209,6 +208,14 @@ public final class StorageServer {
   /** Returns whether the server has a log, a map and the cluster time. Thread-safe. */
   public boolean isReady() {
     return membership.getHost() != null && context.clock().isSet();
+  }
+
+  /**
+   * Prepares the end of the process, so that the logs with a replica here can be recovered while
+   * other machines are missing. Call this on the loop. It needs no other node.
+   */
+  public CompletableFuture<Void> prepareStop() {
+    return context.segments().stopLogReplicas();
   }
 
   private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {

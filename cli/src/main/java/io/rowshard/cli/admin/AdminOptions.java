@@ -3,8 +3,12 @@ package io.rowshard.cli.admin;
 import io.rowshard.cli.data.ClientOptions;
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,12 +19,32 @@ final class AdminOptions {
   /** For commands that wait while ranges open, flush or move. */
   static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(1);
+
   @Mixin Output output = new Output();
   @Mixin private ClientOptions clientOptions = new ClientOptions();
 
   <T> T query(Function<Admin, T> query) {
     try (RowshardClient client = clientOptions.connect()) {
       return query.apply(client.admin());
+    }
+  }
+
+  /**
+   * Returns why the coordinators have no quorum, if that explains {@code failure}, or rethrows it.
+   */
+  QuorumReport explainFailure(RowshardException failure) throws IOException {
+    if (failure.getCode() != ErrorCode.TIMEOUT) {
+      throw failure;
+    }
+    return QuorumReport.fetchReport(clientOptions, List.of()).orElseThrow(() -> failure);
+  }
+
+  /** Tells the running election not to wait for {@code servers}, and waits for its winner. */
+  void excludeFromElection(List<String> servers) throws IOException {
+    QuorumReport.fetchReport(clientOptions, servers);
+    try (RowshardClient client = clientOptions.connectWithTimeout(ELECTION_TIMEOUT)) {
+      client.admin().getClusterStatus();
     }
   }
 

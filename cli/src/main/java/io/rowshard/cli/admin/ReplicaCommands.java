@@ -3,13 +3,17 @@ package io.rowshard.cli.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Admin;
+import io.rowshard.client.RowshardException;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +43,7 @@ public final class ReplicaCommands {
         "Stops recoveries from waiting for the replicas of servers.",
         "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond. Such a server must be stopped, not merely cut off."
       })
-  public static final class DeclareLostCommand implements Runnable {
+  public static final class DeclareLostCommand implements Callable<Integer> {
     @Parameters(
         paramLabel = "HOST:PORT",
         description = "The servers, as 'rowshard status' lists them.")
@@ -54,9 +58,14 @@ public final class ReplicaCommands {
     @Mixin private AdminOptions options = new AdminOptions();
 
     @Override
-    public void run() {
+    public Integer call() throws IOException {
       checkArgument(
           !addresses.isEmpty() || !racks.isEmpty(), "name at least one HOST:PORT, or a --rack");
+      try {
+        options.query(Admin::getClusterStatus);
+      } catch (RowshardException e) {
+        unblockElection(options.explainFailure(e));
+      }
       String[] servers =
           Stream.concat(addresses.stream(), racks.stream().flatMap(this::findServers))
               .distinct()
@@ -69,6 +78,26 @@ public final class ReplicaCommands {
       options.apply(
           admin -> admin.declareReplicasLost(servers),
           "declared the affected replicas on " + names + " lost");
+      return ExitCode.OK;
+    }
+
+    /** Restarted coordinators wait for every live server, unless all coordinators run. */
+    private void unblockElection(QuorumReport quorum) throws IOException {
+      List<String> blockingServers = quorum.listBlockingServers();
+      if (blockingServers.isEmpty() || !addresses.containsAll(blockingServers)) {
+        quorum.printReport(options.output);
+        throw new IOException("the coordinators would still have no quorum without " + addresses);
+      }
+      options
+          .output
+          .getErrorWriter()
+          .printf(
+              "the coordinators wait for %s to confirm that their metadata is current%nif the disk of a running coordinator is old, the latest changes of the metadata, and writes that depend on them, may be lost undetected%n",
+              String.join(", ", blockingServers));
+      checkArgument(
+          isConfirmed,
+          "if neither those servers nor the missing coordinator can be brought back, confirm with --yes");
+      options.excludeFromElection(blockingServers);
     }
 
     private Stream<String> findServers(String rack) {

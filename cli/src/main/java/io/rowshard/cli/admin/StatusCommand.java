@@ -3,8 +3,10 @@ package io.rowshard.cli.admin;
 import com.google.common.collect.Streams;
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
+import io.rowshard.client.RowshardException;
 import io.rowshard.node.http.ReplicaSummary;
 import io.rowshard.node.http.StatusReport;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,8 +27,14 @@ public final class StatusCommand implements Callable<Integer> {
   @Mixin private AdminOptions options = new AdminOptions();
 
   @Override
-  public Integer call() {
-    StatusReport report = StatusReport.create(options.query(Admin::getClusterStatus));
+  public Integer call() throws IOException {
+    StatusReport report;
+    try {
+      report = StatusReport.create(options.query(Admin::getClusterStatus));
+    } catch (RowshardException e) {
+      options.explainFailure(e).printReport(options.output);
+      return EXIT_DEGRADED;
+    }
     List<String> sections = new ArrayList<>(List.of(formatSummary(report), formatServers(report)));
     if (!report.replicas().actions().isEmpty()) {
       sections.add(String.join("\n", report.replicas().actions()));

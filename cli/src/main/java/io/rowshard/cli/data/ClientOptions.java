@@ -2,12 +2,17 @@ package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import io.rowshard.cli.node.DurationConverter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TlsSettings;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.TlsCredentials;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,6 +46,25 @@ public final class ClientOptions {
 
   public RowshardClient connect(Duration defaultTimeout) {
     return RowshardClient.connect(createConfigBuilder(defaultTimeout).build());
+  }
+
+  /** Disregards {@code --timeout}. */
+  public RowshardClient connectWithTimeout(Duration fixedTimeout) {
+    return RowshardClient.connect(
+        createConfigBuilder(fixedTimeout).deliveryTimeout(fixedTimeout).build());
+  }
+
+  public List<Address> listBootstrapServers() {
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(bootstrapServers)
+        .map(Address::parse)
+        .toList();
+  }
+
+  public @Nullable TlsCredentials loadCredentials() throws IOException {
+    return tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory);
   }
 
   ClientConfig.Builder createConfigBuilder(Duration defaultTimeout) {

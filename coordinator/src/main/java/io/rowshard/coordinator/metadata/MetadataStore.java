@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.proto.ElectionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,14 @@ public interface MetadataStore {
    * of each later term that lacks it. A store that cannot lose a batch ignores this.
    */
   default void reportServerVersion(String clusterId, long version) {}
+
+  /**
+   * Describes the running election, if any. It no longer waits for {@code lostServers}, which are
+   * client addresses.
+   */
+  default ElectionStatus updateElection(List<String> lostServers) {
+    return ElectionStatus.getDefaultInstance();
+  }
 
   /**
    * Waits until this coordinator is elected, then starts a term. After an {@link

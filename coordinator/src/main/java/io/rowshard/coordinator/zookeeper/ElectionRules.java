@@ -97,16 +97,14 @@ record ElectionRules(
 
   /**
    * The absent member and this one's lost state may have committed a batch that only one server has
-   * seen. Any server with an open log can be that one, so each must answer.
+   * seen. Any server with an open log can be that one, so each must answer or be declared lost.
    */
   private @Nullable String findMissingEvidence(MemberSummary candidate) {
     if (getOwnSummary().getMetadataVersion() == 0) {
       return "this coordinator has no usable metadata, and needs a quorum of the others";
     }
     List<String> silentServers =
-        candidate.getLiveServersList().stream()
-            .filter(server -> !evidence.hasVersion(server))
-            .toList();
+        candidate.getLiveServersList().stream().filter(evidence::isAwaited).toList();
     if (!silentServers.isEmpty()) {
       return "%d live servers have not confirmed that it is current, including %s; start them or every coordinator"
           .formatted(silentServers.size(), Iterables.limit(silentServers, MAX_NAMED_SERVER_COUNT));

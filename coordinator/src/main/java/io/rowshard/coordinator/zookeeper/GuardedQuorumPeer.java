@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.MemberSummary;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
@@ -128,6 +129,23 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
     return List.copyOf(memberIds);
+  }
+
+  /** See {@link io.rowshard.coordinator.metadata.MetadataStore#updateElection}. */
+  ElectionStatus updateElection(List<String> lostServers) {
+    if (isInQuorum()) {
+      return ElectionStatus.getDefaultInstance();
+    }
+    ElectionStatus.Builder status = ElectionStatus.newBuilder().setDelayReason(NO_QUORUM);
+    if (getElectionAlg() instanceof GuardedElection election) {
+      ServerSurvey survey = election.survey;
+      survey.declareServersLost(lostServers);
+      status.setDelayReason(election.delayReason);
+      if (!database.isSynchronized()) {
+        status.addAllSilentServers(survey.listSilentServers());
+      }
+    }
+    return status.build();
   }
 
   VerifiedDatabase getDatabase() {
@@ -315,7 +333,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
-    private ServerSurvey survey = createSurvey();
+    private volatile ServerSurvey survey = createSurvey();
     private ServerVersions roundEvidence = survey.getEvidence();
     private volatile String delayReason = NO_QUORUM;
 

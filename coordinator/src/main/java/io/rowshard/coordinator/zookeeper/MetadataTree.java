@@ -128,6 +128,7 @@ final class MetadataTree {
     }
     if (server.getLive()) {
       summary.addLiveServers(server.getPeerAddress());
+      summary.putClientAddresses(server.getPeerAddress(), server.getClientAddress());
     } else {
       summary.addDownServers(server.getPeerAddress());
     }

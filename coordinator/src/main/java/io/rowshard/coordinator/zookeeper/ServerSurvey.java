@@ -3,6 +3,7 @@ package io.rowshard.coordinator.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.MemberSummary;
@@ -11,18 +12,23 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks servers for the highest metadata version they acted on, during one election. One answer from
  * each is enough: any later commit reaches a quorum without this member. Thread-safe.
  */
 final class ServerSurvey implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerSurvey.class);
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
@@ -33,6 +39,7 @@ final class ServerSurvey implements AutoCloseable {
   private final Supplier<List<MemberSummary>> summariesSupplier;
   private final Map<String, Long> versions = new ConcurrentHashMap<>();
   private final Set<String> pendingServers = new HashSet<>(); // Confined to the event loop.
+  private final Set<String> lostServers = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** Queries the servers that are named by the summaries with {@code clusterId}. */
@@ -52,7 +59,33 @@ final class ServerSurvey implements AutoCloseable {
   ServerVersions getEvidence() {
     boolean everyCallerReported = reports.hasEveryCallerReported();
     return new ServerVersions(
-        Map.copyOf(versions), reports.listVersions(clusterId), everyCallerReported);
+        Map.copyOf(versions),
+        Set.copyOf(lostServers),
+        reports.listVersions(clusterId),
+        everyCallerReported);
+  }
+
+  /** Excuses the silence of the live servers with these client addresses. */
+  void declareServersLost(List<String> clientAddresses) {
+    Map<String, String> lost =
+        Maps.filterValues(collectClientAddresses(), clientAddresses::contains);
+    if (lostServers.addAll(lost.keySet())) {
+      LOG.warn(
+          "An operator has declared {} lost; the election no longer waits for them", lost.values());
+    }
+  }
+
+  /** Returns the client addresses of the live servers for which the election waits. */
+  Collection<String> listSilentServers() {
+    return Maps.filterKeys(collectClientAddresses(), getEvidence()::isAwaited).values();
+  }
+
+  private Map<String, String> collectClientAddresses() {
+    Map<String, String> addresses = new TreeMap<>();
+    summariesSupplier.get().stream()
+        .filter(summary -> summary.getClusterId().equals(clusterId))
+        .forEach(summary -> addresses.putAll(summary.getClientAddressesMap()));
+    return addresses;
   }
 
   void start() {

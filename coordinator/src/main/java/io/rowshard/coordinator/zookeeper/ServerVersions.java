@@ -2,6 +2,7 @@ package io.rowshard.coordinator.zookeeper;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -11,11 +12,15 @@ import java.util.stream.Stream;
  *
  * @param versions the highest version of each queried server, by peer address. It is 0 if the
  *     server has not answered, or has an empty disk and so knows nothing.
+ * @param lostServers those that an operator has declared lost during this election
  * @param reportedVersions versions from the servers' own requests; see {@link ReportedVersions}
  * @param everyCallerReported whether each server that looks for a coordinator has had time to call
  */
 record ServerVersions(
-    Map<String, Long> versions, List<Long> reportedVersions, boolean everyCallerReported) {
+    Map<String, Long> versions,
+    Set<String> lostServers,
+    List<Long> reportedVersions,
+    boolean everyCallerReported) {
   LongStream listMissingVersions(EpochHistory history) {
     return Stream.concat(versions.values().stream(), reportedVersions.stream())
         .mapToLong(Long::longValue)
@@ -25,6 +30,10 @@ record ServerVersions(
 
   boolean wasQueried(String server) {
     return versions.containsKey(server);
+  }
+
+  boolean isAwaited(String server) {
+    return !hasVersion(server) && !lostServers.contains(server);
   }
 
   boolean hasVersion(String server) {

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.protocol.proto.ClusterRecord;
+import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
@@ -160,6 +161,11 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     if (reportedVersions.addVersion(clusterId, version)) {
       endTermIfStale();
     }
+  }
+
+  @Override
+  public ElectionStatus updateElection(List<String> lostServers) {
+    return peer.updateElection(lostServers);
   }
 
   /** Resigning lets a member that has the version win, and {@link ElectionRules} bars this one. */

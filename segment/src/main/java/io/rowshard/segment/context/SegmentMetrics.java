@@ -36,9 +36,10 @@ public final class SegmentMetrics {
     recycledFiles = registerCounter("log.recycled", "Log replicas that reused a file");
     authoritativeLengths =
         registerCounter(
-            "recovery.authoritative", "Unsealed segments measured by a running replica");
+            "recovery.authoritative",
+            "Unsealed segments measured by a running or cleanly stopped replica");
     quorumLengths =
-        registerCounter("recovery.quorum", "Unsealed segments measured by restarted replicas");
+        registerCounter("recovery.quorum", "Unsealed segments measured by replicas that crashed");
     loadedSegments = registerCounter("recovery.loads", "Local log replicas read for recoveries");
     scannedSegments =
         registerCounter(

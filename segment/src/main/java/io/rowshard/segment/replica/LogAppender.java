@@ -101,6 +101,11 @@ final class LogAppender {
     refusal = new RpcException(Code.FENCED, name + " is fenced by a recovery");
   }
 
+  /** Like {@link #fence}, but the owner continues on another segment. */
+  void stop() {
+    refuseAppends(new RpcException(Code.UNAVAILABLE, "the holder of " + name + " is stopping"));
+  }
+
   CompletableFuture<Empty> append(AppendRequest request) throws IOException {
     if (refusal == null) {
       refusal = findRefusal(request);

@@ -1,10 +1,12 @@
 package io.rowshard.segment.replica;
 
+import com.google.common.collect.Maps;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FenceRequest;
 import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FenceResponse.State;
+import io.rowshard.protocol.proto.FinalRecord;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -12,6 +14,7 @@ import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.FinalRecordFile;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
 import io.rowshard.segment.format.SegmentContent;
@@ -22,7 +25,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +41,23 @@ public final class LogReplicaStore implements Scrubber.Store {
   /** Runs cannot use the space of recycled files, so these take at most this share of a disk. */
   private static final double MAX_FREE_DISK_SHARE = 0.0625;
 
-  /** {@code appender} is null if an earlier process created the file. */
-  private record Replica(ReplicaName name, @Nullable LogAppender appender) {}
+  /**
+   * @param appender null if an earlier process created the file
+   * @param finalRecord null unless that process stopped cleanly
+   */
+  private record Replica(
+      ReplicaName name, @Nullable LogAppender appender, @Nullable FinalRecord finalRecord) {
+    /** Returns the groups that the replica has acknowledged, or null if they are unknown. */
+    @Nullable FinalRecord findAcknowledgedGroups() {
+      return appender == null
+          ? finalRecord
+          : FinalRecord.newBuilder()
+              .setFileId(name.fileId())
+              .setFirstLsn(appender.getFirstLsn())
+              .setLastLsn(appender.getLastLsn())
+              .build();
+    }
+  }
 
   private final SegmentContext context;
   private final LocalDisk disk;
@@ -52,6 +72,7 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
   private boolean prewriting;
+  private boolean isStopped;
 
   public LogReplicaStore(
       SegmentContext context,
@@ -63,13 +84,42 @@ public final class LogReplicaStore implements Scrubber.Store {
     this.damage = damage;
     this.cache = new SegmentCache(context, disk);
     this.reader = new ReplayReader(context, cache, this::markCorrupt);
+    Map<Long, FinalRecord> finalRecords = loadFinalRecords(disk.files);
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.LOG) {
-        replicas.put(name.fileId(), new Replica(name, null));
+        replicas.put(name.fileId(), new Replica(name, null, finalRecords.get(name.fileId())));
       } else if (name.kind() == Kind.FREE) {
         freeFiles.add(name);
       }
     }
+  }
+
+  private static Map<Long, FinalRecord> loadFinalRecords(Disk files) {
+    try {
+      return Maps.uniqueIndex(FinalRecordFile.readRecords(files), FinalRecord::getFileId);
+    } catch (IOException e) {
+      LOG.warn("Treating the last stop as a crash: {}", e.getMessage());
+      return Map.of();
+    }
+  }
+
+  /**
+   * Refuses all appends from now on, and records what each replica has acknowledged. A later
+   * process then answers a fence as this one would.
+   */
+  public CompletableFuture<Void> stop() {
+    isStopped = true;
+    List<FinalRecord> records = new ArrayList<>();
+    for (Replica replica : replicas.values()) {
+      if (replica.appender != null) {
+        replica.appender.stop();
+      }
+      FinalRecord record = replica.findAcknowledgedGroups();
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    return disk.submit(Pool.LOG, () -> FinalRecordFile.writeRecords(disk.files, records));
   }
 
   public LongCollection getFileIds() {
@@ -141,15 +191,19 @@ public final class LogReplicaStore implements Scrubber.Store {
                 }
               }
             })
-        .thenApply(
+        .thenCompose(
             appender -> {
-              replicas.put(fileId, new Replica(name, appender));
-              if (!pendingFileIds.remove(fileId)) {
+              replicas.put(fileId, new Replica(name, appender, null));
+              if (!pendingFileIds.remove(fileId) || isStopped) {
                 delete(fileId);
               } else if (!prewriting) {
                 prewriteNextFile();
               }
-              return Empty.getDefaultInstance();
+              // A new replica would have no final record.
+              return isStopped
+                  ? CompletableFuture.failedFuture(
+                      new RpcException(Code.UNAVAILABLE, "the holder is stopping"))
+                  : CompletableFuture.completedFuture(Empty.getDefaultInstance());
             });
   }
 
@@ -173,15 +227,15 @@ public final class LogReplicaStore implements Scrubber.Store {
     if (request.getSealed()) {
       return CompletableFuture.completedFuture(createResponse(State.LOWER_BOUND, 0, 0));
     }
-    LogAppender appender = replica.appender;
-    if (appender != null && !request.getVerify()) {
-      return CompletableFuture.completedFuture(describeAcknowledgedGroups(appender));
+    FinalRecord acknowledged = replica.findAcknowledgedGroups();
+    if (acknowledged != null && !request.getVerify()) {
+      return CompletableFuture.completedFuture(describeAcknowledgedGroups(acknowledged));
     }
     return loadContent(replica.name)
         .thenApply(
             content ->
-                appender != null && content.getLastLsn() >= appender.getLastLsn()
-                    ? describeAcknowledgedGroups(appender)
+                acknowledged != null && content.getLastLsn() >= acknowledged.getLastLsn()
+                    ? describeAcknowledgedGroups(acknowledged)
                     : createResponse(
                         State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
   }
@@ -338,8 +392,8 @@ public final class LogReplicaStore implements Scrubber.Store {
             });
   }
 
-  private static FenceResponse describeAcknowledgedGroups(LogAppender appender) {
-    return createResponse(State.AUTHORITATIVE, appender.getFirstLsn(), appender.getLastLsn());
+  private static FenceResponse describeAcknowledgedGroups(FinalRecord groups) {
+    return createResponse(State.AUTHORITATIVE, groups.getFirstLsn(), groups.getLastLsn());
   }
 
   private static FenceResponse createResponse(State state, long firstLsn, long lastLsn) {

@@ -5,15 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.BaseEncoding;
 import com.google.common.io.Resources;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.rowshard.protocol.proto.FinalRecord;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.LogRecords;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -170,6 +173,20 @@ class FormatTest {
               decoded.recordsByRangeId().get(7).skipBytes(LogRecords.HEADER_BYTES).toString(UTF_8))
           .isEqualTo("last");
     }
+  }
+
+  @Example
+  void readsAndWritesTheFinalRecordFixture() throws IOException {
+    byte[] fixture = BaseEncoding.base16().decode("525346014E0E41D20A06080910051808");
+    List<FinalRecord> records =
+        List.of(FinalRecord.newBuilder().setFileId(9).setFirstLsn(5).setLastLsn(8).build());
+    SimulatedMachine machine = new Simulation(1).addMachine("host");
+    Disk disk = machine.startProcess().getDisk();
+
+    FinalRecordFile.writeRecords(disk, records);
+
+    assertThat(machine.getDisk().readFile("final-records")).isEqualTo(fixture);
+    assertThat(FinalRecordFile.readRecords(disk)).isEqualTo(records);
   }
 
   @Example

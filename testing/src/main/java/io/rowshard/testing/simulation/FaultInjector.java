@@ -177,6 +177,8 @@ final class FaultInjector {
       case TWO_SERVER_POWER_LOSS ->
           cutPower(List.of(server, choices.chooseElement(runningServers)));
       case CLUSTER_POWER_LOSS -> cutPower(cluster.getNodes());
+      case CLEAN_STOP ->
+          (choices.isChosen(0.5) ? runningServers : List.of(server)).forEach(this::stopCleanly);
       case SERVER_PAUSE -> pause(server, duration);
       case SERVER_LOSS -> diskFaults.loseServer(server);
       case EMPTY_DISK -> diskFaults.eraseDisk(server);
@@ -347,6 +349,20 @@ final class FaultInjector {
       node.getMachine().cutPower();
     }
     schedule.scheduleRepair(schedule.chooseFaultDuration(), node::start);
+  }
+
+  private void stopCleanly(Node server) {
+    Duration signalDelay = choices.chooseDuration(1, 300);
+    Duration exitDelay = choices.chooseDuration(1, 300);
+    simulation.schedule(
+        signalDelay,
+        () -> {
+          if (!schedule.isHealed()) {
+            cluster.stopServer(server, exitDelay);
+            schedule.scheduleRepair(
+                choices.chooseDuration(1, 1_000), () -> schedule.cutPower(server));
+          }
+        });
   }
 
   private void cutPower(List<Node> nodes) {

@@ -14,6 +14,8 @@ public enum FaultType {
   CRASH_AFTER_READ,
   TWO_SERVER_POWER_LOSS,
   CLUSTER_POWER_LOSS,
+  /** One server or all get SIGTERM, at different times, and may lose power before they exit. */
+  CLEAN_STOP,
   SERVER_PAUSE,
   /** A server and its disk never return. */
   SERVER_LOSS,

@@ -14,6 +14,7 @@ enum InjectedBug {
   COMMIT_AFTER_TWO_REPLICAS,
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
+  APPEND_AFTER_FINAL_RECORD,
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
   RESTARTED_REPLICA_TRUSTED,
@@ -66,6 +67,7 @@ enum InjectedBug {
           replaceUses(
               "server.write.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
+      case APPEND_AFTER_FINAL_RECORD -> replaceBody("segment.replica.LogAppender", "stop", "{}");
       case FILE_IN_ONE_RACK ->
           replaceBody("protocol.cluster.Topology", "getMinRackCount", "return 1;");
       case MISPLACED_FILES_NOT_REPORTED ->

@@ -239,6 +239,21 @@ final class SimulatedCluster {
     return leader == null ? null : findNode(leader.getHost());
   }
 
+  /** Sends SIGTERM. The process ends {@code exitDelay} after it has written its final records. */
+  void stopServer(Node server, Duration exitDelay) {
+    StartedServer started = startedServersByHost.get(server.getMachine().getHost());
+    if (started == null || !started.process.isAlive()) {
+      server.kill();
+      return;
+    }
+    SimulatedProcess process = started.process;
+    Runnable exit = () -> simulation.schedule(exitDelay, process::kill);
+    process.execute(
+        () ->
+            process.observe(
+                started.server.prepareStop(), done -> exit.run(), failure -> exit.run()));
+  }
+
   boolean isReady(Node server) {
     StartedServer started = startedServersByHost.get(server.getMachine().getHost());
     return started != null && started.process.isAlive() && started.server.isReady();

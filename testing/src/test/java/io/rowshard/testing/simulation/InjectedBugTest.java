@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
+import static io.rowshard.testing.simulation.FaultType.CLEAN_STOP;
 import static io.rowshard.testing.simulation.FaultType.CLIENT_CLOSE;
 import static io.rowshard.testing.simulation.FaultType.CLUSTER_POWER_LOSS;
 import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
@@ -76,6 +77,7 @@ final class InjectedBugTest {
           COMMIT_AFTER_TWO_REPLICAS,
           REPLY_BEFORE_COMMIT,
           NO_FENCE,
+          APPEND_AFTER_FINAL_RECORD,
           RESTARTED_REPLICA_TRUSTED,
           RELEASE_WITHOUT_FLUSH,
           FLUSH_REPORTED_EARLY,
@@ -126,6 +128,7 @@ final class InjectedBugTest {
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
+      case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);

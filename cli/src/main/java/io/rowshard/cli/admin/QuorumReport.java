@@ -1,0 +1,148 @@
+package io.rowshard.cli.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import io.rowshard.cli.data.ClientOptions;
+import io.rowshard.cli.data.Output;
+import io.rowshard.node.NodeState;
+import io.rowshard.node.config.Ports;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.TlsCredentials;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinators' own account of why they have no quorum. A server that has not joined accepts no
+ * client, so their addresses come from its HTTP port.
+ */
+record QuorumReport(List<Member> members) {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** {@code status} is null if the coordinator does not respond. */
+  record Member(Address address, String state, @Nullable ElectionStatus status) {}
+
+  /**
+   * Queries the coordinators, after telling their running election not to wait for {@code
+   * lostServers}. Returns nothing if they have a quorum, or if no bootstrap server names them.
+   */
+  static Optional<QuorumReport> fetchReport(ClientOptions options, List<String> lostServers)
+      throws IOException {
+    TlsCredentials credentials = options.loadCredentials();
+    ElectionRequest request = ElectionRequest.newBuilder().addAllLostServers(lostServers).build();
+    List<Member> members = new ArrayList<>();
+    try (NettyRuntime runtime = NettyRuntime.create("status", NettyRuntime::halt)) {
+      for (Address address : findCoordinators(options.listBootstrapServers(), credentials)) {
+        members.add(queryMember(runtime, credentials, address, request));
+      }
+    }
+    boolean hasQuorum =
+        members.stream()
+            .anyMatch(member -> member.status != null && member.status.getDelayReason().isEmpty());
+    return members.isEmpty() || hasQuorum
+        ? Optional.empty()
+        : Optional.of(new QuorumReport(members));
+  }
+
+  private static List<Address> findCoordinators(
+      List<Address> servers, @Nullable TlsCredentials credentials) {
+    for (Address server : servers) {
+      try {
+        Address http = new Address(server.host(), server.port() + Ports.SERVER_HTTP_OFFSET);
+        return NodeState.fetch(http, credentials).coordinators();
+      } catch (IOException | IllegalArgumentException e) {
+        // The server is down, or has another HTTP port. The caller reports its own timeout.
+      }
+    }
+    return List.of();
+  }
+
+  private static Member queryMember(
+      NettyRuntime runtime,
+      @Nullable TlsCredentials credentials,
+      Address address,
+      ElectionRequest request)
+      throws IOException {
+    CompletableFuture<ElectionStatus> response =
+        runtime.call(
+            () -> {
+              Network network = ClusterNetwork.createForClient(runtime.createNetwork(credentials));
+              return new RpcChannel(runtime.getEventLoop(), network, address)
+                  .call(Methods.ELECTION, request, TIMEOUT_NANOS);
+            });
+    try {
+      ElectionStatus status = response.join();
+      return new Member(address, "waiting: " + status.getDelayReason(), status);
+    } catch (CompletionException e) {
+      return new Member(address, "down: " + Throwables.getRootCause(e).getMessage(), null);
+    }
+  }
+
+  /** Returns the servers whose answer or loss would let the running coordinators form a quorum. */
+  List<String> listBlockingServers() {
+    List<ElectionStatus> statuses =
+        members.stream().map(Member::status).filter(Objects::nonNull).toList();
+    return statuses.size() <= members.size() / 2
+        ? List.of()
+        : statuses.stream()
+            .flatMap(status -> status.getSilentServersList().stream())
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  void printReport(Output output) {
+    String nextStep = describeNextStep();
+    output.printResult(
+        "cluster       degraded: the coordinators have no quorum\n\n%s\n\n%s"
+            .formatted(
+                Output.formatTable(
+                    List.of("COORDINATOR", "STATE"),
+                    members.stream()
+                        .map(each -> List.<Object>of(each.address, each.state))
+                        .toList()),
+                nextStep),
+        Output.createObject(
+            "problems",
+            List.of("the coordinators have no quorum"),
+            "coordinatorStates",
+            members.stream()
+                .map(
+                    each ->
+                        Output.createObject(
+                            "address", each.address.toString(), "state", each.state))
+                .toList(),
+            "nextStep",
+            nextStep));
+  }
+
+  private String describeNextStep() {
+    String downCoordinators =
+        members.stream()
+            .filter(member -> member.status == null)
+            .map(member -> member.address.toString())
+            .collect(Collectors.joining(" or "));
+    if (downCoordinators.isEmpty()) {
+      return "Check that the coordinators reach each other, and follow the reasons above.";
+    }
+    String servers = String.join(" ", listBlockingServers());
+    return servers.isEmpty()
+        ? "Start coordinator %s.".formatted(downCoordinators)
+        : "Start coordinator %s, or the servers %s. If none can return, run 'rowshard declare-lost %s'."
+            .formatted(downCoordinators, servers, servers);
+  }
+}
