@@ -37,7 +37,6 @@
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
-      <version>1.6.30</version>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>

@@ -9,6 +9,7 @@ import io.rowshard.coordinator.InMemoryMetadata.Mode;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
@@ -17,7 +18,6 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.LogInfo;
-import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RunInfo;
@@ -51,7 +51,7 @@ class CommitTest {
             RangeUpdate.newBuilder()
                 .setRangeId(rangeId)
                 .setEpoch(epoch)
-                .setManifest(RangeManifest.newBuilder().addRuns(run)));
+                .setManifest(Manifests.createManifest(List.of(run))));
   }
 
   private CommitResponse sendCommit(CommitRequest.Builder request) {
@@ -59,7 +59,7 @@ class CommitTest {
   }
 
   private List<Long> readFileIds() {
-    return cluster.readRange(rangeId).getManifest().getRunsList().stream()
+    return Manifests.listRuns(cluster.readRange(rangeId).getManifest()).stream()
         .map(run -> run.getFile().getFileId())
         .toList();
   }
@@ -210,6 +210,38 @@ class CommitTest {
     assertThat(cluster.getCount("commits.invalid")).isOne();
     assertThat(readFileIds()).containsExactly(unusedFileId);
     assertThat(cluster.countOpenRanges()).containsOnly(2);
+  }
+
+  @Test
+  void commitWithAMalformedManifestClosesTheLogAndChangesNothing() {
+    CommitRequest.Builder request = createCommit(100, 1, unusedFileId);
+    request.getRangesBuilder(0).getManifestBuilder().clearPackedSummaries();
+
+    assertThat(sendCommit(request).getLogClosed()).isTrue();
+    assertThat(readFileIds()).isEmpty();
+  }
+
+  @Test
+  void shardIsGarbageOnlyWhenNoFileListsIt() {
+    long firstId = owner.allocateFileIds(3);
+    FileInfo original =
+        FileInfo.newBuilder()
+            .setFileId(firstId)
+            .addAllShardIds(List.of(firstId, firstId + 1, firstId + 2))
+            .addAllServerIds(List.of(1, 2, 3))
+            .build();
+    owner.setRuns(rangeId, List.of(RunInfo.newBuilder().setFile(original).build()));
+    cluster.runForSeconds(1);
+    long newId = owner.allocateFileIds(1);
+    FileInfo repaired =
+        original.toBuilder().setFileId(newId).setShardIds(1, newId).setServerIds(1, 4).build();
+    owner.setRuns(rangeId, List.of(RunInfo.newBuilder().setFile(repaired).build()));
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.findGarbage(firstId, firstId + 1, firstId + 2, newId))
+        .containsExactly(firstId + 1);
+    assertThat(cluster.servers.stream().flatMap(server -> server.hintedGarbage.stream()))
+        .containsExactly(firstId + 1);
   }
 
   /** A deposed coordinator has missed commits, and would take their files for garbage. */

@@ -22,22 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Loads running coordinators with a fleet's metadata, from {@link ModelServer}s on loopback. Stop
- * the active coordinator during the steady phase to see its failover as the longest commit.
+ * Loads running coordinators with a fleet's metadata at day 30, from {@link ModelServer}s on
+ * loopback. Stop the active coordinator during the steady phase to see its failover as the longest
+ * commit.
  *
  * <p>Arguments: coordinator addresses, first server port, server count, steady seconds.
  */
 final class FleetLoad {
   private static final int RANGES_PER_SERVER = 200;
   private static final int MANIFESTS_PER_SECOND = 6;
-  private static final int INITIAL_RUN_COUNT = 6;
   private static final int REPORT_SECONDS = 5;
   private static final int THREAD_COUNT = 4;
 
@@ -46,6 +46,7 @@ final class FleetLoad {
           .mapToObj(index -> NettyRuntime.create("fleet", NettyRuntime::halt))
           .toList();
   private final List<ModelServer> servers = new ArrayList<>();
+  private final List<MatureRuns> runs = new ArrayList<>();
   private final Queue<Long> commitLatenciesNanos = new ConcurrentLinkedQueue<>();
   private final List<Address> coordinators;
   private final CoordinatorCaller operator;
@@ -75,9 +76,9 @@ final class FleetLoad {
     printElapsed("created " + serverCount * RANGES_PER_SERVER + " ranges", startNanos);
 
     for (int index = 0; index < serverCount; index++) {
-      int serverIndex = index;
-      getLoop(index).execute(() -> addRuns(serverIndex, RANGES_PER_SERVER, INITIAL_RUN_COUNT));
-      Thread.sleep(10);
+      runs.add(new MatureRuns(servers.get(index), serverCount, new SplittableRandom(index)));
+      getLoop(index).execute(runs.get(index)::fillRanges);
+      Thread.sleep(200);
     }
     Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
     for (int index = 0; index < serverCount; index++) {
@@ -115,23 +116,16 @@ final class FleetLoad {
         .schedule(
             delayNanos,
             () -> {
-              addRuns(serverIndex, MANIFESTS_PER_SECOND, 1);
+              flushRanges(serverIndex);
               scheduleFlush(serverIndex, SECONDS.toNanos(1));
             });
   }
 
-  private void addRuns(int serverIndex, int rangeCount, int runCount) {
-    ModelServer server = servers.get(serverIndex);
-    RandomGenerator random = getLoop(serverIndex).getRandom();
-    List<RangeRecord> ranges = new ArrayList<>(server.getRanges());
-    Collections.rotate(ranges, random.nextInt());
-    for (RangeRecord range : Iterables.limit(ranges, rangeCount)) {
-      for (int index = 0; index < runCount; index++) {
-        int followerId = 1 + (server.getServerId() + random.nextInt(16)) % servers.size();
-        server.addRun(
-            range.getRangeId(),
-            List.of(server.getServerId(), followerId, 1 + followerId % servers.size()));
-      }
+  private void flushRanges(int serverIndex) {
+    List<RangeRecord> ranges = new ArrayList<>(servers.get(serverIndex).getRanges());
+    Collections.rotate(ranges, getLoop(serverIndex).getRandom().nextInt());
+    for (RangeRecord range : Iterables.limit(ranges, MANIFESTS_PER_SECOND)) {
+      runs.get(serverIndex).flushRange(range.getRangeId());
     }
   }
 

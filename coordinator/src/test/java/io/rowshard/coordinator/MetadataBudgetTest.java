@@ -9,12 +9,13 @@ import io.rowshard.protocol.proto.RangeRecord;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class MetadataBudgetTest {
   private final ControlPlane cluster =
-      new ControlPlane(3, 150, config -> config.heapBytes(1 << 20));
+      new ControlPlane(3, 150, config -> config.heapBytes(2200 << 10));
 
   @Test
   void tableBeyondTheHeapIsRefusedUntilAnotherIsDropped() {
@@ -29,6 +30,21 @@ final class MetadataBudgetTest {
   }
 
   @Test
+  void admittedRangesFitWhenTheyHaveReachedTheirTimeToLive() {
+    ControlPlane full = new ControlPlane(200, 200, config -> config.heapBytes(2400 << 10));
+    assertThatThrownBy(() -> full.runCommand(AdminRequests.createTable("second", 20)))
+        .hasMessageContaining("'memory'");
+
+    Random random = new Random(1);
+    full.servers.forEach(server -> new MatureRuns(server, 200, random).fillRanges());
+    full.runForSeconds(2);
+
+    assertThat(full.getStatus().getReplicas().getCounts().getTotalCount())
+        .isEqualTo(200 * (20 * 9 + 60 * 3 + 1));
+    assertThat(full.getStatus().getMetadataFull()).isFalse();
+  }
+
+  @Test
   void growingManifestsStopSplitsAndThenWrites() {
     ModelServer server = cluster.servers.get(0);
     long rangeId = cluster.getFirstRangeId(0);
@@ -36,7 +52,7 @@ final class MetadataBudgetTest {
     for (int round = 0; round < 30; round++) {
       // The model keeps six runs, so long replica lists stand for more of them.
       for (RangeRecord range : List.copyOf(server.getRanges())) {
-        server.addRun(range.getRangeId(), Collections.nCopies(20 * round + 1, 1));
+        server.addRun(range.getRangeId(), Collections.nCopies(70 * round + 1, 1));
       }
       cluster.runForSeconds(1.5);
       pressures.add(server.metadataPressure);

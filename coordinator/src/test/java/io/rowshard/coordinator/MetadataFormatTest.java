@@ -15,6 +15,7 @@ import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogInfo;
@@ -112,7 +113,7 @@ class MetadataFormatTest {
             .clearPendingLogs()
             .setDataLogId(1)
             .setDataEpoch(1)
-            .setManifest(RangeManifest.newBuilder().addRuns(run).setFlushedLsn(3))
+            .setManifest(RangeManifest.newBuilder().addUnpackedRuns(run).setFlushedLsn(3))
             .build());
     metadata.updateRange(
         second,
@@ -133,7 +134,7 @@ class MetadataFormatTest {
     expected.put(
         MetadataKeys.CLUSTER,
         ClusterRecord.parseFrom(expected.get(MetadataKeys.CLUSTER)).toBuilder()
-            .setFormatVersion(2)
+            .setFormatVersion(3)
             .setTableChangeVersion(3)
             .build()
             .toByteString());
@@ -185,6 +186,38 @@ class MetadataFormatTest {
     assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
   }
 
+  @Test
+  void packedRunsKeepTheirEncoding() throws IOException {
+    RangeManifest unpacked =
+        TextFormat.parse(
+            """
+            unpacked_runs { file { file_id: 10 server_ids: [1, 2, 3] length: 5 incarnation_hash: 7 }
+                            summary: '\\003\\144' newest_timestamp_millis: 100 }
+            unpacked_runs { file { file_id: 9 server_ids: [1, 2, 3] length: 6 incarnation_hash: 7 }
+                            summary: '\\003\\156' newest_timestamp_millis: 110 }
+            unpacked_runs { file { file_id: 20 server_ids: [4, 5] shard_ids: [20, 21] cell_bytes: 8 }
+                            summary: '\\003' }
+            unpacked_runs { file { file_id: 30 server_ids: [4, 6] shard_ids: [20, 30] cell_bytes: 8 }
+                            summary: '\\003' }
+            """,
+            RangeManifest.class);
+    RangeManifest packed =
+        RangeManifest.newBuilder()
+            .setPackedFiles(
+                ByteString.fromHex(
+                    "1405000301020307000000"
+                        + "010603"
+                        + "1600010204050000000008"
+                        + "14000202040600000000081312"))
+            .setPackedSummaries(
+                ByteString.fromHex(
+                    "04" + "00040000010000" + "00060002" + "00c80114db010000" + "030003"))
+            .build();
+
+    assertThat(Manifests.listRuns(packed)).isEqualTo(Manifests.listRuns(unpacked)).hasSize(4);
+    assertThat(Manifests.createManifest(Manifests.listRuns(unpacked)).build()).isEqualTo(packed);
+  }
+
   private static void assertEncoding(
       Class<? extends Message> type, String fields, String expectedHex) throws IOException {
     assertThat(TextFormat.parse(fields, type).toByteString())
@@ -197,8 +230,8 @@ class MetadataFormatTest {
     Map<String, ByteString> entries =
         Map.of(
             MetadataKeys.CLUSTER,
-            ClusterRecord.newBuilder().setFormatVersion(3).build().toByteString());
+            ClusterRecord.newBuilder().setFormatVersion(4).build().toByteString());
     assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
-        .hasMessageContaining("format_version=3");
+        .hasMessageContaining("format_version=4");
   }
 }

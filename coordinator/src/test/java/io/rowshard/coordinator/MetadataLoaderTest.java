@@ -43,7 +43,12 @@ class MetadataLoaderTest {
     long fileId = server.addRun(cluster.getFirstRangeId(0), List.of(1, 2, 3));
     cluster.runForSeconds(1);
 
-    assertThat(loadMetadata(cluster.store.entries).getFiles().getFileIds(1).toLongArray())
+    assertThat(
+            loadMetadata(cluster.store.entries)
+                .snapshotManifests()
+                .listFileIds(List.of(1))
+                .get(1)
+                .toLongArray())
         .contains(fileId);
   }
 

@@ -3,9 +3,9 @@ package io.rowshard.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.CommitRequest;
@@ -19,7 +19,6 @@ import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
 import io.rowshard.protocol.proto.RangeLoad;
-import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeUpdate;
 import io.rowshard.protocol.proto.ReadClockResponse;
@@ -61,7 +60,6 @@ public final class ModelServer {
   private static final int HEARTBEATS_PER_LOAD_REPORT = 20;
   private static final int WATCH_WAIT_MILLIS = 10_000;
   private static final int MAX_RUN_COUNT = 6;
-  private static final ByteString RUN_SUMMARY = ByteString.copyFrom(new byte[40]);
 
   /** The health that heartbeats report. */
   public final HeartbeatRequest.Builder health = HeartbeatRequest.newBuilder();
@@ -282,22 +280,33 @@ public final class ModelServer {
 
   /** Adds a run on {@code serverIds} to a range, drops its oldest if necessary, and commits. */
   public long addRun(long rangeId, List<Integer> serverIds) {
-    RangeRecord.Builder record = ranges.get(rangeId).toBuilder();
-    long fileId = nextFileId++;
-    RangeManifest.Builder manifest = record.getManifestBuilder();
-    manifest.addRuns(
+    long fileId = allocateFileIds(1);
+    List<RunInfo> runs = new ArrayList<>(listRuns(rangeId));
+    runs.add(
         RunInfo.newBuilder()
             .setFile(
                 FileInfo.newBuilder()
                     .setFileId(fileId)
                     .addAllServerIds(serverIds)
                     .setLength(1 << 20))
-            .setSummary(RUN_SUMMARY));
-    if (manifest.getRunsCount() > MAX_RUN_COUNT) {
-      manifest.removeRuns(0);
-    }
-    updateManifest(record.build());
+            .build());
+    setRuns(rangeId, runs.subList(Math.max(0, runs.size() - MAX_RUN_COUNT), runs.size()));
     return fileId;
+  }
+
+  /** Returns the first of {@code count} new IDs, which the next commit may introduce. */
+  long allocateFileIds(int count) {
+    nextFileId += count;
+    return nextFileId - count;
+  }
+
+  List<RunInfo> listRuns(long rangeId) {
+    return Manifests.listRuns(ranges.get(rangeId).getManifest());
+  }
+
+  void setRuns(long rangeId, List<RunInfo> runs) {
+    updateManifest(
+        ranges.get(rangeId).toBuilder().setManifest(Manifests.createManifest(runs)).build());
   }
 
   public void clearRuns(long rangeId) {

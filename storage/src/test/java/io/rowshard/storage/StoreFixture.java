@@ -14,8 +14,8 @@ import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.GetRequest;
-import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -98,7 +98,7 @@ final class StoreFixture {
             .setRangeId(rangeId)
             .setStartKey(ByteString.copyFrom(toBytes(startKey)))
             .setEndKey(ByteString.copyFrom(toBytes(endKey)))
-            .setManifest(RangeManifest.newBuilder().addAllRuns(runs))
+            .setManifest(Manifests.createManifest(runs))
             .build();
     return engine.open(range, () -> table, files, () -> {});
   }

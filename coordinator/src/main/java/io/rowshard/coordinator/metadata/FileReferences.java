@@ -1,49 +1,44 @@
 package io.rowshard.coordinator.metadata;
 
 import com.google.common.collect.Lists;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeManifest;
-import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentReplica;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the manifests that reference each file, and lists the files that each server must hold. A
- * file that is only pinned for a read is kept from deletion, but needs no replica.
+ * Counts the manifests that reference each file or shard, and the replicas that each server must
+ * hold. A file that is only pinned for a read is kept from deletion, but needs no replica. {@link
+ * ManifestSnapshot} lists a server's replicas.
  */
 public final class FileReferences {
-  /** Learns when a file gains its first reference other than a pin, and when it loses its last. */
+  /** Learns when a replica gains its first reference other than a pin, and loses its last. */
   public interface Listener {
-    void onReferenced(FileInfo file);
+    /** Receives the new replicas of one file, and that file's {@code incarnation_hash}. */
+    void onReferenced(List<ReplicaId> replicas, int incarnationHash);
 
-    void onUnreferenced(FileInfo file);
+    void onUnreferenced(ReplicaId replica);
   }
 
-  private final Long2IntOpenHashMap countsByFile = new Long2IntOpenHashMap();
-  private final Long2IntOpenHashMap pinCountsByFile = new Long2IntOpenHashMap();
-  private final Int2ObjectMap<LongSet> fileIdsByServer = new Int2ObjectOpenHashMap<>();
+  private final ReferenceCounts references = new ReferenceCounts();
+  private final ReferenceCounts pins = new ReferenceCounts();
+  private final Int2IntOpenHashMap replicaCountsByServer = new Int2IntOpenHashMap();
   private final MisplacedFiles misplacedFiles;
   private @Nullable Listener listener;
-  private List<FileInfo> unreferencedFiles = new ArrayList<>();
+  private List<ReplicaId> unreferencedReplicas = new ArrayList<>();
 
   FileReferences(MisplacedFiles misplacedFiles) {
     this.misplacedFiles = misplacedFiles;
-  }
-
-  public static List<FileInfo> listFiles(RangeManifest manifest) {
-    List<FileInfo> files = new ArrayList<>(listRunFiles(manifest));
-    files.addAll(manifest.getPinnedFilesList());
-    return files;
   }
 
   public static List<FileInfo> listFiles(LogManifest manifest) {
@@ -58,70 +53,96 @@ public final class FileReferences {
                 .build());
   }
 
-  /** Replaces one manifest's references. A file in both lists stays referenced throughout. */
-  private void replaceFiles(
-      List<FileInfo> oldFiles,
-      List<FileInfo> newFiles,
-      Consumer<FileInfo> onAdded,
-      Consumer<FileInfo> onRemoved) {
-    for (FileInfo file : newFiles) {
-      if (countsByFile.addTo(file.getFileId(), 1) == 0) {
-        addReplicas(file);
-        onAdded.accept(file);
-      }
-    }
-    for (FileInfo file : oldFiles) {
-      if (decrementCount(countsByFile, file)) {
-        removeReplicas(file);
-        onRemoved.accept(file);
-      }
-    }
-  }
-
   void replaceManifest(LogManifest oldManifest, LogManifest newManifest) {
-    replaceFiles(listFiles(oldManifest), listFiles(newManifest), file -> {}, file -> {});
+    replaceFiles(listFiles(oldManifest), listFiles(newManifest), this::addFile, this::removeFile);
     misplacedFiles.replaceManifest(oldManifest, newManifest);
   }
 
   void replaceManifest(RangeManifest oldManifest, RangeManifest newManifest) {
     replaceFiles(
-        listRunFiles(oldManifest),
-        listRunFiles(newManifest),
-        misplacedFiles::addRun,
-        misplacedFiles::removeRun);
-    newManifest.getPinnedFilesList().forEach(file -> pinCountsByFile.addTo(file.getFileId(), 1));
-    oldManifest.getPinnedFilesList().forEach(file -> decrementCount(pinCountsByFile, file));
+        Manifests.listRunFiles(oldManifest),
+        Manifests.listRunFiles(newManifest),
+        file -> {
+          if (addFile(file)) {
+            misplacedFiles.addRun(file);
+          }
+        },
+        file -> {
+          if (removeFile(file)) {
+            misplacedFiles.removeRun(file);
+          }
+        });
+    replaceFiles(
+        oldManifest.getPinnedFilesList(),
+        newManifest.getPinnedFilesList(),
+        file -> Replicas.listReplicas(file).forEach(pin -> pins.addReference(pin.getFileId())),
+        this::unpinFile);
   }
 
-  private static List<FileInfo> listRunFiles(RangeManifest manifest) {
-    return Lists.transform(manifest.getRunsList(), RunInfo::getFile);
+  /**
+   * Visits only the files that differ. Additions come first, so a shared shard stays referenced.
+   */
+  private static void replaceFiles(
+      List<FileInfo> oldFiles,
+      List<FileInfo> newFiles,
+      Consumer<FileInfo> onAdded,
+      Consumer<FileInfo> onRemoved) {
+    forEachMissingFile(newFiles, oldFiles, onAdded);
+    if (!oldFiles.isEmpty()) {
+      forEachMissingFile(oldFiles, newFiles, onRemoved);
+    }
   }
 
-  /** Returns whether the count has reached 0. */
-  private boolean decrementCount(Long2IntOpenHashMap counts, FileInfo file) {
-    boolean wasLast = counts.addTo(file.getFileId(), -1) == 1;
-    if (wasLast) {
-      counts.remove(file.getFileId());
-      unreferencedFiles.add(file);
+  private static void forEachMissingFile(
+      List<FileInfo> files, List<FileInfo> otherFiles, Consumer<FileInfo> action) {
+    Long2ObjectMap<FileInfo> othersById = new Long2ObjectOpenHashMap<>(otherFiles.size());
+    otherFiles.forEach(file -> othersById.put(file.getFileId(), file));
+    for (FileInfo file : files) {
+      if (othersById.remove(file.getFileId()) == null) {
+        action.accept(file);
+      }
+    }
+  }
+
+  /** Returns whether the file has gained its first reference. */
+  private boolean addFile(FileInfo file) {
+    boolean isCoded = Replicas.isCoded(file);
+    boolean isFirst = !isCoded && references.addReference(file.getFileId());
+    List<ReplicaId> replicas = new ArrayList<>(0);
+    for (int index = 0; index < file.getServerIdsCount(); index++) {
+      if (isCoded ? references.addReference(file.getShardIds(index)) : isFirst) {
+        replicaCountsByServer.addTo(file.getServerIds(index), 1);
+        if (listener != null) {
+          replicas.add(Replicas.getReplica(file, index));
+        }
+      }
+    }
+    if (listener != null) {
+      listener.onReferenced(replicas, file.getIncarnationHash());
+    }
+    return isFirst;
+  }
+
+  /** Returns whether the file has lost its last reference. */
+  private boolean removeFile(FileInfo file) {
+    boolean isCoded = Replicas.isCoded(file);
+    boolean wasLast = !isCoded && references.removeReference(file.getFileId());
+    for (ReplicaId replica : Replicas.listReplicas(file)) {
+      if (isCoded ? references.removeReference(replica.getFileId()) : wasLast) {
+        replicaCountsByServer.addTo(replica.getServerId(), -1);
+        unreferencedReplicas.add(replica);
+        if (listener != null) {
+          listener.onUnreferenced(replica);
+        }
+      }
     }
     return wasLast;
   }
 
-  private void addReplicas(FileInfo file) {
-    for (int index = 0; index < file.getServerIdsCount(); index++) {
-      getFileIds(file.getServerIds(index)).add(file.getFileId());
-    }
-    if (listener != null) {
-      listener.onReferenced(file);
-    }
-  }
-
-  private void removeReplicas(FileInfo file) {
-    for (int index = 0; index < file.getServerIdsCount(); index++) {
-      getFileIds(file.getServerIds(index)).remove(file.getFileId());
-    }
-    if (listener != null) {
-      listener.onUnreferenced(file);
+  private void unpinFile(FileInfo file) {
+    for (ReplicaId replica : Replicas.listReplicas(file)) {
+      pins.removeReference(replica.getFileId());
+      unreferencedReplicas.add(replica);
     }
   }
 
@@ -129,29 +150,30 @@ public final class FileReferences {
     this.listener = listener;
   }
 
-  /** Returns the files that a server must hold. Callers must not change the set. */
-  public LongSet getFileIds(int serverId) {
-    return fileIdsByServer.computeIfAbsent(serverId, unused -> new LongOpenHashSet());
-  }
-
   /** Returns the number of files on fewer racks than are available. Their owners repair them. */
   public int countMisplacedFiles() {
     return misplacedFiles.countFiles();
   }
 
+  /** Returns whether the holders of a file or shard must keep it intact. */
+  public boolean isNeeded(long fileId) {
+    return references.contains(fileId);
+  }
+
   boolean isReferenced(long fileId) {
-    return countsByFile.containsKey(fileId) || pinCountsByFile.containsKey(fileId);
+    return isNeeded(fileId) || pins.contains(fileId);
   }
 
+  /** Returns the number of replicas and shards that a server must hold. */
   public int getFileCount(int serverId) {
-    return getFileIds(serverId).size();
+    return replicaCountsByServer.get(serverId);
   }
 
-  /** Returns the files that have lost their last reference since the previous call. */
-  List<FileInfo> takeUnreferencedFiles() {
-    List<FileInfo> files = unreferencedFiles;
-    unreferencedFiles = new ArrayList<>();
-    files.removeIf(file -> isReferenced(file.getFileId()));
-    return files;
+  /** Returns the replicas that have lost their last reference since the previous call. */
+  List<ReplicaId> takeUnreferencedReplicas() {
+    List<ReplicaId> replicas = unreferencedReplicas;
+    unreferencedReplicas = new ArrayList<>();
+    replicas.removeIf(replica -> isReferenced(replica.getFileId()));
+    return replicas;
   }
 }

@@ -7,7 +7,7 @@ import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
-import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.EventLoop;
@@ -138,7 +138,7 @@ public final class GroupCommitter {
       return;
     }
     List<Write> writes = metadata.takeWrites();
-    List<FileInfo> garbage = metadata.getFiles().takeUnreferencedFiles();
+    List<ReplicaId> garbage = metadata.getFiles().takeUnreferencedReplicas();
     List<HeldResponse> responses = nextResponses;
     nextResponses = new ArrayList<>();
     committingResponses = responses;
@@ -159,12 +159,10 @@ public final class GroupCommitter {
         failure -> listener.onFailure("a commit failed: " + failure.getMessage()));
   }
 
-  private void queueGarbageHint(FileInfo file) {
-    for (int serverId : file.getServerIdsList()) {
-      Server server = metadata.getServer(serverId);
-      if (server != null && server.garbageFileIds.size() < MAX_GARBAGE_HINT_COUNT) {
-        server.garbageFileIds.add(file.getFileId());
-      }
+  private void queueGarbageHint(ReplicaId replica) {
+    Server server = metadata.getServer(replica.getServerId());
+    if (server != null && server.garbageFileIds.size() < MAX_GARBAGE_HINT_COUNT) {
+      server.garbageFileIds.add(replica.getFileId());
     }
   }
 

@@ -17,11 +17,14 @@ public final class MetadataBudget {
   /** A record's objects and index entries, in the store and in {@link Metadata}. */
   private static final int HEAP_BYTES_PER_RECORD = 750;
 
-  /** Both hold the encoding, and each run or key in it has index entries of about that size. */
+  /** Both hold the encoding, and each key in it has copies in the cluster map. */
   private static final double HEAP_BYTES_PER_ENCODED_BYTE = 3.5;
 
-  /** The heap of about 12 runs. */
-  private static final int RESERVED_BYTES_PER_RANGE = 1750;
+  /** Both hold the encoding, and the reference counts of its files take less than half of it. */
+  private static final double HEAP_BYTES_PER_MANIFEST_BYTE = 2.5;
+
+  /** The 80 runs of a range that has reached its time to live. */
+  private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 2000;
 
   // The rest of the heap is for batches, snapshots, map pages and the collector.
   private static final double MAX_ADMITTED_HEAP_SHARE = 0.5;
@@ -29,7 +32,10 @@ public final class MetadataBudget {
 
   private final long heapBytes;
   private long recordCount;
+
+  /** Without the manifests of ranges. */
   private long encodedBytes;
+
   private long rangeCount;
   private long manifestBytes;
 
@@ -44,13 +50,14 @@ public final class MetadataBudget {
   }
 
   void countRange(RangeRecord record, int sign) {
-    countRecord(record.getSerializedSize(), sign);
+    int manifestSize = record.getManifest().getSerializedSize();
+    countRecord(record.getSerializedSize() - manifestSize, sign);
     rangeCount += sign;
-    manifestBytes += (long) sign * record.getManifest().getSerializedSize();
+    manifestBytes += (long) sign * manifestSize;
   }
 
   public MetadataPressure getPressure() {
-    if (estimateHeapBytes(recordCount, encodedBytes) > MAX_HEAP_SHARE * heapBytes) {
+    if (estimateHeapBytes(recordCount, encodedBytes, manifestBytes) > MAX_HEAP_SHARE * heapBytes) {
       return MetadataPressure.NO_WRITES;
     }
     return estimateMatureBytes(1, 0) > MAX_ADMITTED_HEAP_SHARE * heapBytes
@@ -73,14 +80,15 @@ public final class MetadataBudget {
 
   private long estimateMatureBytes(int addedRangeCount, long addedBytes) {
     return estimateHeapBytes(
-            recordCount + addedRangeCount, encodedBytes + addedBytes - manifestBytes)
-        + Math.max(
-            estimateHeapBytes(0, manifestBytes),
-            (rangeCount + addedRangeCount) * RESERVED_BYTES_PER_RANGE);
+        recordCount + addedRangeCount,
+        encodedBytes + addedBytes,
+        Math.max(
+            manifestBytes, (rangeCount + addedRangeCount) * RESERVED_MANIFEST_BYTES_PER_RANGE));
   }
 
-  private static long estimateHeapBytes(long recordCount, long encodedBytes) {
+  private static long estimateHeapBytes(long recordCount, long encodedBytes, long manifestBytes) {
     return recordCount * HEAP_BYTES_PER_RECORD
-        + (long) (encodedBytes * HEAP_BYTES_PER_ENCODED_BYTE);
+        + (long) (encodedBytes * HEAP_BYTES_PER_ENCODED_BYTE)
+        + (long) (manifestBytes * HEAP_BYTES_PER_MANIFEST_BYTE);
   }
 }

@@ -12,8 +12,8 @@ import java.util.Map;
 
 /** Decodes stored records. A coordinator that cannot read its metadata must stop. */
 public final class MetadataCodec {
-  /** Version 2 added pending logs, whose records a reader of version 1 would lose. */
-  static final int FORMAT_VERSION = 2;
+  /** An earlier reader would lose the pending logs of version 2, and the packed runs of 3. */
+  static final int FORMAT_VERSION = 3;
 
   private MetadataCodec() {}
 

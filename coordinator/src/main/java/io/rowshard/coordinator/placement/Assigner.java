@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorMetrics;
-import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
@@ -159,7 +159,7 @@ public final class Assigner {
 
   /** Returns the servers that hold the range's largest run. */
   private static IntSet findRunHolders(RangeRecord record) {
-    return FileReferences.listFiles(record.getManifest()).stream()
+    return Manifests.listRunFiles(record.getManifest()).stream()
         .max(Comparator.comparingLong(FileInfo::getLength))
         .map(file -> new IntOpenHashSet(file.getServerIdsList()))
         .orElseGet(IntOpenHashSet::new);

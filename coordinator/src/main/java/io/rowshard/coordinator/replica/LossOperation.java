@@ -20,6 +20,9 @@ final class LossOperation implements ReplicaOperation {
 
   record Plan(LossSurvey survey, Conclusion conclusion) {}
 
+  private static final String PENDING_LOSS =
+      "the replicas of the servers that are declared lost have not been listed yet";
+
   private final ReplicaAuditor auditor;
   private final Collection<Server> servers;
   private final long checkSequence;
@@ -43,6 +46,9 @@ final class LossOperation implements ReplicaOperation {
           return auditor.describePendingCheck(server);
         }
       }
+      if (isLossPending()) {
+        return PENDING_LOSS;
+      }
       plan = planner.get();
     }
     if (report == null) {
@@ -51,7 +57,11 @@ final class LossOperation implements ReplicaOperation {
       }
       report = plan.conclusion.conclude();
     }
-    return null;
+    return isLossPending() ? PENDING_LOSS : null;
+  }
+
+  private boolean isLossPending() {
+    return servers.stream().anyMatch(auditor::isLossPending);
   }
 
   @Override

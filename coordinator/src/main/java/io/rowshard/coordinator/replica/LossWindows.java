@@ -2,6 +2,7 @@ package io.rowshard.coordinator.replica;
 
 import com.google.common.collect.ImmutableList;
 import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.CommitMark;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
@@ -67,7 +68,7 @@ final class LossWindows {
   static Stream<TimeWindow> findInRuns(RangeManifest range, Predicate<FileInfo> isLost) {
     Stream.Builder<TimeWindow> windows = Stream.builder();
     long startMillis = NO_BOUND;
-    for (RunInfo run : range.getRunsList()) {
+    for (RunInfo run : Manifests.listRuns(range)) {
       if (isLost.test(run.getFile())) {
         windows.add(createWindow(startMillis, run.getNewestTimestampMillis()));
       }

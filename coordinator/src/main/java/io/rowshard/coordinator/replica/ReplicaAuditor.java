@@ -1,11 +1,12 @@
 package io.rowshard.coordinator.replica;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.FileReferences;
+import io.rowshard.coordinator.metadata.ManifestSnapshot;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.replica.ReplicaDefects.Defect;
@@ -15,16 +16,19 @@ import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +41,17 @@ import org.jspecify.annotations.Nullable;
  * wrote it.
  */
 final class ReplicaAuditor implements FileReferences.Listener {
-  private static final int MAX_CONCURRENT_CHECK_COUNT = 32;
+  private static final int MAX_CONCURRENT_CHECK_COUNT = 64;
   private static final int PAGE_FILE_COUNT = 65_536;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** How far a declared loss of a server is recorded. Unless NONE, a new replica is missing. */
+  private enum Loss {
+    NONE,
+    LISTING,
+    RECORDED
+  }
 
   /** What is known about one server. Events are ordered by {@link #lastSequence}. */
   private static final class Audit {
@@ -59,9 +70,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
     boolean checking;
     long retryNanos;
     @Nullable String lastFailure;
-
-    /** Whether all replicas are recorded as missing, because the server is declared lost. */
-    boolean lost;
+    Loss loss = Loss.NONE;
   }
 
   private final EventLoop loop;
@@ -72,6 +81,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
   private final ArrayDeque<Server> dueServers = new ArrayDeque<>();
   private long lastSequence;
   private int runningCheckCount;
+  private boolean scanning;
 
   ReplicaAuditor(EventLoop loop, Metadata metadata, Function<Address, RpcChannel> channelFactory) {
     this.loop = loop;
@@ -89,17 +99,13 @@ final class ReplicaAuditor implements FileReferences.Listener {
       Audit audit = getAudit(server);
       if (!server.isResponsive()) {
         invalidateEvidence(server);
-        if (server.info.getDeclaredLost() && !audit.lost) {
-          audit.lost = true;
-          defects.removeAll(server.id);
-          metadata
-              .getFiles()
-              .getFileIds(server.id)
-              .forEach((long fileId) -> defects.add(server.id, fileId, Defect.MISSING));
-        }
-      } else if (!audit.checking
-          && !isCheckedSince(server, audit.requestSequence)
-          && loop.getMonotonicNanos() >= audit.retryNanos) {
+      }
+      boolean isDue =
+          server.isResponsive()
+              ? !isCheckedSince(server, audit.requestSequence)
+                  && loop.getMonotonicNanos() >= audit.retryNanos
+              : isLossPending(server);
+      if (isDue && !audit.checking) {
         dueServers.add(server);
       }
     }
@@ -115,25 +121,32 @@ final class ReplicaAuditor implements FileReferences.Listener {
     }
   }
 
+  /** Returns whether a server is declared lost, but not all its replicas count as missing yet. */
+  boolean isLossPending(Server server) {
+    return !server.isResponsive()
+        && server.info.getDeclaredLost()
+        && getAudit(server).loss != Loss.RECORDED;
+  }
+
   @Override
-  public void onReferenced(FileInfo file) {
-    List<Server> holders = listHolders(file);
+  public void onReferenced(List<ReplicaId> replicas, int incarnationHash) {
     int currentHash =
         Replicas.hashIncarnations(
-            holders.stream().mapToLong(holder -> holder.info.getIncarnation()));
-    for (Server holder : holders) {
-      if (file.getIncarnationHash() != currentHash) {
+            replicas.stream().mapToLong(replica -> getHolder(replica).info.getIncarnation()));
+    for (ReplicaId replica : replicas) {
+      Server holder = getHolder(replica);
+      if (incarnationHash != currentHash) {
         invalidateEvidence(holder);
       }
-      if (getAudit(holder).lost) {
-        defects.add(holder.id, file.getFileId(), Defect.MISSING);
+      if (getAudit(holder).loss != Loss.NONE) {
+        defects.add(holder.id, replica.getFileId(), Defect.MISSING);
       }
     }
   }
 
   @Override
-  public void onUnreferenced(FileInfo file) {
-    file.getServerIdsList().forEach(serverId -> defects.remove(serverId, file.getFileId()));
+  public void onUnreferenced(ReplicaId replica) {
+    defects.remove(replica.getServerId(), replica.getFileId());
   }
 
   ReplicaCounts countReplicas(Server server) {
@@ -202,30 +215,36 @@ final class ReplicaAuditor implements FileReferences.Listener {
   }
 
   /** Returns whether the replica is known to be missing or corrupt now, or is declared lost. */
-  boolean isGone(Server holder, long fileId) {
-    return (hasEvidence(holder) || holder.info.getDeclaredLost())
-        && defects.isDamaged(holder.id, fileId);
+  boolean isGone(ReplicaId replica) {
+    return areDefectsCurrent(getHolder(replica))
+        && defects.isDamaged(replica.getServerId(), replica.getFileId());
+  }
+
+  /** Returns the IDs of a server's replicas for which {@link #isGone} holds. */
+  LongSet listGoneFileIds(Server holder) {
+    return areDefectsCurrent(holder) ? defects.listDamagedFileIds(holder.id) : LongSet.of();
+  }
+
+  private boolean areDefectsCurrent(Server holder) {
+    return hasEvidence(holder) || holder.info.getDeclaredLost();
   }
 
   boolean areAllReplicasGone(FileInfo file) {
-    return listHolders(file).stream().allMatch(holder -> isGone(holder, file.getFileId()));
+    return Replicas.listReplicas(file).stream().allMatch(this::isGone);
   }
 
   boolean hasVerifiedReplica(FileInfo file) {
-    long fileId = file.getFileId();
-    return listHolders(file).stream()
-        .anyMatch(
-            holder ->
-                hasEvidence(holder)
-                    && !defects.isDamaged(holder.id, fileId)
-                    && !defects.hasDefect(holder.id, fileId, Defect.UNVERIFIED));
+    return Replicas.listReplicas(file).stream().anyMatch(this::isVerified);
   }
 
-  private List<Server> listHolders(FileInfo file) {
-    return file.getServerIdsList().stream()
-        .map(metadata::getServer)
-        .filter(Objects::nonNull)
-        .toList();
+  private boolean isVerified(ReplicaId replica) {
+    return hasEvidence(getHolder(replica))
+        && !defects.isDamaged(replica.getServerId(), replica.getFileId())
+        && !defects.hasDefect(replica.getServerId(), replica.getFileId(), Defect.UNVERIFIED);
+  }
+
+  private Server getHolder(ReplicaId replica) {
+    return requireNonNull(metadata.getServer(replica.getServerId()));
   }
 
   private void invalidateEvidence(Server server) {
@@ -236,14 +255,30 @@ final class ReplicaAuditor implements FileReferences.Listener {
     return auditsByServerId.computeIfAbsent(server.id, unused -> new Audit());
   }
 
+  /** Lists the replicas of all servers that can be checked now, in one scan of the manifests. */
   private void startChecks() {
-    while (runningCheckCount < MAX_CONCURRENT_CHECK_COUNT && !dueServers.isEmpty()) {
-      // Each check is a step of its own, because it copies and encodes thousands of file IDs.
-      loop.execute(new Check(dueServers.remove())::start);
+    List<Check> checks = new ArrayList<>();
+    while (!scanning && runningCheckCount < MAX_CONCURRENT_CHECK_COUNT && !dueServers.isEmpty()) {
+      checks.add(new Check(dueServers.remove()));
     }
+    if (checks.isEmpty()) {
+      return;
+    }
+    scanning = true;
+    ManifestSnapshot snapshot = metadata.snapshotManifests();
+    List<Integer> serverIds = checks.stream().map(check -> check.server.id).toList();
+    loop.observe(
+        loop.submit(EventLoop.Pool.READ, () -> snapshot.listFileIds(serverIds)),
+        fileIdsByServer -> {
+          scanning = false;
+          // Each check is a step of its own, because it encodes thousands of file IDs.
+          for (Check check : checks) {
+            loop.execute(() -> check.start(fileIdsByServer.get(check.server.id)));
+          }
+        });
   }
 
-  /** One check of all replicas that a server should hold. */
+  /** One check of all replicas that a server should hold. A lost server is not asked. */
   private final class Check {
     private final Server server;
     private final Audit audit;
@@ -259,11 +294,19 @@ final class ReplicaAuditor implements FileReferences.Listener {
       this.channel = channelFactory.apply(Address.parse(server.info.getPeerAddress()));
       audit.checking = true;
       runningCheckCount++;
+      if (isLossPending(server)) {
+        audit.loss = Loss.LISTING;
+      }
     }
 
-    void start() {
-      long[] fileIds = metadata.getFiles().getFileIds(server.id).toLongArray();
-      checkPages(Lists.partition(Longs.asList(fileIds), PAGE_FILE_COUNT).iterator());
+    void start(LongList fileIds) {
+      if (audit.loss == Loss.LISTING) {
+        addDefects(fileIds, Defect.MISSING);
+        audit.loss = Loss.RECORDED;
+        finish(null);
+      } else {
+        checkPages(Lists.partition(fileIds, PAGE_FILE_COUNT).iterator());
+      }
     }
 
     private void checkPages(Iterator<List<Long>> pages) {
@@ -297,7 +340,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
     private void storeResult() {
       audit.checkSequence = sequence;
       audit.incarnation = incarnation;
-      audit.lost = false;
+      audit.loss = Loss.NONE;
       defects.removeAll(server.id);
       addDefects(result.getMissingFileIdsList(), Defect.MISSING);
       addDefects(result.getCorruptFileIdsList(), Defect.CORRUPT);
@@ -307,7 +350,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
     private void addDefects(List<Long> fileIds, Defect defect) {
       fileIds.stream()
           .mapToLong(Long::longValue)
-          .filter(metadata.getFiles().getFileIds(server.id)::contains)
+          .filter(metadata.getFiles()::isNeeded)
           .forEach(fileId -> defects.add(server.id, fileId, defect));
     }
 
@@ -315,8 +358,10 @@ final class ReplicaAuditor implements FileReferences.Listener {
       audit.checking = false;
       audit.lastFailure = failure;
       audit.retryNanos = failure == null ? 0 : loop.getMonotonicNanos() + RETRY_DELAY_NANOS;
-      runningCheckCount--;
-      startChecks();
+      // Checks that end together share the next scan.
+      if (--runningCheckCount == 0) {
+        startChecks();
+      }
     }
   }
 }

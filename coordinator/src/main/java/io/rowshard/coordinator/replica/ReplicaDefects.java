@@ -22,8 +22,9 @@ final class ReplicaDefects {
   private final Long2IntOpenHashMap damagedCountsByFile = new Long2IntOpenHashMap();
   private int unreadableFileCount;
 
-  /** Adds the defect of a replica that has none. */
+  /** Replaces any earlier defect of the replica. */
   void add(int serverId, long fileId, Defect defect) {
+    remove(serverId, fileId);
     fileIdsByServer
         .computeIfAbsent(serverId, unused -> new EnumMap<>(Defect.class))
         .computeIfAbsent(defect, unused -> new LongOpenHashSet())
@@ -63,6 +64,14 @@ final class ReplicaDefects {
 
   boolean hasDefect(int serverId, long fileId, Defect defect) {
     return getFileIds(serverId).getOrDefault(defect, LongSet.of()).contains(fileId);
+  }
+
+  /** Returns a copy of the IDs for which {@link #isDamaged} holds. */
+  LongSet listDamagedFileIds(int serverId) {
+    LongSet fileIds = new LongOpenHashSet();
+    fileIds.addAll(getFileIds(serverId).getOrDefault(Defect.MISSING, LongSet.of()));
+    fileIds.addAll(getFileIds(serverId).getOrDefault(Defect.CORRUPT, LongSet.of()));
+    return fileIds;
   }
 
   int countReplicas(int serverId, Defect defect) {

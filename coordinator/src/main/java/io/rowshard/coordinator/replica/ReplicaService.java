@@ -2,7 +2,6 @@ package io.rowshard.coordinator.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -18,6 +17,7 @@ import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.proto.ReplicaStatus;
 import io.rowshard.protocol.proto.ServerStatus;
@@ -27,12 +27,11 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -195,12 +194,17 @@ public final class ReplicaService {
   }
 
   private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed) {
-    Map<Server, LongSet> fileIdsByServer = Maps.toMap(servers, this::listDeclarableFiles);
+    Int2ObjectMap<LossDeclaration> declarations = new Int2ObjectLinkedOpenHashMap<>();
+    for (Server server : servers) {
+      declarations.put(server.id, LossDeclaration.create(server, metadata, auditor));
+    }
+    Predicate<ReplicaId> isDeclared =
+        replica ->
+            declarations.containsKey(replica.getServerId())
+                && declarations.get(replica.getServerId()).coversFile().test(replica.getFileId());
     Predicate<FileInfo> isAtRisk =
         file ->
-            file.getServerIdsList().stream()
-                    .map(serverId -> fileIdsByServer.get(metadata.getServer(serverId)))
-                    .anyMatch(fileIds -> fileIds != null && fileIds.contains(file.getFileId()))
+            Replicas.listReplicas(file).stream().anyMatch(isDeclared)
                 && !auditor.hasVerifiedReplica(file);
     List<Log> logs =
         metadata.getLogs().stream()
@@ -222,21 +226,14 @@ public final class ReplicaService {
         survey,
         () -> {
           if (confirmed) {
-            fileIdsByServer.forEach(recorder::declareReplicasLost);
+            declarations.values().forEach(recorder::declareReplicasLost);
           }
           return survey
               .buildReport(clusterTimeMillis.getAsLong())
-              .setReplicaCount(fileIdsByServer.values().stream().mapToInt(LongSet::size).sum())
+              .setReplicaCount(
+                  declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
               .build();
         });
-  }
-
-  private LongSet listDeclarableFiles(Server server) {
-    LongSet fileIds = new LongOpenHashSet(metadata.getFiles().getFileIds(server.id));
-    if (server.isResponsive()) {
-      fileIds.removeIf((long fileId) -> !auditor.isGone(server, fileId));
-    }
-    return fileIds;
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {

@@ -1,8 +1,11 @@
 package io.rowshard.protocol.cluster;
 
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.ReplicaCounts;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentReplica;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Interprets the messages about replicas. */
@@ -24,6 +27,29 @@ public final class Replicas {
 
   public static String describeMisplacedFiles(int fileCount) {
     return fileCount + " files on fewer racks than are available";
+  }
+
+  public static boolean isCoded(FileInfo file) {
+    return file.getShardIdsCount() > 0;
+  }
+
+  /** Returns the ID under which the holder at {@code index} stores its replica or shard. */
+  public static long getStoredId(FileInfo file, int index) {
+    return isCoded(file) ? file.getShardIds(index) : file.getFileId();
+  }
+
+  public static ReplicaId getReplica(FileInfo file, int index) {
+    return ReplicaId.newBuilder()
+        .setFileId(getStoredId(file, index))
+        .setServerId(file.getServerIds(index))
+        .build();
+  }
+
+  /** Returns the replicas or shards of {@code file}. */
+  public static List<ReplicaId> listReplicas(FileInfo file) {
+    return IntStream.range(0, file.getServerIdsCount())
+        .mapToObj(index -> getReplica(file, index))
+        .toList();
   }
 
   public static List<Integer> listServerIds(List<SegmentReplica> replicas) {

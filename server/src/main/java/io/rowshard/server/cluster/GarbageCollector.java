@@ -50,8 +50,10 @@ public final class GarbageCollector {
   public void poll() {
     long nowNanos = loop.getMonotonicNanos();
     if (!scanning && nowNanos >= nextScanNanos) {
-      nextScanNanos = nowNanos + config.garbageScanIntervalNanos();
-      scanPages(Lists.partition(Longs.asList(segments.listFiles()), PAGE_FILE_COUNT).iterator());
+      List<List<Long>> pages = Lists.partition(Longs.asList(segments.listFiles()), PAGE_FILE_COUNT);
+      // The coordinator's load is then independent of the number of files.
+      nextScanNanos = nowNanos + Math.max(1, pages.size()) * config.garbageScanIntervalNanos();
+      scanPages(pages.iterator());
     }
   }
 

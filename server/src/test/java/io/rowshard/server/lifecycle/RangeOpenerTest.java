@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -171,8 +172,7 @@ final class RangeOpenerTest {
   void checkpointsAreReadForAsManyRangesAsFitInSessionMemory(long sessionBytes, int expectedCount) {
     storeOpen = new CompletableFuture<>();
     RangeManifest.Builder manifest =
-        RangeManifest.newBuilder()
-            .addRuns(RunInfo.getDefaultInstance())
+        Manifests.createManifest(List.of(RunInfo.getDefaultInstance()))
             .setSessionBytes(sessionBytes);
     for (int rangeId = 1; rangeId <= 10; rangeId++) {
       RangeRecord record =

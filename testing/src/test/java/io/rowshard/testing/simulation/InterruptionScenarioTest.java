@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -168,9 +169,10 @@ class InterruptionScenarioTest {
     void runProcedure(Procedure procedure) {
       switch (procedure) {
         case FLUSH -> {
-          int runCount = scenario.getRange().getManifest().getRunsCount();
+          int runCount = Manifests.listRuns(scenario.getRange().getManifest()).size();
           simulation.await(scenario.getAdmin().flushTable(TABLE));
-          simulation.runUntil(() -> scenario.getRange().getManifest().getRunsCount() > runCount);
+          simulation.runUntil(
+              () -> Manifests.listRuns(scenario.getRange().getManifest()).size() > runCount);
         }
         case MOVE -> simulation.await(scenario.startMove(scenario.findOtherServer()));
         case SPLIT -> simulation.await(scenario.startSplit());

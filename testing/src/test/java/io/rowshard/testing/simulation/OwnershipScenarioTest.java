@@ -11,6 +11,7 @@ import io.rowshard.client.ClientMetrics;
 import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
@@ -61,12 +62,12 @@ class OwnershipScenarioTest {
                 opens.add(range);
               }
             });
-    assertThat(scenario.getRange().getManifest().getRunsList()).isEmpty();
+    assertThat(Manifests.listRuns(scenario.getRange().getManifest())).isEmpty();
 
     scenario.crashOwner();
 
     assertThat(opens).hasSize(1);
-    assertThat(opens.get(0).getManifest().getRunsList()).hasSize(1);
+    assertThat(Manifests.listRuns(opens.get(0).getManifest())).hasSize(1);
     assertThat(opens.get(0).getDataLogId()).isEqualTo(opens.get(0).getOwnerLogId());
     assertThat(scenario.readText("value")).isEqualTo("first");
   }

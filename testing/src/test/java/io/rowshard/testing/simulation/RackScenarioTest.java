@@ -7,6 +7,7 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
@@ -43,7 +44,7 @@ class RackScenarioTest {
       scenario.save(createAppend("a"));
       scenario.flushTable();
       // Later, garbage collection may have deleted some replicas of a compacted run.
-      for (RunInfo run : scenario.getRange().getManifest().getRunsList()) {
+      for (RunInfo run : Manifests.listRuns(scenario.getRange().getManifest())) {
         long fileId = run.getFile().getFileId();
         racksByFileId.put(fileId, listHolderRacks(scenario, fileId));
       }

@@ -11,6 +11,7 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Empty;
@@ -384,7 +385,7 @@ class ReplicaEvidenceScenarioTest {
     assertThat(getStatus().replicas().counts().missing()).isZero();
 
     scenario.network.setFrameFilter((source, target, content) -> Verdict.DELIVER);
-    simulation.runUntil(() -> scenario.getRange().getManifest().getRunsCount() == 1);
+    simulation.runUntil(() -> Manifests.listRuns(scenario.getRange().getManifest()).size() == 1);
     simulation.runFor(Duration.ofMillis(300));
 
     assertThat(getStatus().replicas().counts().missing()).isEqualTo(1);

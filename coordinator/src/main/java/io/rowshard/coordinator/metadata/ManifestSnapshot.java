@@ -1,0 +1,54 @@
+package io.rowshard.coordinator.metadata;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All manifests at one moment. It shares their immutable encodings, so it is cheap to take. A scan
+ * takes time in proportion to all files, and belongs on a background thread.
+ */
+public final class ManifestSnapshot {
+  private final List<LogManifest> logs;
+  private final List<ByteString> encodedRanges;
+
+  ManifestSnapshot(Collection<Log> logs, Collection<Range> ranges) {
+    this.logs = logs.stream().map(log -> log.record.getManifest()).toList();
+    this.encodedRanges = ranges.stream().map(Range::getEncodedRecord).toList();
+  }
+
+  /** Returns the IDs that each server must hold. A file that ranges share appears once for each. */
+  public Int2ObjectMap<LongList> listFileIds(Collection<Integer> serverIds) {
+    Int2ObjectMap<LongList> fileIdsByServer = new Int2ObjectOpenHashMap<>();
+    serverIds.forEach(serverId -> fileIdsByServer.put((int) serverId, new LongArrayList()));
+    Consumer<FileInfo> collector =
+        file -> {
+          for (int index = 0; index < file.getServerIdsCount(); index++) {
+            LongList fileIds = fileIdsByServer.get(file.getServerIds(index));
+            if (fileIds != null) {
+              fileIds.add(Replicas.getStoredId(file, index));
+            }
+          }
+        };
+    logs.forEach(log -> FileReferences.listFiles(log).forEach(collector));
+    forEachRunFile(collector);
+    return fileIdsByServer;
+  }
+
+  private void forEachRunFile(Consumer<FileInfo> action) {
+    for (ByteString encodedRange : encodedRanges) {
+      RangeRecord range = MetadataCodec.decode(RangeRecord.parser(), encodedRange);
+      Manifests.listRunFiles(range.getManifest()).forEach(action);
+    }
+  }
+}

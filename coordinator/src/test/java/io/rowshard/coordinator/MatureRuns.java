@@ -1,0 +1,115 @@
+package io.rowshard.coordinator;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Gives a {@link ModelServer}'s ranges the runs of a table that has reached its time to live. */
+final class MatureRuns {
+  /** The runs of one size in a range, and the interval at which it gains one. */
+  private record Tier(int runCount, long intervalMillis, long fileBytes, boolean isCoded) {}
+
+  private static final Tier WINDOWS = new Tier(20, HOURS.toMillis(36), 1_700_000_000, true);
+  private static final Tier MERGES = new Tier(28, SECONDS.toMillis(2100), 26_000_000, false);
+  private static final Tier FLUSHES = new Tier(32, SECONDS.toMillis(33), 600_000, false);
+  private static final long TIME_TO_LIVE_MILLIS = DAYS.toMillis(30);
+  private static final int SHARD_COUNT = 9;
+
+  private final ModelServer server;
+  private final int serverCount;
+  private final RandomGenerator random;
+  private long nowMillis = 1_800_000_000_000L;
+
+  MatureRuns(ModelServer server, int serverCount, RandomGenerator random) {
+    this.server = server;
+    this.serverCount = serverCount;
+    this.random = random;
+  }
+
+  /** The file IDs have the gaps that the flushes of the whole period would have left. */
+  void fillRanges() {
+    Map<Long, List<RunInfo>> runsByRangeId = new HashMap<>();
+    for (Tier tier : List.of(WINDOWS, MERGES, FLUSHES)) {
+      for (int index = 0; index < tier.runCount; index++) {
+        nowMillis += tier.intervalMillis;
+        for (RangeRecord range : server.getRanges()) {
+          runsByRangeId
+              .computeIfAbsent(range.getRangeId(), unused -> new ArrayList<>())
+              .add(createRun(range.getRangeId(), tier));
+        }
+      }
+    }
+    runsByRangeId.forEach(server::setRuns);
+  }
+
+  /** Replaces the range's oldest flushed run with a new one. */
+  void flushRange(long rangeId) {
+    nowMillis += FLUSHES.intervalMillis / server.getRanges().size();
+    List<RunInfo> runs = new ArrayList<>(server.listRuns(rangeId));
+    runs.remove(runs.size() - FLUSHES.runCount);
+    runs.add(createRun(rangeId, FLUSHES));
+    server.setRuns(rangeId, runs);
+  }
+
+  private RunInfo createRun(long rangeId, Tier tier) {
+    long fileId = server.allocateFileIds((int) (tier.intervalMillis / FLUSHES.intervalMillis));
+    FileInfo.Builder file =
+        FileInfo.newBuilder()
+            .setFileId(fileId)
+            .setLength(random.nextLong(tier.fileBytes / 2, tier.fileBytes * 3 / 2));
+    if (tier.isCoded) {
+      file.setCellBytes(1 << 20);
+      random
+          .ints(1, serverCount + 1)
+          .distinct()
+          .limit(SHARD_COUNT)
+          .forEach(id -> file.addShardIds(fileId + file.getShardIdsCount()).addServerIds(id));
+    } else {
+      int followerId = 1 + (server.getServerId() + 2 * random.nextInt(4)) % serverCount;
+      file.addAllServerIds(List.of(server.getServerId(), followerId, 1 + followerId % serverCount));
+    }
+    long clockMillis = nowMillis + random.nextLong(tier.intervalMillis / 4);
+    long newestRowMillis = clockMillis - random.nextInt(tier.equals(FLUSHES) ? 60 : 30_000);
+    long newestKeyMillis = clockMillis - random.nextInt(30_000);
+    return RunInfo.newBuilder()
+        .setFile(file)
+        .setSummary(
+            encodeVarints(
+                3,
+                rangeId,
+                tier.equals(FLUSHES) ? 0 : 2,
+                random.nextInt(80, 100),
+                newestRowMillis,
+                newestKeyMillis,
+                clockMillis,
+                clockMillis - TIME_TO_LIVE_MILLIS - random.nextInt(2000)))
+        .setNewestTimestampMillis(Math.max(newestRowMillis, newestKeyMillis))
+        .build();
+  }
+
+  private static ByteString encodeVarints(long... values) {
+    byte[] bytes = new byte[10 * values.length];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      for (long value : values) {
+        output.writeUInt64NoTag(value);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteString.copyFrom(bytes, 0, output.getTotalBytesWritten());
+  }
+}

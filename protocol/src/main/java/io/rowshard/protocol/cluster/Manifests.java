@@ -1,0 +1,150 @@
+package io.rowshard.protocol.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RunInfo;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Packs and unpacks the runs of a range's manifest, without loss. A malformed manifest or summary
+ * causes an {@link UncheckedIOException}.
+ */
+public final class Manifests {
+  /** The first column holds the number of summary fields, and the last the newest timestamp. */
+  private static final int FIXED_COLUMN_COUNT = 2;
+
+  private Manifests() {}
+
+  /** Returns a manifest with {@code runs}, oldest first. */
+  public static RangeManifest.Builder createManifest(List<RunInfo> runs) {
+    return setRuns(RangeManifest.newBuilder(), runs);
+  }
+
+  public static RangeManifest.Builder setRuns(RangeManifest.Builder manifest, List<RunInfo> runs) {
+    try {
+      return manifest
+          .clearUnpackedRuns()
+          .setPackedFiles(PackedFiles.encode(Lists.transform(runs, RunInfo::getFile)))
+          .setPackedSummaries(runs.isEmpty() ? ByteString.EMPTY : packSummaries(runs));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a run's summary is not a list of varints", e);
+    }
+  }
+
+  public static boolean hasRuns(RangeManifest manifest) {
+    return !manifest.getPackedFiles().isEmpty() || manifest.getUnpackedRunsCount() > 0;
+  }
+
+  /** Returns the runs, oldest first. */
+  public static List<RunInfo> listRuns(RangeManifest manifest) {
+    if (manifest.getPackedFiles().isEmpty()) {
+      return manifest.getUnpackedRunsList();
+    }
+    try {
+      List<FileInfo> files = PackedFiles.decode(manifest.getPackedFiles());
+      long[][] columns = decodeSummaryColumns(manifest, files.size());
+      List<RunInfo> runs = new ArrayList<>(files.size());
+      for (int row = 0; row < files.size(); row++) {
+        runs.add(
+            RunInfo.newBuilder()
+                .setFile(files.get(row))
+                .setSummary(unpackSummary(columns, row))
+                .setNewestTimestampMillis(columns[columns.length - 1][row])
+                .build());
+      }
+      return runs;
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /** Returns the files of {@link #listRuns}, at a fraction of its cost. */
+  public static List<FileInfo> listRunFiles(RangeManifest manifest) {
+    try {
+      return manifest.getPackedFiles().isEmpty()
+          ? Lists.transform(manifest.getUnpackedRunsList(), RunInfo::getFile)
+          : PackedFiles.decode(manifest.getPackedFiles());
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /** Returns the run files and the pinned files, and fails if {@link #listRuns} would. */
+  public static List<FileInfo> validateAndListFiles(RangeManifest manifest) throws IOException {
+    List<FileInfo> files;
+    if (manifest.getPackedFiles().isEmpty()) {
+      files = new ArrayList<>(listRunFiles(manifest));
+    } else {
+      files = PackedFiles.decode(manifest.getPackedFiles());
+      decodeSummaryColumns(manifest, files.size());
+    }
+    files.addAll(manifest.getPinnedFilesList());
+    return files;
+  }
+
+  private static ByteString packSummaries(List<RunInfo> runs) throws IOException {
+    List<LongList> summaries = new ArrayList<>(runs.size());
+    for (RunInfo run : runs) {
+      LongList fields = new LongArrayList();
+      for (CodedInputStream input = run.getSummary().newCodedInput(); !input.isAtEnd(); ) {
+        fields.add(input.readUInt64());
+      }
+      summaries.add(fields);
+    }
+    int fieldCount = summaries.stream().mapToInt(LongList::size).max().orElse(0);
+    checkArgument(
+        FIXED_COLUMN_COUNT + fieldCount <= IntegerColumns.MAX_COLUMN_COUNT,
+        "a run's summary has too many fields: fieldCount=%s",
+        fieldCount);
+    long[][] columns = new long[FIXED_COLUMN_COUNT + fieldCount][runs.size()];
+    for (int row = 0; row < runs.size(); row++) {
+      LongList fields = summaries.get(row);
+      columns[0][row] = fields.size();
+      for (int index = 0; index < fields.size(); index++) {
+        columns[1 + index][row] = fields.getLong(index);
+      }
+      columns[columns.length - 1][row] = runs.get(row).getNewestTimestampMillis();
+    }
+    return IntegerColumns.encode(columns);
+  }
+
+  private static long[][] decodeSummaryColumns(RangeManifest manifest, int runCount)
+      throws IOException {
+    long[][] columns = IntegerColumns.decode(manifest.getPackedSummaries(), runCount);
+    for (int row = 0; row < runCount; row++) {
+      if (columns.length == 0
+          || columns[0][row] < 0
+          || columns[0][row] > columns.length - FIXED_COLUMN_COUNT) {
+        throw new InvalidProtocolBufferException(
+            "the summary of run %d does not fit columnCount=%d".formatted(row, columns.length));
+      }
+    }
+    return columns;
+  }
+
+  private static ByteString unpackSummary(long[][] columns, int row) throws IOException {
+    ByteString.Output bytes = ByteString.newOutput();
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes, 64);
+    for (int index = 1; index <= columns[0][row]; index++) {
+      output.writeUInt64NoTag(columns[index][row]);
+    }
+    output.flush();
+    return bytes.toByteString();
+  }
+
+  private static UncheckedIOException createFailure(IOException cause) {
+    return new UncheckedIOException("a range's manifest is malformed", cause);
+  }
+}
