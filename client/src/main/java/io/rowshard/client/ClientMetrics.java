@@ -7,6 +7,9 @@ public interface ClientMetrics {
   /** Returns the number of write requests sent, retries included. */
   long getWriteRequestCount();
 
+  /** Returns the requests for permission to send a backlog or refused rows. */
+  long getCreditRequestCount();
+
   /** Returns the number of range map requests sent, retries and long polls included. */
   long getLocationRequestCount();
 

@@ -25,6 +25,7 @@ public final class MicrometerClientMetrics implements MeterBinder {
   @Override
   public void bindTo(MeterRegistry registry) {
     addCounter(registry, "write.requests", ClientMetrics::getWriteRequestCount);
+    addCounter(registry, "credit.requests", ClientMetrics::getCreditRequestCount);
     addCounter(registry, "location.requests", ClientMetrics::getLocationRequestCount);
     addCounter(registry, "probe.requests", ClientMetrics::getProbeRequestCount);
     addCounter(registry, "read.requests", ClientMetrics::getReadRequestCount);

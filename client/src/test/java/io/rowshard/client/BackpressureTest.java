@@ -299,14 +299,10 @@ class BackpressureTest {
   }
 
   /** The buffer holds 0.5 s of the server's capacity, so no row need wait much longer. */
-  @Test
-  void overloadedServerStarvesNoRange() {
-    assertThat(measureMaxLatencyUnderOverload(WriteOutcome.OVERLOADED)).isLessThan(ofMillis(1_500));
-  }
-
-  @Test
-  void withoutAServerPauseNewRowsStarveRefusedRanges() {
-    assertThat(measureMaxLatencyUnderOverload(WriteOutcome.RETRY)).isGreaterThan(ofSeconds(2));
+  @ParameterizedTest
+  @EnumSource(names = {"RETRY", "OVERLOADED"})
+  void overloadedServerStarvesNoRange(WriteOutcome refusal) {
+    assertThat(measureMaxLatencyUnderOverload(refusal)).isLessThan(ofMillis(1_500));
   }
 
   /** Writes to 100 ranges of one server that admits 2 MB/s and gives {@code refusal} beyond it. */

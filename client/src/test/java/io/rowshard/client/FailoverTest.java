@@ -69,7 +69,7 @@ class FailoverTest {
   }
 
   @Test
-  void retriesToAnOpeningRangeAreSpreadOutWithLowLatency() {
+  void openingRangeGetsEachRefusedRowOnceMoreAsSoonAsItOpens() {
     ClientSimulation test = new ClientSimulation(2);
     FakeServer server = test.getServer(0);
     List<ClientCore> clients =
@@ -80,17 +80,12 @@ class FailoverTest {
             .map(client -> client.write(createIncrement("a")))
             .toArray(CompletableFuture<?>[]::new);
     test.simulation.runFor(ofSeconds(1));
-    server.requests.clear();
+    assertThat(server.requests).hasSize(100);
 
     server.refusal = null;
 
-    assertThat(test.measureWait(CompletableFuture.allOf(writes))).isLessThan(ofMillis(60));
-    Map<Long, Long> countsByMillisecond =
-        server.requests.stream()
-            .collect(
-                Collectors.groupingBy(
-                    request -> request.nanos() / 1_000_000, Collectors.counting()));
-    assertThat(countsByMillisecond.values()).allMatch(count -> count <= 15);
+    assertThat(test.measureWait(CompletableFuture.allOf(writes))).isLessThan(ofMillis(10));
+    assertThat(server.requests).hasSize(200);
   }
 
   @Test

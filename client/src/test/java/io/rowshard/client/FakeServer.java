@@ -1,5 +1,7 @@
 package io.rowshard.client;
 
+import io.rowshard.protocol.proto.CreditRequest;
+import io.rowshard.protocol.proto.CreditResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -45,7 +47,12 @@ final class FakeServer {
   final EventLoop loop;
   final List<ReceivedRequest> requests = new ArrayList<>();
   int mapRequestCount;
-  int retryAfterMillis;
+  int creditRequestCount;
+  int windowBytes = Integer.MAX_VALUE;
+
+  /** The most that one credit grants. With 0, credit requests wait. */
+  int maxCreditBytes = Integer.MAX_VALUE;
+
   Duration replyDelay = Duration.ZERO;
 
   /** If set, answers every mutation with this refusal. {@code OVERLOADED} also refuses gets. */
@@ -73,6 +80,7 @@ final class FakeServer {
     this.address = address;
     RpcServer rpc = new RpcServer(ClusterNetwork.createForNode(network, "fake"), Long.MAX_VALUE);
     rpc.register(Methods.WRITE, this::handleWrite);
+    rpc.register(Methods.REQUEST_CREDIT, this::handleCreditRequest);
     rpc.register(Methods.GET_MAP, this::handleGetMap);
     rpc.register(Methods.GET, this::handleGet);
     rpc.register(Methods.SCAN, this::handleScan);
@@ -119,6 +127,40 @@ final class FakeServer {
     loop.schedule(isCurrent ? MILLISECONDS.toNanos(request.getWaitMillis()) : 0, respond);
   }
 
+  private void handleCreditRequest(CreditRequest request, Responder<CreditResponse> responder) {
+    creditRequestCount++;
+    pollCredit(
+        request,
+        responder,
+        loop.getMonotonicNanos() + MILLISECONDS.toNanos(request.getWaitMillis()));
+  }
+
+  /** Sees a {@link #refusal} in advance, but not one of {@link #admission}. */
+  private void pollCredit(CreditRequest request, Responder<CreditResponse> responder, long dueNanos) {
+    CreditResponse.Builder response =
+        CreditResponse.newBuilder()
+            .setWindowBytes(refusal == WriteOutcome.OVERLOADED ? 0 : windowBytes)
+            .setMapVersion(cluster.map.getVersion())
+            .setRefusalReason("scripted refusal");
+    for (int i = 0; i < request.getRangeIdsCount(); i++) {
+      if (!cluster.isOwner(id, request.getRangeIds(i), request.getEpochs(i))) {
+        response.addWrongOwnersBuilder().setIndex(i);
+      } else if (refusal == WriteOutcome.RETRY) {
+        response.addRefusedIndexes(i);
+      }
+    }
+    if (response.getWrongOwnersCount() == 0) {
+      boolean isRefused = refusal == WriteOutcome.RETRY;
+      if (!isRefused && refusal != WriteOutcome.OVERLOADED && maxCreditBytes > 0) {
+        response.setCreditBytes(Math.min(request.getByteCount(), maxCreditBytes));
+      } else if ((!isRefused || request.getWaitsForRange()) && loop.getMonotonicNanos() < dueNanos) {
+        loop.schedule(MILLISECONDS.toNanos(5), () -> pollCredit(request, responder, dueNanos));
+        return;
+      }
+    }
+    responder.respond(response.build());
+  }
+
   private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {
     if (dropsRequests) {
       return;
@@ -140,7 +182,7 @@ final class FakeServer {
           Unpooled.buffer()
               .writeLong(cluster.map.getVersion())
               .writeLong(loop.getWallClockMillis())
-              .writeInt(retryAfterMillis);
+              .writeInt(windowBytes);
       filtered.forEach(
           answer -> answer.outcome().writeEntry(response, answer.sequence(), answer.payload()));
       loop.schedule(replyDelay.toNanos(), () -> responder.respond(response));

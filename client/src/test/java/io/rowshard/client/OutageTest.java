@@ -1,5 +1,7 @@
 package io.rowshard.client;
 
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedMachine;
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.encode;
 import static java.time.Duration.ofMillis;
@@ -50,7 +52,6 @@ class OutageTest {
   void outageLowersTheRequestRateAndEveryWriteEndsAtItsDeadline(String fault, int rowsPerSecond) {
     long usualRequestCount = writeAndCountRequests(rowsPerSecond, 20);
     for (int i = 0; i < SERVER_COUNT; i++) {
-      test.getServer(i).retryAfterMillis = 500;
       switch (fault) {
         case "killed" -> test.getProcess(i).kill();
         case "paused" -> test.getProcess(i).pause();
@@ -124,32 +125,84 @@ class OutageTest {
 
   @ParameterizedTest
   @EnumSource(names = {"RETRY", "OVERLOADED"})
-  void retryWaitsForTheServersHint(WriteOutcome refusal) {
+  void refusedRowIsSentAgainOnlyWhenTheServerTakesIt(WriteOutcome refusal) {
     FakeServer server = test.getServer(0);
     server.refusal = refusal;
-    server.retryAfterMillis = 3_000;
     var write = client.write(createIncrement("a"));
-    test.simulation.runUntil(() -> !server.requests.isEmpty());
+    test.simulation.runFor(ofSeconds(20));
 
     server.refusal = null;
 
-    assertThat(test.measureWait(write)).isBetween(ofMillis(3_000), ofMillis(3_800));
+    assertThat(test.measureWait(write)).isLessThan(ofMillis(10));
+    assertThat(server.requests).hasSize(2);
+    assertThat(server.requests.get(1).isUrgent()).isTrue();
+    assertThat(server.creditRequestCount).isLessThan(25);
+    assertThat(server.mapRequestCount).isLessThanOrEqualTo(1);
   }
 
   @Test
-  void backlogOfManyRecoveringRangesIsResentAtALimitedRate() {
+  void backlogOfManyRecoveringRangesCrossesTheNetworkOnce() {
     test.cluster.servers.forEach(server -> server.refusal = WriteOutcome.RETRY);
     for (int i = 0; i < RANGE_COUNT; i++) {
       var unused =
           client.write(new Put("wide", encode("%03d".formatted(i))).add("c", new byte[30_000]));
     }
-    test.simulation.runFor(ofSeconds(15));
-    long startCount = metrics.getSentRowCount();
+    test.simulation.runFor(ofSeconds(25));
 
-    test.simulation.runFor(ofSeconds(12));
+    test.cluster.servers.forEach(server -> server.refusal = null);
 
-    // Each server has 3 MB waiting, and gets at most 1 MB per second.
-    assertThat(metrics.getSentRowCount() - startCount).isBetween(1L, 5L * RANGE_COUNT);
+    test.await(client.flush());
+    assertThat(metrics.getSentRowCount()).isEqualTo(RANGE_COUNT);
+  }
+
+  @Test
+  void backlogIsSentOldestFirstInRequestsOfTheCreditsSize() {
+    test.cluster.servers.forEach(server -> server.windowBytes = 0);
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 0);
+    List<Integer> savedIndexes = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      int index = i;
+      byte[] key = encode("%03d".formatted(RANGE_COUNT - SERVER_COUNT * (i + 1)));
+      var unused =
+          client
+              .write(new Put("wide", key).add("c", new byte[5_000]))
+              .thenRun(() -> savedIndexes.add(index));
+      test.simulation.runFor(ofMillis(100));
+    }
+    assertThat(metrics.getSentRowCount()).isZero();
+
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 50_000);
+
+    test.await(client.flush());
+    assertThat(savedIndexes).hasSize(100).isSorted();
+    assertThat(test.cluster.servers.stream().flatMap(server -> server.requests.stream()))
+        .hasSize(10)
+        .allMatch(request -> request.rowCount() == 10);
+  }
+
+  @Test
+  void slowReplyOnAWorkingConnectionIsAwaited() {
+    test.getServer(0).replyDelay = ofSeconds(9);
+
+    test.await(client.write(createIncrement("a")));
+
+    assertThat(metrics.getRetriedRowCount()).isZero();
+  }
+
+  @Test
+  void writeIsSavedSoonAfterNewConnectionsStopBeingReset() {
+    SimulatedMachine machine = test.getProcess(0).getMachine();
+    long endNanos = test.simulation.getNowNanos() + ofMillis(700).toNanos();
+    test.simulation
+        .getNetwork()
+        .setFrameFilter(
+            (source, target, content) ->
+                source == machine && test.simulation.getNowNanos() < endNanos
+                    ? Verdict.RESET
+                    : Verdict.DELIVER);
+
+    assertThat(test.measureWait(client.write(createIncrement("a")))).isLessThan(ofMillis(1_200));
+    assertThat(test.getCounter("a")).isEqualTo(1);
   }
 
   @Test
@@ -185,6 +238,7 @@ class OutageTest {
 
   private long countRequests() {
     return metrics.getWriteRequestCount()
+        + metrics.getCreditRequestCount()
         + metrics.getLocationRequestCount()
         + metrics.getProbeRequestCount();
   }

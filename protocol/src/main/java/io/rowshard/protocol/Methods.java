@@ -1,5 +1,7 @@
 package io.rowshard.protocol;
 
+import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.proto.CreditRequest;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
@@ -48,11 +50,23 @@ public final class Methods {
   /** The size limit for the names of thousands of tables. */
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
 
+  /** The size limit for as many ranges as a write request can have. */
+  private static final int MAX_CREDIT_REQUEST_BYTES = 16 * Limits.MAX_REQUEST_MUTATION_COUNT;
+
   // Served on a server's client port.
 
   /** See {@link WriteRequest} and {@link WriteOutcome}. Any failure is indeterminate. */
   public static final Method<ByteBuf, ByteBuf> WRITE =
       new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW);
+
+  public static final Method<CreditRequest, CreditResponse> REQUEST_CREDIT =
+      new Method<>(
+          10,
+          "RequestCredit",
+          Role.CLIENT,
+          Codec.of(CreditRequest.parser()),
+          Codec.of(CreditResponse.parser()),
+          MAX_CREDIT_REQUEST_BYTES);
 
   public static final Method<AcknowledgeRequest, Empty> ACKNOWLEDGE =
       new Method<>(

@@ -1,5 +1,6 @@
 package io.rowshard.server;
 
+import io.rowshard.server.write.CreditService;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
@@ -122,6 +123,9 @@ public final class StorageServer {
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
+    clientRpc.register(
+        Methods.REQUEST_CREDIT,
+        new CreditService(loop, map, context.admission(), membership::getHost)::handleRequest);
     clientRpc.register(
         Methods.ACKNOWLEDGE,
         (request, responder) ->

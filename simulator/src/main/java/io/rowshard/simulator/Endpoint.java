@@ -251,6 +251,7 @@ final class Endpoint implements Connection {
 
   private void receive(byte[] content) {
     recordReceipt(content);
+    process.chargeReceivedFrame(content.length);
     int maxBytes = acceptingPort == null ? Network.MAX_FRAME_BYTES : acceptingPort.maxFrameBytes();
     if (content.length > maxBytes) {
       fail(new IOException("frame of " + content.length + " bytes exceeds " + maxBytes));

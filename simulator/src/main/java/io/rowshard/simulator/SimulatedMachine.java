@@ -29,6 +29,8 @@ public final class SimulatedMachine {
   private long sendDelayNanos;
   private long extraTaskDelayNanos;
   private int nanosPerWorkUnit = DEFAULT_NANOS_PER_WORK_UNIT;
+  private long nanosPerReceivedFrame;
+  private long nanosPerReceivedByte;
   private long maxStepWorkCount;
 
   SimulatedMachine(Simulation simulation, String host, int index, SplittableRandom random) {
@@ -119,6 +121,19 @@ public final class SimulatedMachine {
    */
   public void setExtraTaskDelay(Duration maxDelay) {
     extraTaskDelayNanos = maxDelay.toNanos();
+  }
+
+  /**
+   * Makes each received frame occupy the event loop, whether or not its request is then refused. By
+   * default, receiving takes no time.
+   */
+  public void setReceiveCost(Duration perFrame, Duration perByte) {
+    nanosPerReceivedFrame = perFrame.toNanos();
+    nanosPerReceivedByte = perByte.toNanos();
+  }
+
+  long getReceiveNanos(int frameBytes) {
+    return nanosPerReceivedFrame + nanosPerReceivedByte * frameBytes;
   }
 
   long getExtraTaskDelayNanos() {

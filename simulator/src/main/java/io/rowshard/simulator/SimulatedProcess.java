@@ -171,6 +171,10 @@ public final class SimulatedProcess implements EventLoop {
     return steps.getNowNanos();
   }
 
+  void chargeReceivedFrame(int frameBytes) {
+    steps.spendTime(machine.getReceiveNanos(frameBytes));
+  }
+
   void dispatch(Event event) {
     if (isAlive) {
       steps.addEvent(event);

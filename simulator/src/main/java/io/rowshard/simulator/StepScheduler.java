@@ -40,6 +40,11 @@ final class StepScheduler {
     runReadyEvents();
   }
 
+  /** Advances the clock of the current step. */
+  void spendTime(long nanos) {
+    clockNanos += nanos;
+  }
+
   void discardEvents() {
     readyEvents.clear();
   }

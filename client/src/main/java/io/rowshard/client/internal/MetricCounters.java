@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The counters behind {@link ClientMetrics}. Thread-safe. */
 public final class MetricCounters implements ClientMetrics {
   public final AtomicLong writeRequestCount = new AtomicLong();
+  public final AtomicLong creditRequestCount = new AtomicLong();
   public final AtomicLong locationRequestCount = new AtomicLong();
   public final AtomicLong probeRequestCount = new AtomicLong();
   public final AtomicLong readRequestCount = new AtomicLong();
@@ -28,6 +29,11 @@ public final class MetricCounters implements ClientMetrics {
   @Override
   public long getWriteRequestCount() {
     return writeRequestCount.get();
+  }
+
+  @Override
+  public long getCreditRequestCount() {
+    return creditRequestCount.get();
   }
 
   @Override

@@ -7,11 +7,13 @@ import java.io.IOException;
  * The server's answer to one attempt of one mutation.
  *
  * <pre>
- * response: mapVersion:u64  clusterTimeMillis:u64  retryAfterMillis:u32  entry*
+ * response: mapVersion:u64  clusterTimeMillis:u64  windowBytes:u32  entry*
  * entry:    sequence:u64  outcome:u8  payloadLength:u32  payload
  * </pre>
  *
- * A response has one entry for each mutation. Entries of one range are in sequence order; ranges
+ * The client may have {@code windowBytes} of requests in flight, and needs a credit for more.
+ *
+ * <p>A response has one entry for each mutation. Entries of one range are in sequence order; ranges
  * may be in any order. A <em>refusal</em> says only that this attempt had no effect. Every later
  * mutation in its batch is refused too.
  */
@@ -38,7 +40,7 @@ public enum WriteOutcome {
   WRONG_OWNER(4),
   /**
    * A refusal: the range is opening, closing or overloaded, or an earlier mutation of the batch was
-   * refused. Retry after the response's hint. A payload is a UTF-8 reason.
+   * refused. Request a credit before the retry. A payload is a UTF-8 reason.
    */
   RETRY(5),
   /**
@@ -49,7 +51,7 @@ public enum WriteOutcome {
   DENIED(6),
   /**
    * A refusal that concerns every range of the server, whose log or flushes are behind. Send the
-   * server no write until the response's hint has elapsed. A payload is a UTF-8 reason.
+   * server no write without a credit. A payload is a UTF-8 reason.
    */
   OVERLOADED(7),
   /**
@@ -87,11 +89,11 @@ public enum WriteOutcome {
 
   /** Fills in the header of a response, whose first {@link #RESPONSE_HEADER_BYTES} are reserved. */
   public static void setResponseHeader(
-      ByteBuf response, long mapVersion, long clusterTimeMillis, int retryAfterMillis) {
+      ByteBuf response, long mapVersion, long clusterTimeMillis, int windowBytes) {
     response
         .setLong(0, mapVersion)
         .setLong(Long.BYTES, clusterTimeMillis)
-        .setInt(2 * Long.BYTES, retryAfterMillis);
+        .setInt(2 * Long.BYTES, windowBytes);
   }
 
   /** Appends an entry with this outcome to a response. */

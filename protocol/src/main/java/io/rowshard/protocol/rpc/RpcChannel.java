@@ -45,14 +45,30 @@ public final class RpcChannel {
   private static final class Call<R> extends CompletableFuture<R> {
     final int callId;
     final Method<?, R> method;
-    final long deadlineNanos;
     final long responseCountAtSend;
+    long deadlineNanos;
+
+    /** Set if the deadline is extended while the peer shows progress. */
+    @Nullable Extension extension;
 
     Call(int callId, Method<?, R> method, long deadlineNanos, long responseCountAtSend) {
       this.callId = callId;
       this.method = method;
       this.deadlineNanos = deadlineNanos;
       this.responseCountAtSend = responseCountAtSend;
+    }
+  }
+
+  /** What a call knew of the connection when it last asked for a keep-alive. */
+  private static final class Extension {
+    final long intervalNanos;
+    final long finalDeadlineNanos;
+    long frameCount = -1;
+    long pendingBytes;
+
+    Extension(long intervalNanos, long finalDeadlineNanos) {
+      this.intervalNanos = intervalNanos;
+      this.finalDeadlineNanos = finalDeadlineNanos;
     }
   }
 
@@ -93,6 +109,23 @@ public final class RpcChannel {
    * the response or an {@link RpcException}.
    */
   public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, long timeoutNanos) {
+    return startCall(method, request, timeoutNanos);
+  }
+
+  /**
+   * Like {@link #call}, for a request that is costly to repeat. It fails once the peer has been
+   * silent for {@code silenceTimeoutNanos}. While the peer reads requests or answers keep-alives,
+   * it waits for up to {@code maxWaitNanos}.
+   */
+  public <Q, R> CompletableFuture<R> callWhileResponsive(
+      Method<Q, R> method, Q request, long silenceTimeoutNanos, long maxWaitNanos) {
+    Call<R> call = startCall(method, request, silenceTimeoutNanos / 2);
+    call.extension =
+        new Extension(silenceTimeoutNanos / 2, loop.getMonotonicNanos() + maxWaitNanos);
+    return call;
+  }
+
+  private <Q, R> Call<R> startCall(Method<Q, R> method, Q request, long timeoutNanos) {
     if (connection == null) {
       connection = network.connect(address, new ResponseHandler());
     }
@@ -166,7 +199,7 @@ public final class RpcChannel {
       if (!calls.containsKey(call.callId)) {
         continue;
       }
-      if (call.deadlineNanos > nowNanos) {
+      if (call.deadlineNanos > nowNanos || tryExtendDeadline(call, nowNanos)) {
         scheduleTimeout(call.deadlineNanos);
         continue;
       }
@@ -177,6 +210,21 @@ public final class RpcChannel {
       }
       call.completeExceptionally(new RpcException(code, describeCall(call) + " timed out"));
     }
+  }
+
+  private boolean tryExtendDeadline(Call<?> call, long nowNanos) {
+    Extension extension = call.extension;
+    if (extension == null
+        || nowNanos >= extension.finalDeadlineNanos
+        || (getReceivedFrameCount() == extension.frameCount
+            && getPendingBytes() >= extension.pendingBytes)) {
+      return false;
+    }
+    requestKeepAlive();
+    extension.frameCount = getReceivedFrameCount();
+    extension.pendingBytes = getPendingBytes();
+    call.deadlineNanos = Math.min(nowNanos + extension.intervalNanos, extension.finalDeadlineNanos);
+    return true;
   }
 
   private String describeCall(Call<?> call) {

@@ -39,10 +39,10 @@ public final class Admission {
 
   // Retries are spaced at several times the cost of receiving and refusing them.
   private static final long RETRY_NANOS_PER_REQUEST = MICROSECONDS.toNanos(250);
-  private static final long RETRY_NANOS_PER_BYTE = 4;
 
   private final EventLoop loop;
   private final MemoryBudget budget;
+  private final CreditPool credits;
   private final FairScheduler writeScheduler;
   private final FairScheduler readScheduler;
   private final Set<ClientAccount> clientsWithUnreadResponses = new LinkedHashSet<>();
@@ -52,6 +52,7 @@ public final class Admission {
   public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
     this.loop = loop;
     this.budget = budget;
+    credits = new CreditPool(loop, budget.requests().getLimitBytes() / 2);
     writeScheduler = new FairScheduler(loop, sliceNanos, WRITE_TIMEOUT_NANOS, isSparse -> true);
     readScheduler =
         new FairScheduler(
@@ -63,6 +64,10 @@ public final class Admission {
 
   public MemoryBudget getBudget() {
     return budget;
+  }
+
+  public CreditPool getCredits() {
+    return credits;
   }
 
   public FairScheduler getWriteScheduler() {
@@ -127,22 +132,19 @@ public final class Admission {
 
   /** Refuses a small request because of {@code cause}, with a retry hint. */
   public void refuseAsOverloaded(Responder<?> responder, String cause) {
-    responder.failAsOverloaded(allocateRetryMillis(0), describeOverload(cause));
+    responder.failAsOverloaded(allocateRetryMillis(), describeOverload(cause));
   }
 
   public static String describeOverload(String cause) {
     return "the server is overloaded: " + cause;
   }
 
-  /**
-   * Returns the retry hint for a request of which {@code refusedBytes} are refused as overload.
-   * Successive hints name successive times, so that retries do not become the load.
-   */
-  public int allocateRetryMillis(long refusedBytes) {
+  /** Successive hints name successive times, so that retries do not become the load. */
+  int allocateRetryMillis() {
     long nowNanos = loop.getMonotonicNanos();
     lastRetryNanos =
         Longs.constrainToRange(
-            lastRetryNanos + RETRY_NANOS_PER_REQUEST + RETRY_NANOS_PER_BYTE * refusedBytes,
+            lastRetryNanos + RETRY_NANOS_PER_REQUEST,
             nowNanos + MIN_RETRY_NANOS,
             nowNanos + MAX_RETRY_NANOS);
     return (int) NANOSECONDS.toMillis(lastRetryNanos - nowNanos);

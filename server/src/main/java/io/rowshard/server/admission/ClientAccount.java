@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.rpc.RpcPeer;
@@ -10,6 +11,9 @@ public final class ClientAccount {
   static final int MIN_TRACKED_BYTES = 4 << 10;
 
   static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** Maintained by {@link CreditPool}. */
+  CreditPool.@Nullable Credit credit;
 
   private final RpcPeer peer;
   private final MemoryBudget budget;

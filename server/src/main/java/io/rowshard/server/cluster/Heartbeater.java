@@ -20,6 +20,8 @@ import java.util.List;
 
 /** Reports one log's health and load to the active coordinator, and applies its responses. */
 public final class Heartbeater {
+  private static final long ISOLATION_NANOS = MILLISECONDS.toNanos(1_500);
+
   private final EventLoop loop;
   private final ServerClock clock;
   private final SegmentService segments;
@@ -33,6 +35,7 @@ public final class Heartbeater {
   private final GarbageCollector garbageCollector;
 
   private long lastSendNanos;
+  private long lastResponseNanos;
   private double lastRowCount;
   private long roundTripNanos;
   private MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
@@ -62,6 +65,7 @@ public final class Heartbeater {
     this.garbageCollector = garbageCollector;
 
     lastRowCount = metrics.writeRows.count();
+    lastResponseNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -97,10 +101,16 @@ public final class Heartbeater {
   }
 
   public void handleResponse(HeartbeatResponse response, long roundTripNanos) {
+    lastResponseNanos = loop.getMonotonicNanos();
     this.roundTripNanos = roundTripNanos;
     clock.applyHeartbeat(response, roundTripNanos);
     metadataPressure = response.getMetadataPressure();
     garbageCollector.deleteFiles(response.getGarbageFileIdsList(), response.getMetadataVersion());
+  }
+
+  /** Returns whether no coordinator has confirmed lately that the log is open. */
+  public boolean isIsolated() {
+    return loop.getMonotonicNanos() - lastResponseNanos > ISOLATION_NANOS;
   }
 
   /** Returns the value of the last response. */

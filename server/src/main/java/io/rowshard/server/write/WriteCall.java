@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -50,12 +51,13 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final Factory factory;
   private final ClientAccount client;
   private final Responder<ByteBuf> responder;
+  private final int requestBytes;
+  private final boolean usesCredit;
   private final long startNanos;
   private final long groupDelayNanos;
   private final SessionId sessionId;
   private final ByteBuf response =
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
-  private int retryAfterMillis;
   private int appliedRowCount;
   private boolean revealsState;
   private long holdStartNanos;
@@ -68,7 +70,10 @@ public final class WriteCall implements GroupCommitter.Waiter {
     this.factory = factory;
     client = factory.admission.getAccount(responder.getPeer());
     this.responder = responder;
+    requestBytes = request.readableBytes();
+    usesCredit = factory.admission.getCredits().startRequest(client, requestBytes);
     startNanos = factory.loop.getMonotonicNanos();
+    holdStartNanos = startNanos;
     groupDelayNanos =
         DelayBudget.getGroupNanos(factory.groupIntervalNanos, request.readUnsignedShort());
     sessionId = SessionId.read(request);
@@ -99,7 +104,6 @@ public final class WriteCall implements GroupCommitter.Waiter {
   /** Refuses the current mutation of {@code batch} and, to keep their order, all after it. */
   void refuseRemainder(WriteBatch batch, Refusal refusal) {
     MutationView view = new MutationView();
-    retryAfterMillis = Math.max(retryAfterMillis, refusal.retryAfterMillis());
     revealsState |= refusal.needsBarrier();
     WriteOutcome outcome = refusal.outcome();
     byte[] payload =
@@ -119,14 +123,22 @@ public final class WriteCall implements GroupCommitter.Waiter {
   }
 
   private byte[] encodeRedirect(WriteBatch batch) {
-    RangeRoute route = factory.map.findRoute(batch.getRangeId());
-    if (route == null || route.getEpoch() <= batch.getEpoch()) {
-      return NO_PAYLOAD;
+    Redirect redirect =
+        findRedirect(factory.map, getCaller(), batch.getRangeId(), batch.getEpoch());
+    return redirect == null ? NO_PAYLOAD : redirect.encode();
+  }
+
+  /** Returns the range's location after {@code epoch}, if it has one that the caller may know. */
+  static @Nullable Redirect findRedirect(
+      ClusterMap map, PeerIdentity caller, long rangeId, int epoch) {
+    RangeRoute route = map.findRoute(rangeId);
+    if (route == null || route.getEpoch() <= epoch) {
+      return null;
     }
-    TableInfo table = factory.map.getTable(route.getTableId());
-    return table != null && Grants.canLocate(getCaller(), table)
-        ? new Redirect(route.getEpoch(), route.getServerId()).encode()
-        : NO_PAYLOAD;
+    TableInfo table = map.getTable(route.getTableId());
+    return table != null && Grants.canLocate(caller, table)
+        ? new Redirect(route.getEpoch(), route.getServerId())
+        : null;
   }
 
   void addPart() {
@@ -138,9 +150,9 @@ public final class WriteCall implements GroupCommitter.Waiter {
     if (--unfinishedPartCount > 0) {
       return;
     }
+    holdStartNanos = factory.loop.getMonotonicNanos();
     if (revealsState) {
       factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
-      holdStartNanos = factory.loop.getMonotonicNanos();
       groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     } else {
       sendResponse();
@@ -163,12 +175,19 @@ public final class WriteCall implements GroupCommitter.Waiter {
   @Override
   public void onAbort() {
     releaseHeldReply();
+    finishRequest();
     responder.fail(Code.UNAVAILABLE, "the server's log was closed before the write committed");
   }
 
+  private void finishRequest() {
+    long latencyNanos = factory.loop.getMonotonicNanos() - startNanos;
+    factory.admission.getCredits().finishRequest(requestBytes, usesCredit, holdStartNanos - startNanos, latencyNanos);
+  }
+
   private void sendResponse() {
+    finishRequest();
     WriteOutcome.setResponseHeader(
-        response, factory.map.getVersion(), factory.timeMillis.getAsLong(), retryAfterMillis);
+        response, factory.map.getVersion(), factory.timeMillis.getAsLong(), factory.admission.getCredits().getWindowBytes());
     responder.respond(response);
   }
 }

@@ -84,11 +84,10 @@ final class AdmissionTest {
 
   @Test
   void retryHintsSpreadWithTheRefusedWorkAndThenDecay() {
-    int[] hints = IntStream.generate(() -> admission.allocateRetryMillis(0)).limit(5_000).toArray();
+    int[] hints = IntStream.generate(() -> admission.allocateRetryMillis()).limit(5_000).toArray();
     assertThat(hints).isSorted().startsWith(50).contains(500).endsWith(1_000);
 
     simulation.runFor(Duration.ofSeconds(2));
-    assertThat(admission.allocateRetryMillis(0)).isEqualTo(50);
-    assertThat(admission.allocateRetryMillis(25_000_000)).isEqualTo(150);
+    assertThat(admission.allocateRetryMillis()).isEqualTo(50);
   }
 }

@@ -85,7 +85,7 @@ final class WriteProcessorTest {
         new Flusher(loop, 256 << 20, budget.memtableBytes(), () -> 0, groups, log, metrics);
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
     writeAdmission =
-        new WriteAdmission(admission, groups, sessionMemory, flusher, loop.getRandom(), () -> 0);
+        new WriteAdmission(admission, groups, sessionMemory, flusher, loop.getRandom());
     pendingRecords =
         new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =

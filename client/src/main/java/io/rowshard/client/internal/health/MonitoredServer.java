@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.health;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,9 +26,12 @@ import org.jspecify.annotations.Nullable;
  * the keep-alive requests and probes that the state calls for.
  */
 public final class MonitoredServer {
-  /** A connection attempt costs several requests' CPU, and the map announces a restart anyway. */
+  /** The first delays are short, because a new connection may fail in the same brief fault. */
   private static final ExponentialBackoff PROBE_BACKOFF =
-      new ExponentialBackoff(SECONDS.toNanos(4), SECONDS.toNanos(8));
+      new ExponentialBackoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(4));
+
+  /** A connection attempt costs several requests' CPU, and the map announces a restart anyway. */
+  private static final long CLOSED_PORT_DELAY_NANOS = SECONDS.toNanos(2);
 
   /** A get of no range, which a running server refuses at once. */
   private static final GetRequest PROBE =
@@ -107,7 +111,7 @@ public final class MonitoredServer {
       boolean isPortClosed = RpcException.getCode(failure) == Code.CONNECTION_REFUSED;
       if (!state.needsProbe()) {
         probes.recordProgress();
-        nextProbeNanos = isPortClosed ? probes.recordFailure(failure, context.getNowNanos()) : 0;
+        nextProbeNanos = isPortClosed ? chooseProbeNanos(failure, context.getNowNanos()) : 0;
       }
       handleEvent(isPortClosed ? Event.CONNECT_FAILURE : Event.CONNECTION_LOSS);
       recordWork();
@@ -215,12 +219,18 @@ public final class MonitoredServer {
       recordReply(); // A permanent failure is left for the waiting requests to report.
     } else if (state.needsProbe()) {
       lastFailure = failure.getMessage();
-      // The delay counts from the start of the probe, so one that timed out is repeated at once.
-      nextProbeNanos =
-          probes.recordFailure(failure, sendNanos) - (context.getNowNanos() - sendNanos);
+      nextProbeNanos = chooseProbeNanos(failure, sendNanos);
       handleEvent(Event.CONNECT_FAILURE);
       monitor.checkNow();
     }
+  }
+
+  /** The delay counts from {@code sendNanos}, so a probe that timed out is repeated at once. */
+  private long chooseProbeNanos(IOException failure, long sendNanos) {
+    long dueNanos = probes.recordFailure(failure, sendNanos) - (context.getNowNanos() - sendNanos);
+    return RpcException.getCode(failure) == Code.CONNECTION_REFUSED
+        ? dueNanos + CLOSED_PORT_DELAY_NANOS
+        : dueNanos;
   }
 
   private void handleEvent(Event event) {

@@ -20,7 +20,8 @@ final class RangeQueue {
     IDLE,
     READY,
     IN_FLIGHT,
-    BACKING_OFF
+    /** It waits until the server reports that the range takes writes. */
+    REFUSED
   }
 
   final String table;

@@ -26,11 +26,6 @@ final class WriteCall {
           new Encoder(),
           Methods.WRITE.responseCodec());
 
-  /**
-   * A range that refused everything will probably do so again, so its backlog is not sent along.
-   */
-  private static final long MAX_REFUSED_PREFIX_BYTES = 16 << 10;
-
   final ServerQueue server;
   final long sendNanos;
   final List<RangeQueue> ranges = new ArrayList<>(2);
@@ -60,8 +55,8 @@ final class WriteCall {
     ranges.add(queue);
     queue.sentCount = 0;
     sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
-    long rangeLimitBytes =
-        queue.isRefusing ? Math.min(limitBytes, sizeBytes + MAX_REFUSED_PREFIX_BYTES) : limitBytes;
+    // A range that refused everything may do so again, so one row probes it.
+    long rangeLimitBytes = queue.isRefusing ? 0 : limitBytes;
     long predecessorMillis = 0;
     long queueTimeNanos = 0;
     int retriedCount = 0;
@@ -87,8 +82,8 @@ final class WriteCall {
       write.unansweredCount++;
       write = write.nextInRange;
     }
-    if (write != null) {
-      maxDelayMicros = 0; // The rest of the range's backlog waits for this reply.
+    if (write != null || retriedCount > 0) {
+      maxDelayMicros = 0; // The rest of the backlog waits for this reply, or the rows are late.
     }
     context.counters().queueTimeNanos.addAndGet(queueTimeNanos);
     if (retriedCount > 0) {

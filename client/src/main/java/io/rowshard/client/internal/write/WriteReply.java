@@ -27,7 +27,7 @@ final class WriteReply {
 
   final long mapVersion;
   final long clusterTimeMillis;
-  final long retryAfterNanos;
+  final int windowBytes;
 
   private final ByteBuf body;
   private final List<PendingWrite> writes;
@@ -52,7 +52,7 @@ final class WriteReply {
     try {
       mapVersion = body.readLong();
       clusterTimeMillis = body.readLong();
-      retryAfterNanos = MILLISECONDS.toNanos(body.readUnsignedInt());
+      windowBytes = body.readInt();
       readEntries();
     } catch (IndexOutOfBoundsException e) {
       throw new IOException("the response is truncated", e);

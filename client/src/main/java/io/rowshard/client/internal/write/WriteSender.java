@@ -1,5 +1,9 @@
 package io.rowshard.client.internal.write;
 
+import java.util.concurrent.CompletableFuture;
+import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.Methods;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.health.HealthMonitor;
@@ -114,11 +118,18 @@ final class WriteSender {
   void sendDueRequests(long nowNanos) {
     for (ServerQueue server; (server = changedServers.poll()) != null; ) {
       server.isChanged = false;
-      server.timer.runBy(server.endBackoffs(nowNanos));
+      server.timer.runBy(server.getWakeUpNanos(nowNanos));
       boolean canSend;
       while ((canSend = canSend(server, nowNanos))
           && (server.isUrgent(urgentSequence) || nowNanos >= server.getLingerEndNanos())) {
-        sendRequest(server, nowNanos);
+        if (server.needsCredit()) {
+          requestCredit(server, /* waitsForRange= */ false, nowNanos);
+        } else {
+          sendRequest(server, nowNanos);
+        }
+      }
+      if (server.isRetryDue(nowNanos)) {
+        requestCredit(server, /* waitsForRange= */ true, nowNanos);
       }
       if (canSend) {
         lingeringServers.add(server);
@@ -167,19 +178,69 @@ final class WriteSender {
   private void sendRequest(ServerQueue server, long nowNanos) {
     WriteCall call = new WriteCall(session, server, nowNanos);
     call.maxDelayMicros = server.isUrgent(urgentSequence) ? 0 : context.getServerDelayMicros();
-    long timeoutNanos = server.startCall(call, cluster.clock());
+    server.startCall(call, cluster.clock());
     acknowledgements.recordCall(call);
     monitor.recordRequest(nowNanos);
     context.counters().writeRequestCount.incrementAndGet();
     context.counters().sentRowCount.addAndGet(call.writes.size());
     context.counters().sentBytes.addAndGet(call.sizeBytes);
     loop.observe(
-        server
-            .health
-            .getChannel()
-            .call(WriteCall.METHOD, call, context.alignTimeout(nowNanos + timeoutNanos) - nowNanos),
+        callServer(server, WriteCall.METHOD, call, nowNanos),
         body -> handleResponse(call, body),
         failure -> handleFailure(call, failure));
+  }
+
+  /**
+   * A request on a working connection is neither lost nor left unanswered, so to repeat it only adds
+   * to a slow server's work.
+   */
+  private <Q, R> CompletableFuture<R> callServer(
+      ServerQueue server, Method<Q, R> method, Q request, long nowNanos) {
+    long timeoutNanos = server.retries.getRequestTimeoutNanos();
+    // The channel's first check is after half of the timeout.
+    long alignedNanos = 2 * (context.alignTimeout(nowNanos + timeoutNanos / 2) - nowNanos);
+    return server
+        .health
+        .getChannel()
+        .callWhileResponsive(
+            method,
+            request,
+            alignedNanos,
+            Math.max(alignedNanos, context.deliveryTimeoutNanos() / 3));
+  }
+
+  private void requestCredit(ServerQueue server, boolean waitsForRange, long nowNanos) {
+    CreditCall call = server.startCreditCall(waitsForRange, nowNanos);
+    if (call == null) {
+      return;
+    }
+    monitor.recordRequest(call.dueNanos);
+    context.counters().creditRequestCount.incrementAndGet();
+    context.counters().sentBytes.addAndGet(call.request.getSerializedSize());
+    loop.observe(
+        callServer(server, Methods.REQUEST_CREDIT, call.request, nowNanos),
+        response -> handleCredit(call, response),
+        failure -> handleCreditFailure(call, failure));
+  }
+
+  private void handleCredit(CreditCall call, CreditResponse response) {
+    if (!call.isValid(response)) {
+      handleCreditFailure(
+          call,
+          new RpcException(Code.DISCONNECTED, "invalid credit response from " + call.server));
+    } else if (call.server.isCurrent(call)) {
+      call.server.recordReply(response.getWindowBytes());
+      outcomes.applyCredit(call, response, loop.getMonotonicNanos());
+      requestStep(call.server);
+    }
+  }
+
+  private void handleCreditFailure(CreditCall call, IOException failure) {
+    if (call.server.isCurrent(call)) {
+      outcomes.applyCreditFailure(call, failure, loop.getMonotonicNanos());
+      call.server.health.recordFailure(failure);
+      requestStep(call.server);
+    }
   }
 
   private void handleResponse(WriteCall call, ByteBuf body) {
@@ -197,7 +258,7 @@ final class WriteSender {
     // The bound keeps one slow server or range from dominating the mean.
     long sampleNanos = Math.min(latencyNanos, context.tuning().lateNanos());
     meanLatencyNanos += (sampleNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
-    call.server.recordReply(latencyNanos);
+    call.server.recordReply(reply.windowBytes);
     cluster.channels().recordReply(call.server.health.getChannel());
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);
     outcomes.applyReply(call, reply, nowNanos);

@@ -41,39 +41,51 @@ class ServerQueueTest {
   }
 
   @Test
-  void backoffsEndTogetherButNeverBeforeTheirHint() {
-    List<RangeQueue> ranges =
-        Stream.generate(() -> fixture.createRange(server, 1)).limit(3).toList();
-    server.finishCall(fixture.startCall(server));
-    server.backOffRanges(ranges.subList(0, 1), 10, 20);
-    server.backOffRanges(ranges.subList(1, 2), 15, 40);
-    server.backOffRanges(ranges.subList(2, 3), 25, 30);
+  void onlyABacklogBeyondTheWindowNeedsACredit() {
+    RangeQueue range = fixture.createRange(server, 3);
+    assertThat(server.needsCredit()).isFalse();
 
-    assertThat(server.endBackoffs(19)).isEqualTo(20);
-    assertThat(server.canSend(4, 19)).isFalse();
-    assertThat(server.endBackoffs(20)).isEqualTo(30);
-    assertThat(fixture.startCall(server).ranges).isEqualTo(ranges.subList(0, 2));
+    fixture.addRows(range, 20);
+    assertThat(server.needsCredit()).isTrue();
+
+    server.grantCredit(10_000);
+    assertThat(fixture.startCall(server).writes).hasSize(10);
   }
 
   @Test
-  void pauseHoldsAllRangesAndThenSendsOneRequestWithTheOldestFirst() {
+  void refusedRangeDoesNotHoldBackTheOthers() {
+    RangeQueue refused = fixture.createRange(server, 20);
+    server.finishCall(fixture.startCall(server));
+    server.refuseRanges(List.of(refused), 10);
+    assertThat(server.isRetryDue(9)).isFalse();
+    assertThat(server.isRetryDue(10)).isTrue();
+    assertThat(server.startCreditCall(/* waitsForRange= */ true, 10)).isNotNull();
+
+    RangeQueue other = fixture.createRange(server, 1);
+
+    assertThat(server.canSend(4, 10)).isTrue();
+    assertThat(server.needsCredit()).isFalse();
+    assertThat(fixture.startCall(server).ranges).containsExactly(other);
+  }
+
+  @Test
+  void pauseHoldsAllRangesAndThenSendsTheOldestFirst() {
     RangeQueue refused = fixture.createRange(server, 1);
     server.finishCall(fixture.startCall(server));
     RangeQueue newer = fixture.createRange(server, 1);
 
-    server.pauseServer(List.of(refused), 10, "overloaded");
+    server.pauseServer(List.of(refused), 10, "overloaded", 0);
 
     assertThat(server.canSend(4, 9)).isFalse();
     assertThat(server.canSend(4, 10)).isTrue();
+    assertThat(server.needsCredit()).isTrue();
     assertThat(fixture.startCall(server).ranges).containsExactly(refused, newer);
-    fixture.createRange(server, 1);
-    assertThat(server.canSend(4, 10)).isFalse();
   }
 
   @Test
-  void refusingRangeIsRetriedWithoutItsBacklog() {
+  void refusingRangeIsProbedWithOneRow() {
     fixture.createRange(server, 20).isRefusing = true;
 
-    assertThat(fixture.startCall(server).writes).hasSize(16);
+    assertThat(fixture.startCall(server).writes).hasSize(1);
   }
 }

@@ -1,0 +1,157 @@
+package io.rowshard.server.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Longs;
+import io.rowshard.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+
+/**
+ * Decides which clients may send their backlogs, so that those wait in the clients' buffers and
+ * cross the network once. See journal/flow-control.md.
+ *
+ * <p>A client may always have its <em>window</em> in flight, a fair share of the limit. For more it
+ * needs a <em>credit</em>, which counts against the limit from its grant until the reply to the
+ * request that used it. The client with the oldest row goes first. The limit follows the latency of
+ * writes.
+ */
+public final class CreditPool {
+  /** Well below the scheduler's timeout, so that a request with a credit is not refused. */
+  static final long TARGET_QUEUE_NANOS = Admission.WRITE_TIMEOUT_NANOS / 4;
+
+  /** Covers the queues that the scheduler does not see, in the network and on the disks. */
+  static final long TARGET_LATENCY_NANOS = Admission.WRITE_TIMEOUT_NANOS;
+
+  static final long MIN_LIMIT_BYTES = 512 << 10;
+
+  /** A smaller request would cost more than its rows. */
+  static final int MIN_CREDIT_BYTES = 8 << 10;
+
+  /** A client that has not used its credit by then has paused or vanished. */
+  static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private static final int GRANTS_PER_STEP = 32;
+
+  /** One client's entry in the queue. */
+  public record Waiter(
+      ClientAccount client,
+      int requestedBytes,
+      long oldestRowNanos,
+      long sequence,
+      IntConsumer grantListener) {}
+
+  /** A credit that its client has not used yet. */
+  record Credit(int byteCount, EventLoop.Timer timeout) {}
+
+  private final EventLoop loop;
+  private final long minLimitBytes;
+  private final long maxLimitBytes;
+  private final NavigableSet<Waiter> waiters =
+      new TreeSet<>(
+          Comparator.comparingLong(Waiter::oldestRowNanos).thenComparingLong(Waiter::sequence));
+  private long limitBytes;
+  private long usedBytes;
+  private long nextSequence;
+  private boolean isStepScheduled;
+
+  CreditPool(EventLoop loop, long maxLimitBytes) {
+    this.loop = loop;
+    this.maxLimitBytes = maxLimitBytes;
+    minLimitBytes = Math.min(MIN_LIMIT_BYTES, maxLimitBytes);
+    limitBytes = minLimitBytes;
+  }
+
+  /** Returns the bytes that a client may have in flight without a credit. */
+  public int getWindowBytes() {
+    return (int) (limitBytes / (2 + waiters.size()));
+  }
+
+  /** Queues a client. {@code grantListener} gets the size of its credit, in a later step. */
+  public Waiter addWaiter(
+      ClientAccount client, int requestedBytes, long oldestRowNanos, IntConsumer grantListener) {
+    Waiter waiter =
+        new Waiter(client, requestedBytes, oldestRowNanos, nextSequence++, grantListener);
+    waiters.add(waiter);
+    scheduleGrants();
+    return waiter;
+  }
+
+  public void removeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+  }
+
+  /** Takes back the unused credit of {@code client}, and returns whether it had one. */
+  public boolean revokeCredit(ClientAccount client) {
+    Credit credit = client.credit;
+    if (credit == null) {
+      return false;
+    }
+    client.credit = null;
+    credit.timeout().cancel();
+    usedBytes -= credit.byteCount();
+    scheduleGrants();
+    return true;
+  }
+
+  /** Returns whether the request uses a credit, which {@link #finishRequest} must be told. */
+  public boolean startRequest(ClientAccount client, int requestBytes) {
+    boolean usesCredit = revokeCredit(client);
+    if (usesCredit) {
+      usedBytes += requestBytes;
+    }
+    return usesCredit;
+  }
+
+  /**
+   * Moves the limit by the request's size times its distance from the nearer target. In one round
+   * trip the limit therefore at most doubles or halves.
+   */
+  public void finishRequest(int requestBytes, boolean usesCredit, long queueNanos, long latencyNanos) {
+    double load =
+        Math.max(
+            (double) queueNanos / TARGET_QUEUE_NANOS, (double) latencyNanos / TARGET_LATENCY_NANOS);
+    double gain = Math.max(-0.5, 1 - load);
+    // A request within its window does not show that a higher limit is needed.
+    if (usesCredit || gain < 0) {
+      limitBytes =
+          Longs.constrainToRange(
+              limitBytes + (long) (gain * requestBytes), minLimitBytes, maxLimitBytes);
+    }
+    if (usesCredit) {
+      usedBytes -= requestBytes;
+      scheduleGrants();
+    }
+  }
+
+  private boolean canGrant() {
+    return !waiters.isEmpty() && usedBytes < limitBytes;
+  }
+
+  private void scheduleGrants() {
+    if (!isStepScheduled && canGrant()) {
+      isStepScheduled = true;
+      loop.execute(this::grantCredits);
+    }
+  }
+
+  private void grantCredits() {
+    for (int count = 0; count < GRANTS_PER_STEP && canGrant(); count++) {
+      Waiter waiter = waiters.first();
+      waiters.remove(waiter);
+      ClientAccount client = waiter.client();
+      int byteCount =
+          Math.min(waiter.requestedBytes(), Math.max(MIN_CREDIT_BYTES, getWindowBytes()));
+      revokeCredit(client);
+      client.credit =
+          new Credit(byteCount, loop.schedule(CREDIT_TIMEOUT_NANOS, () -> revokeCredit(client)));
+      usedBytes += byteCount;
+      waiter.grantListener().accept(byteCount);
+    }
+    isStepScheduled = false;
+    scheduleGrants();
+  }
+}

@@ -1,0 +1,278 @@
+package io.rowshard.server.write;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
+import io.rowshard.protocol.client.Redirect;
+import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.CreditRequest;
+import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.CreditPool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a client when to send rows that are refused or exceed its window. A request first waits
+ * until one of its ranges takes writes, and then for a credit of the {@link CreditPool}.
+ */
+public final class CreditService {
+  /** The ranges of the server's current log. */
+  public interface Owner {
+    /** Returns why the range takes no batch now, or null if it does. */
+    @Nullable Refusal findRefusal(RangeKey range, PeerIdentity caller);
+
+    /** Returns whether the server may have lost its ranges without knowing it. */
+    boolean isIsolated();
+  }
+
+  /** A range as a client names it, and whether its next row depends on the range's stored rows. */
+  public record RangeKey(long rangeId, int epoch, boolean needsReplay) {}
+
+  private enum RangeStatus {
+    WRITABLE,
+    /** The range will take writes later, or the map will name its next owner. */
+    PENDING,
+    MOVED
+  }
+
+  private static final int MAX_WAIT_MILLIS = 10_000;
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Keeps the polling of thousands of ranges below 1% of the loop's time. */
+  private static final long POLL_NANOS_PER_RANGE = MICROSECONDS.toNanos(20);
+
+  // Estimates of the heap that a waiting request takes.
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  private static final int RANGE_OVERHEAD_BYTES = 96;
+
+  private final EventLoop loop;
+  private final ClusterMap map;
+  private final Admission admission;
+  private final CreditPool credits;
+  private final Supplier<@Nullable Owner> ownerSupplier;
+
+  /** Not iterated. */
+  private final Map<ClientAccount, Call> callsByClient = new HashMap<>();
+
+  private final SetMultimap<RangeKey, Call> callsByPendingRange = LinkedHashMultimap.create();
+  private boolean isPollScheduled;
+
+  /** Creates a service for the owner that {@code ownerSupplier} returns, or null between logs. */
+  public CreditService(
+      EventLoop loop,
+      ClusterMap map,
+      Admission admission,
+      Supplier<@Nullable Owner> ownerSupplier) {
+    this.loop = loop;
+    this.map = map;
+    this.admission = admission;
+    this.ownerSupplier = ownerSupplier;
+    credits = admission.getCredits();
+  }
+
+  public void handleRequest(CreditRequest request, Responder<CreditResponse> responder) {
+    int rangeCount = request.getRangeIdsCount();
+    if (request.getEpochsCount() != rangeCount
+        || request.getNeedsReplayCount() != rangeCount
+        || request.getByteCount() <= 0) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "range_ids, epochs and needs_replay must have one length, and byte_count=%d must be positive"
+              .formatted(request.getByteCount()));
+      return;
+    }
+    ClientAccount client = admission.getAccount(responder.getPeer());
+    Call replaced = callsByClient.get(client);
+    if (replaced != null) {
+      replaced.finish(CreditResponse.getDefaultInstance());
+    }
+    credits.revokeCredit(client);
+    if (client.tryReserveRequest(estimateHeapBytes(rangeCount))) {
+      Call call = new Call(client, request, responder);
+      callsByClient.put(client, call);
+      call.advance();
+    } else {
+      admission.refuseAsOverloaded(responder, "credit requests are behind");
+    }
+  }
+
+  private static long estimateHeapBytes(int rangeCount) {
+    return REQUEST_OVERHEAD_BYTES + (long) RANGE_OVERHEAD_BYTES * rangeCount;
+  }
+
+  /** A final refusal counts as none, because only a write can report it. */
+  private @Nullable Refusal findRefusal(RangeKey range, PeerIdentity caller) {
+    Owner owner = ownerSupplier.get();
+    Refusal refusal = owner == null ? Refusal.WRONG_OWNER : owner.findRefusal(range, caller);
+    return refusal == null || refusal.outcome() == WriteOutcome.DENIED ? null : refusal;
+  }
+
+  private RangeStatus getStatus(RangeKey range, PeerIdentity caller) {
+    Refusal refusal = findRefusal(range, caller);
+    if (refusal == null) {
+      return RangeStatus.WRITABLE;
+    }
+    if (refusal.outcome() != WriteOutcome.WRONG_OWNER) {
+      return RangeStatus.PENDING;
+    }
+    RangeRoute route = map.findRoute(range.rangeId());
+    return route == null || route.getEpoch() > range.epoch()
+        ? RangeStatus.MOVED
+        : RangeStatus.PENDING;
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && !callsByPendingRange.isEmpty()) {
+      isPollScheduled = true;
+      loop.schedule(
+          POLL_NANOS + POLL_NANOS_PER_RANGE * callsByPendingRange.keySet().size(),
+          this::pollPendingRanges);
+    }
+  }
+
+  /** Checks each range once, however many clients wait for it. */
+  private void pollPendingRanges() {
+    isPollScheduled = false;
+    List<Call> changedCalls = new ArrayList<>();
+    callsByPendingRange
+        .asMap()
+        .forEach(
+            (range, calls) -> {
+              PeerIdentity caller = calls.iterator().next().responder.getCaller();
+              if (getStatus(range, caller) != RangeStatus.PENDING) {
+                changedCalls.addAll(calls);
+              }
+            });
+    advanceCalls(changedCalls, 0);
+  }
+
+  /** Thousands of clients may wait for one range, so their calls advance over several steps. */
+  private void advanceCalls(List<Call> calls, int startIndex) {
+    long endNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(1);
+    for (int index = startIndex; index < calls.size(); index++) {
+      if (loop.getMonotonicNanos() >= endNanos) {
+        int nextIndex = index;
+        isPollScheduled = true;
+        loop.execute(() -> advanceCalls(calls, nextIndex));
+        return;
+      }
+      if (calls.get(index).stopWatchingRanges()) {
+        calls.get(index).advance();
+      }
+    }
+    isPollScheduled = false;
+    schedulePoll();
+  }
+
+  /** One unanswered request. */
+  private final class Call {
+    private final ClientAccount client;
+    private final Responder<CreditResponse> responder;
+    private final List<RangeKey> ranges = new ArrayList<>();
+    private final int requestedBytes;
+    private final long oldestRowNanos;
+    private final boolean waitsForRange;
+    private final EventLoop.Timer timeout;
+    private boolean isWatchingRanges;
+    private CreditPool.@Nullable Waiter waiter;
+
+    Call(ClientAccount client, CreditRequest request, Responder<CreditResponse> responder) {
+      this.client = client;
+      this.responder = responder;
+      for (int i = 0; i < request.getRangeIdsCount(); i++) {
+        ranges.add(
+            new RangeKey(request.getRangeIds(i), request.getEpochs(i), request.getNeedsReplay(i)));
+      }
+      requestedBytes = request.getByteCount();
+      oldestRowNanos = loop.getMonotonicNanos() - MILLISECONDS.toNanos(request.getAgeMillis());
+      waitsForRange = request.getWaitsForRange();
+      int waitMillis = Ints.constrainToRange(request.getWaitMillis(), 0, MAX_WAIT_MILLIS);
+      timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), () -> respond(0));
+    }
+
+    void advance() {
+      boolean isAnyWritable = false;
+      for (RangeKey range : ranges) {
+        RangeStatus status = getStatus(range, responder.getCaller());
+        if (status == RangeStatus.MOVED) {
+          respond(0);
+          return;
+        }
+        isAnyWritable |= status == RangeStatus.WRITABLE;
+      }
+      if (isAnyWritable) {
+        waiter = credits.addWaiter(client, requestedBytes, oldestRowNanos, this::respond);
+      } else if (waitsForRange) {
+        isWatchingRanges = true;
+        ranges.forEach(range -> callsByPendingRange.put(range, this));
+        schedulePoll();
+      } else {
+        respond(0);
+      }
+    }
+
+    /** Returns whether the call was watching its ranges. */
+    boolean stopWatchingRanges() {
+      if (!isWatchingRanges) {
+        return false;
+      }
+      isWatchingRanges = false;
+      ranges.forEach(range -> callsByPendingRange.remove(range, this));
+      return true;
+    }
+
+    private void respond(int creditBytes) {
+      Owner owner = ownerSupplier.get();
+      CreditResponse.Builder response =
+          CreditResponse.newBuilder()
+              .setCreditBytes(creditBytes)
+              .setWindowBytes(credits.getWindowBytes())
+              .setMapVersion(map.getVersion())
+              .setIsIsolated(owner == null || owner.isIsolated());
+      for (int index = 0; index < ranges.size(); index++) {
+        RangeKey range = ranges.get(index);
+        Refusal refusal = findRefusal(range, responder.getCaller());
+        if (refusal == null) {
+          continue;
+        }
+        if (refusal.outcome() != WriteOutcome.WRONG_OWNER) {
+          response.addRefusedIndexes(index).setRefusalReason(refusal.reason());
+          continue;
+        }
+        CreditResponse.WrongOwner.Builder entry = response.addWrongOwnersBuilder().setIndex(index);
+        Redirect redirect =
+            WriteCall.findRedirect(map, responder.getCaller(), range.rangeId(), range.epoch());
+        if (redirect != null) {
+          entry.setEpoch(redirect.epoch()).setServerId(redirect.serverId());
+        }
+      }
+      finish(response.build());
+    }
+
+    void finish(CreditResponse response) {
+      timeout.cancel();
+      boolean unused = stopWatchingRanges();
+      if (waiter != null) {
+        credits.removeWaiter(waiter);
+      }
+      callsByClient.remove(client);
+      client.releaseRequest(estimateHeapBytes(ranges.size()));
+      responder.respond(response);
+    }
+  }
+}
