@@ -95,6 +95,7 @@ public final class RowshardBackend implements Backend {
     long locationCount = 0;
     for (RowshardClient client : clients) {
       writeCount += client.getMetrics().getWriteRequestCount();
+      writeCount += client.getMetrics().getCreditRequestCount();
       sentBytes += client.getMetrics().getSentBytes();
       locationCount += client.getMetrics().getLocationRequestCount();
     }

@@ -1,5 +1,6 @@
 package io.rowshard.server.membership;
 
+import io.rowshard.protocol.proto.ServerInfo;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.cache.CacheBuilder;
@@ -83,6 +84,9 @@ public final class MapService {
           .weigher(
               (Query query, byte[] update) -> estimateHeapBytes(query.tableNames()) + update.length)
           .build(CacheLoader.from(this::encodeUpdate));
+
+  /** The version of the latest change to the entry of any server. */
+  private long serverChangeVersion;
 
   /** Everything that a response depends on, apart from the clock. */
   private record Query(
@@ -170,7 +174,7 @@ public final class MapService {
       responder.fail(Code.UNAVAILABLE, "the server has not joined the cluster yet");
     } else if (request.getRequireCurrent()) {
       respondIfUnfenced(host, client, request, responder);
-    } else if (version > request.getVersion() || request.getWaitMillis() <= 0) {
+    } else if (isAnswerable(request) || request.getWaitMillis() <= 0) {
       admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
     } else if (client.tryReserveRequest(estimateHeapBytes(request.getTableNamesList()))) {
       polls.add(new Poll(client, discardUnknownFields(request), responder));
@@ -233,11 +237,18 @@ public final class MapService {
 
   public void onMapChanged() {
     encodedUpdates.invalidateAll();
+    serverChangeVersion =
+        map.getServers().stream().mapToLong(ServerInfo::getMapVersion).max().orElse(0);
     for (Poll poll : List.copyOf(polls)) {
-      if (map.getVersion() > poll.request.getVersion()) {
+      if (isAnswerable(poll.request)) {
         poll.finish();
       }
     }
+  }
+
+  private boolean isAnswerable(GetMapRequest poll) {
+    return (poll.getWaitsForServerChange() ? serverChangeVersion : map.getVersion())
+        > poll.getVersion();
   }
 
   private static int estimateHeapBytes(Collection<String> tableNames) {

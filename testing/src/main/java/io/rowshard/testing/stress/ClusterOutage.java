@@ -157,6 +157,7 @@ final class ClusterOutage {
       requestCount +=
           metrics.getWriteRequestCount()
               + metrics.getLocationRequestCount()
+              + metrics.getCreditRequestCount()
               + metrics.getProbeRequestCount();
     }
     return new Sample(System.nanoTime(), cpuNanos, requestCount);

@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.health;
 
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.StepTimer;
@@ -72,6 +73,12 @@ public final class HealthMonitor {
 
   void addWatchedServer(MonitoredServer server) {
     watchedServers.add(server);
+  }
+
+  /** The server can now tell where the ranges of the others are. */
+  void recordProbeReply(RpcChannel channel) {
+    channels.recordReply(channel);
+    checkNow();
   }
 
   void checkNow() {

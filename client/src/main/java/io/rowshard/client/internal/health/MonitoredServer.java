@@ -183,7 +183,13 @@ public final class MonitoredServer {
     if (channel != null) {
       locator.avoidServer(channel.getAddress());
     }
-    locator.watchMap(unhealthySinceNanos);
+    if (channel != null
+        && state == ServerState.LATE
+        && nowNanos - unhealthySinceNanos < context.tuning().unhealthyNanos()) {
+      locator.watchEviction(channel.getAddress(), unhealthySinceNanos);
+    } else {
+      locator.watchMap(unhealthySinceNanos);
+    }
     if (!state.needsProbe()) {
       return nowNanos + lateNanos;
     }
@@ -208,15 +214,20 @@ public final class MonitoredServer {
             getChannel().call(Methods.GET, PROBE, probes.getRequestTimeoutNanos()),
             response -> {
               isProbeInFlight = false;
-              recordReply();
+              recordProbeReply();
             },
             failure -> handleProbeFailure(failure, sendNanos));
+  }
+
+  private void recordProbeReply() {
+    recordReply();
+    monitor.recordProbeReply(getChannel());
   }
 
   private void handleProbeFailure(IOException failure, long sendNanos) {
     isProbeInFlight = false;
     if (RetrySchedule.getPermanentCode(failure) != null || getChannel().isOpen()) {
-      recordReply(); // A permanent failure is left for the waiting requests to report.
+      recordProbeReply(); // A permanent failure is left for the waiting requests to report.
     } else if (state.needsProbe()) {
       lastFailure = failure.getMessage();
       nextProbeNanos = chooseProbeNanos(failure, sendNanos);

@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.routing;
 
+import com.google.common.primitives.Longs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -56,6 +57,11 @@ public final class Locator {
   /** The latest time since which a caller of {@link #watchMap} has waited. */
   private long watchStartNanos = NOT_WATCHING;
 
+  /** Whether a caller since the last fetch needs every change, and not only an eviction. */
+  private boolean needsAnyChange;
+
+  private long lastResponseNanos = Long.MIN_VALUE;
+  private long lastStartNanos;
   private long lastChangeNanos;
   private boolean wasLastPollEmpty;
 
@@ -121,9 +127,35 @@ public final class Locator {
    * waitStartNanos}. Callers repeat this while they wait.
    */
   public void watchMap(long waitStartNanos) {
-    if (fetch != null) {
-      return;
+    if (fetch != null && fetch.request.getWaitsForServerChange()) {
+      endFetch(fetch);
     }
+    if (fetch == null) {
+      needsAnyChange = true;
+      scheduleWatch(waitStartNanos);
+    }
+  }
+
+  /**
+   * Like {@link #watchMap}, for work that waits for a late server. A client whose map is recent
+   * knows every owner until a server is evicted, so a single poll serves a long overload.
+   */
+  public void watchEviction(Address server, long waitStartNanos) {
+    if (fetch != null && fetch.request.getWaitsForServerChange()) {
+      fetch.renewSilenceCheck();
+    } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()
+        || !cache.getLiveServers().contains(server)) {
+      watchMap(waitStartNanos);
+    } else if (fetch == null) {
+      scheduleWatch(waitStartNanos);
+    }
+  }
+
+  private long getEvictionPollNanos() {
+    return 8 * context.tuning().longPollNanos();
+  }
+
+  private void scheduleWatch(long waitStartNanos) {
     if (watchStartNanos == NOT_WATCHING && waiters.isEmpty()) {
       // Jitter spreads the polls of the clients that notice the same failure.
       long jitterNanos = FETCH_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
@@ -210,11 +242,15 @@ public final class Locator {
     if (!waiters.isEmpty()) {
       return nextFetchNanos;
     }
-    return watchStartNanos == NOT_WATCHING
-        ? Long.MAX_VALUE
-        : Math.max(
-            nextFetchNanos,
-            lastChangeNanos + RetrySchedule.getIntervalNanos(lastChangeNanos - watchStartNanos));
+    if (watchStartNanos == NOT_WATCHING) {
+      return Long.MAX_VALUE;
+    }
+    // While every server is silent, their probes show when a poll is worth repeating.
+    boolean isClusterSilent = silentPollCount > 0 && !isClusterDown && !channels.hasResponsiveServer();
+    return Longs.max(
+        nextFetchNanos,
+        isClusterSilent ? lastStartNanos + 2 * context.tuning().longPollNanos() : 0,
+        lastChangeNanos + RetrySchedule.getIntervalNanos(lastChangeNanos - watchStartNanos));
   }
 
   private void checkLongPoll(MapFetch poll, long nowNanos) {
@@ -242,7 +278,7 @@ public final class Locator {
       request.addAllTableNames(missingTables);
     }
     if (waiters.isEmpty()) {
-      request.setWaitMillis(chooseWaitMillis());
+      request.setWaitMillis(chooseWaitMillis()).setWaitsForServerChange(!needsAnyChange);
     }
     RpcChannel channel =
         silentPollCount > 0
@@ -253,6 +289,7 @@ public final class Locator {
         new MapFetch(
             context, channel, request.build(), failureRetries.getRequestTimeoutNanos() / 2);
     fetch = started;
+    lastStartNanos = started.startNanos;
     context
         .loop()
         .observe(
@@ -270,6 +307,9 @@ public final class Locator {
     if (silentPollCount > 0) {
       return 1;
     }
+    if (!needsAnyChange) {
+      return (int) NANOSECONDS.toMillis(getEvictionPollNanos());
+    }
     return wasLastPollEmpty ? longPollMillis : longPollMillis / 2;
   }
 
@@ -277,6 +317,7 @@ public final class Locator {
     endFetch(finished);
     long nowNanos = context.getNowNanos();
     failureRetries.recordProgress();
+    lastResponseNanos = nowNanos;
     isClusterDown = false;
     silentPollCount = 0;
     MapUpdate update = response.getMap();
@@ -350,6 +391,7 @@ public final class Locator {
     ended.abandon();
     fetch = null;
     watchStartNanos = NOT_WATCHING;
+    needsAnyChange = false;
     fetchListener.run();
   }
 }

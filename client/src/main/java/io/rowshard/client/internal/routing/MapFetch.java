@@ -18,8 +18,8 @@ final class MapFetch {
   private final ClientContext context;
   private final long timeoutNanos;
 
-  /** The frames that the channel had received at the start, or -1 if it was not open. */
-  private final long startFrameCount;
+  /** The frames that the channel had received when it was last known to work, or -1. */
+  private long startFrameCount;
 
   private final GetMapResponse.Builder pages = GetMapResponse.newBuilder();
   private final CompletableFuture<GetMapResponse> result = new CompletableFuture<>();
@@ -47,6 +47,14 @@ final class MapFetch {
 
   boolean isLongPoll() {
     return request.getWaitMillis() > 0;
+  }
+
+  /** Makes {@link #checkSilenceNanos} require a new frame, if it has had one. */
+  void renewSilenceCheck() {
+    if (channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount) {
+      startFrameCount = channel.getReceivedFrameCount();
+      keepAliveNanos = Long.MAX_VALUE;
+    }
   }
 
   /**

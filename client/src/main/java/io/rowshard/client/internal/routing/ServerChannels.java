@@ -70,6 +70,7 @@ public final class ServerChannels {
 
   public void recordReply(RpcChannel channel) {
     lastResponder = channel;
+    avoidedUntilNanos.remove(channel.getAddress());
   }
 
   /**

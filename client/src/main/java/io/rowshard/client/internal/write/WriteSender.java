@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
 final class WriteSender {
   private static final Logger LOG = LoggerFactory.getLogger(WriteSender.class);
 
-  /** The number of replies over which the mean latency decays. */
-  private static final int MEAN_LATENCY_WINDOW = 16;
-
   private final ClientContext context;
   private final EventLoop loop;
   private final Cluster cluster;
@@ -51,8 +48,6 @@ final class WriteSender {
 
   /** A caller waits for the writes up to this sequence, so they do not linger. */
   private long urgentSequence;
-
-  private long meanLatencyNanos;
 
   WriteSender(
       ClientContext context,
@@ -166,12 +161,13 @@ final class WriteSender {
   }
 
   /**
-   * Replies that are slow on average indicate that this process or its network is saturated. Rows
-   * that are not urgent then share requests, which lowers the request rate.
+   * A slow reply indicates that the server, this process or the network is saturated or has failed.
+   * Rows that are not urgent wait for it, and then share a request.
    */
   private boolean canSend(ServerQueue server, long nowNanos) {
     boolean isCoalescing =
-        meanLatencyNanos >= context.tuning().lateNanos() / 2 && !server.isUrgent(urgentSequence);
+        server.getOldestRequestNanos() <= nowNanos - context.tuning().lateNanos() / 2
+            && !server.isUrgent(urgentSequence);
     return server.canSend(isCoalescing ? 1 : context.tuning().maxInFlightRequests(), nowNanos);
   }
 
@@ -255,9 +251,6 @@ final class WriteSender {
     }
     long nowNanos = finishCall(call);
     long latencyNanos = nowNanos - call.sendNanos;
-    // The bound keeps one slow server or range from dominating the mean.
-    long sampleNanos = Math.min(latencyNanos, context.tuning().lateNanos());
-    meanLatencyNanos += (sampleNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
     call.server.recordReply(reply.windowBytes);
     cluster.channels().recordReply(call.server.health.getChannel());
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);
