@@ -1,5 +1,7 @@
 package io.rowshard.client;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.collect.Comparators;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +22,7 @@ public final class ClientConfig {
   private final Duration deliveryTimeout;
   private final long bufferBytes;
   private final OverflowPolicy overflowPolicy;
+  private final Duration stallTimeout;
   private final @Nullable Consumer<WriteException> failureListener;
   private final @Nullable ClientResources resources;
   private final @Nullable TlsSettings tls;
@@ -30,6 +33,7 @@ public final class ClientConfig {
     deliveryTimeout = builder.deliveryTimeout;
     bufferBytes = builder.bufferBytes;
     overflowPolicy = builder.overflowPolicy;
+    stallTimeout = builder.stallTimeout;
     failureListener = builder.failureListener;
     resources = builder.resources;
     tls = builder.tls;
@@ -59,6 +63,10 @@ public final class ClientConfig {
     return overflowPolicy;
   }
 
+  public Duration getStallTimeout() {
+    return stallTimeout;
+  }
+
   public @Nullable Consumer<WriteException> getFailureListener() {
     return failureListener;
   }
@@ -78,6 +86,7 @@ public final class ClientConfig {
     private Duration deliveryTimeout = Duration.ofSeconds(30);
     private long bufferBytes = 32 << 20;
     private OverflowPolicy overflowPolicy = OverflowPolicy.FAIL_STALLED;
+    private Duration stallTimeout = Duration.ofSeconds(5);
     private @Nullable Consumer<WriteException> failureListener;
     private @Nullable ClientResources resources;
     private @Nullable TlsSettings tls;
@@ -114,6 +123,14 @@ public final class ClientConfig {
     /** Sets what happens when stalled ranges fill the buffer. Default: {@code FAIL_STALLED}. */
     public Builder overflowPolicy(OverflowPolicy overflowPolicy) {
       this.overflowPolicy = requireNonNull(overflowPolicy, "overflowPolicy");
+      return this;
+    }
+
+    /**
+     * Sets how long rows may wait in a full buffer before their range counts as stalled. Default: 5 s.
+     */
+    public Builder stallTimeout(Duration stallTimeout) {
+      this.stallTimeout = requireNonNull(stallTimeout, "stallTimeout");
       return this;
     }
 
@@ -157,6 +174,11 @@ public final class ClientConfig {
           "bufferBytes=%s must be at least %s",
           bufferBytes,
           MIN_BUFFER_BYTES);
+      checkArgument(
+          stallTimeout.compareTo(Duration.ZERO) > 0 && stallTimeout.compareTo(MAX_DELIVERY_TIMEOUT) <= 0,
+          "stallTimeout=%s must be positive and at most %s",
+          stallTimeout,
+          MAX_DELIVERY_TIMEOUT);
       return new ClientConfig(this);
     }
   }

@@ -38,7 +38,7 @@ class BackpressureTest {
 
   private final ClientSimulation test = new ClientSimulation(SERVER_COUNT);
   private final ClientConfig.Builder config =
-      test.configure().linger(ofMillis(200)).bufferBytes(256 << 10);
+      test.configure().linger(ofMillis(200)).bufferBytes(256 << 10).stallTimeout(STALL_TIMEOUT);
 
   /** What happened to the rows for servers other than the first. */
   private record HealthyRows(Duration maxLatency, int failureCount) {}
@@ -90,13 +90,7 @@ class BackpressureTest {
 
   @Test
   void withoutTheCapASlowServerStallsEveryRow() {
-    long neverNanos = Duration.ofDays(1).toNanos();
-    ClientTuning uncapped =
-        ClientTuning.defaults().toBuilder()
-            .lateNanos(neverNanos)
-            .unhealthyNanos(neverNanos)
-            .build();
-    ClientCore client = test.warmUp(test.connect(config, uncapped));
+    ClientCore client = test.warmUp(test.connect(config.overflowPolicy(OverflowPolicy.BLOCK)));
     test.getServer(0).replyDelay = ofSeconds(5);
 
     assertThat(writeAtSteadyPace(client).maxLatency()).isGreaterThan(ofSeconds(2));
@@ -356,7 +350,7 @@ class BackpressureTest {
           };
     }
     ClientCore client =
-        busy.connect(busy.configure().bufferBytes(256 << 10).overflowPolicy(policy));
+        busy.connect(busy.configure().bufferBytes(256 << 10).stallTimeout(STALL_TIMEOUT).overflowPolicy(policy));
     return BulkLoad.run(busy, client, 5_000, i -> random.nextInt(SERVER_COUNT));
   }
 
@@ -385,6 +379,25 @@ class BackpressureTest {
 
     assertThat(Duration.ofNanos(test.simulation.getNowNanos() - startNanos))
         .isLessThan(ofSeconds(3));
+  }
+
+  /** The buffer alone would let the slow server's rows wait for 80 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, SERVER_COUNT})
+  void bulkLoadIsBlockedBeforeTheRowsOfASlowServerMissTheirDeadline(int rangeCount) {
+    ClientCore client = test.connect(test.configure().overflowPolicy(OverflowPolicy.BLOCK));
+    FakeServer slowServer = test.getServer(0);
+    slowServer.windowBytes = 0;
+    slowServer.maxCreditBytes = 40_000;
+    slowServer.replyDelay = ofMillis(100);
+
+    for (int i = 0; i < 20_000 * rangeCount; i++) {
+      var unused = client.write(createPut(getRangeKey(i % rangeCount), VALUE));
+      test.await(client.whenWritable());
+    }
+
+    test.await(client.flush());
+    assertThat(client.getMetrics().getSavedRowCount()).isEqualTo(20_000 * rangeCount);
   }
 
   @Test

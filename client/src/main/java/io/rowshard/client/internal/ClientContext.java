@@ -16,9 +16,11 @@ public record ClientContext(
     long deliveryTimeoutNanos,
     long bufferBytes,
     OverflowPolicy overflowPolicy,
+    long stallTimeoutNanos,
     MetricCounters counters) {
-  private static final long STALL_BYTES_PER_SECOND = 1 << 20;
-  private static final long MAX_STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  /** Two batches, so that a writer fills one while the other is sent. */
+  private static final long MIN_BACKLOG_BYTES = 1 << 20;
+
   private static final long MAX_DEADLINE_STEP_NANOS = MILLISECONDS.toNanos(4);
 
   public long getNowNanos() {
@@ -84,18 +86,11 @@ public record ClientContext(
     return Math.min(tuning.maxInFlightBytes(), bufferBytes / 4);
   }
 
-  /** Returns how long a row may wait in a full buffer before its range can count as stalled. */
-  public long getStallTimeoutNanos() {
-    return Math.max(tuning.unhealthyNanos(), getFillTimeoutNanos());
-  }
-
-  /**
-   * Returns the stall timeout at the moment when the buffer fills. A row may wait behind the whole
-   * buffer, so the timeout is proportional to its size.
-   */
-  public long getFillTimeoutNanos() {
-    long sizeNanos = SECONDS.toNanos(bufferBytes) / STALL_BYTES_PER_SECOND;
-    return Math.max(tuning.lateNanos(), Math.min(sizeNanos, MAX_STALL_TIMEOUT_NANOS));
+  /** Returns what a writer may buffer before any server has shown its speed. */
+  public long getInitialBacklogBytes() {
+    return overflowPolicy == OverflowPolicy.BLOCK
+        ? Math.min(bufferBytes, MIN_BACKLOG_BYTES)
+        : bufferBytes;
   }
 
   public String describeDeliveryTimeout() {

@@ -81,6 +81,7 @@ public final class ClientCore {
             config.getDeliveryTimeout().toNanos(),
             config.getBufferBytes(),
             config.getOverflowPolicy(),
+            config.getStallTimeout().toNanos(),
             new MetricCounters());
     failureLog = new FailureLog(context.counters(), dispatcher, config.getFailureListener());
     cluster = Cluster.create(context, network, bootstrapServers);

@@ -13,9 +13,9 @@ import com.google.auto.value.AutoBuilder;
  * @param maxInFlightRequests the write requests outstanding per server
  * @param maxInFlightBytes the write bytes outstanding per server; at most a quarter of the buffer
  * @param lateNanos the wait for a reply after which the client watches the map for a new owner
- * @param unhealthyNanos the shortest time without progress after which a range in a full buffer is
- *     stalled
- * @param requestTimeoutNanos the timeout of a first attempt; it doubles after each timeout
+ * @param unhealthyNanos the wait for a reply after which a server counts as unhealthy
+ * @param requestTimeoutNanos how long a first attempt's server may be silent; it doubles after each
+ *     timeout
  * @param longPollNanos how long a server may hold a map request
  * @param maxUnknownWrites the writes of unknown status that stay resolvable
  * @param maxScanPageBytes the size at which a scan page ends

@@ -304,7 +304,7 @@ final class WriteProcessorTest {
   @Test
   void writesPauseOnlyAtTheHighestMetadataPressure() {
     writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES);
-    assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(OVERLOADED);
+    assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(RETRY);
     writeAdmission.updateSamples(false, MetadataPressure.NO_SPLITS);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
   }

@@ -133,7 +133,7 @@ public final class MonitoredServer {
   boolean isReportedUnhealthy(long nowNanos) {
     return channel != null
         && (isUnavailable()
-            || nowNanos - getOldestRequestNanos() >= context.getStallTimeoutNanos());
+            || nowNanos - getOldestRequestNanos() >= context.tuning().unhealthyNanos());
   }
 
   /**
@@ -180,14 +180,13 @@ public final class MonitoredServer {
     if (state == ServerState.HEALTHY) {
       return isWatched ? Math.min(oldestRequestNanos, nowNanos) + lateNanos : Long.MAX_VALUE;
     }
-    if (channel != null) {
-      locator.avoidServer(channel.getAddress());
-    }
-    if (channel != null
-        && state == ServerState.LATE
+    if (channel == null) {
+      locator.watchMap(unhealthySinceNanos);
+    } else if (state == ServerState.LATE
         && nowNanos - unhealthySinceNanos < context.tuning().unhealthyNanos()) {
       locator.watchEviction(channel.getAddress(), unhealthySinceNanos);
     } else {
+      locator.avoidServer(channel.getAddress());
       locator.watchMap(unhealthySinceNanos);
     }
     if (!state.needsProbe()) {

@@ -141,6 +141,7 @@ public final class Locator {
    * knows every owner until a server is evicted, so a single poll serves a long overload.
    */
   public void watchEviction(Address server, long waitStartNanos) {
+    channels.avoidServer(server);
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
       fetch.renewSilenceCheck();
     } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()
@@ -190,7 +191,7 @@ public final class Locator {
     return true;
   }
 
-  /** Stops relying on a server that failed or is late. */
+  /** Stops relying on a server that has failed or stays late. */
   public void avoidServer(Address address) {
     channels.avoidServer(address);
     if (fetch != null
@@ -290,6 +291,7 @@ public final class Locator {
             context, channel, request.build(), failureRetries.getRequestTimeoutNanos() / 2);
     fetch = started;
     lastStartNanos = started.startNanos;
+    System.out.println("DBG "+System.identityHashCode(this)+" "+context.loop().getWallClockMillis()%100000+" "+lastSource+" v"+request.getVersion()+" w"+request.getWaitMillis()+" "+needsAnyChange+" s"+silentPollCount+" "+channel.isOpen()); //DBG
     context
         .loop()
         .observe(

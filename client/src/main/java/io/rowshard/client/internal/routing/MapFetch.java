@@ -23,6 +23,7 @@ final class MapFetch {
 
   private final GetMapResponse.Builder pages = GetMapResponse.newBuilder();
   private final CompletableFuture<GetMapResponse> result = new CompletableFuture<>();
+  private long lastFrameNanos;
   private long keepAliveNanos = Long.MAX_VALUE;
   private boolean isAbandoned;
 
@@ -32,6 +33,7 @@ final class MapFetch {
     this.request = request;
     this.timeoutNanos = timeoutNanos;
     startNanos = context.getNowNanos();
+    lastFrameNanos = startNanos;
     startFrameCount = channel.isOpen() ? channel.getReceivedFrameCount() : -1;
   }
 
@@ -53,6 +55,7 @@ final class MapFetch {
   void renewSilenceCheck() {
     if (channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount) {
       startFrameCount = channel.getReceivedFrameCount();
+      lastFrameNanos = context.getNowNanos();
       keepAliveNanos = Long.MAX_VALUE;
     }
   }
@@ -66,7 +69,8 @@ final class MapFetch {
       return nowNanos - startNanos;
     }
     long dueNanos = startNanos + MILLISECONDS.toNanos(request.getWaitMillis());
-    if (channel.getReceivedFrameCount() <= startFrameCount) {
+    if (channel.getReceivedFrameCount() <= startFrameCount
+        && nowNanos - lastFrameNanos >= context.tuning().lateNanos()) {
       if (keepAliveNanos == Long.MAX_VALUE) {
         keepAliveNanos = nowNanos;
         channel.requestKeepAlive();

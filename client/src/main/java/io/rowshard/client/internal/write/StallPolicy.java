@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
@@ -12,7 +13,8 @@ import java.util.Map;
 
 /**
  * Implements {@link OverflowPolicy#FAIL_STALLED}: decides which ranges are stalled, and limits them
- * to half of the buffer. With {@link OverflowPolicy#BLOCK} no range is ever stalled.
+ * to half of the buffer. With {@link OverflowPolicy#BLOCK} no range is ever stalled, and writers
+ * block once any server has reached its {@link BacklogLimit}.
  *
  * <p>A range is stalled if its server is unavailable. It is also stalled if the buffer is full, its
  * oldest row has waited for the stall timeout, and its server has made too little progress in that
@@ -72,6 +74,9 @@ final class StallPolicy {
   private final boolean isEnabled;
   private final long stallTimeoutNanos;
 
+  /** The timeout at the moment when the buffer fills, which a small buffer does sooner. */
+  private final long fillTimeoutNanos;
+
   /** Holds no empty share. */
   private final Map<ServerQueue, Share> shares = new LinkedHashMap<>();
 
@@ -85,7 +90,10 @@ final class StallPolicy {
     this.buffer = buffer;
     this.ledger = ledger;
     isEnabled = context.overflowPolicy() == OverflowPolicy.FAIL_STALLED;
-    stallTimeoutNanos = context.getStallTimeoutNanos();
+    stallTimeoutNanos = context.stallTimeoutNanos();
+    long drainNanos = SECONDS.toNanos(context.bufferBytes()) / MIN_PROGRESS_BYTES;
+    fillTimeoutNanos =
+        Math.min(stallTimeoutNanos, Math.max(context.tuning().lateNanos(), drainNanos));
   }
 
   /** Returns whether new rows may have to fail, and so must reach the loop at once. */
@@ -108,6 +116,10 @@ final class StallPolicy {
    * enqueueNanos}.
    */
   void recordProgress(RangeQueue range, long sizeBytes, long enqueueNanos, long nowNanos) {
+    if (!isEnabled) {
+      range.server.backlogLimit.recordProgress(sizeBytes, nowNanos);
+      return;
+    }
     Progress progress = range.server.progress;
     if (nowNanos - progress.windowStartNanos > stallTimeoutNanos) {
       progress.windowStartNanos = nowNanos;
@@ -125,6 +137,26 @@ final class StallPolicy {
     }
   }
 
+  /** For {@link OverflowPolicy#BLOCK}, admits only what fits whichever server the rows are for. */
+  void limitBacklogs(Collection<ServerQueue> servers, long nowNanos) {
+    if (isEnabled) {
+      return;
+    }
+    long initialBytes = context.getInitialBacklogBytes();
+    long routedBytes = 0;
+    long freeBytes = initialBytes;
+    // A light load is far from every limit, and need not visit the servers.
+    if (context.counters().getBufferedBytes() > initialBytes / 4 && !servers.isEmpty()) {
+      freeBytes = Long.MAX_VALUE;
+      for (ServerQueue server : servers) {
+        routedBytes += server.sizeBytes;
+        freeBytes =
+            Math.min(freeBytes, server.backlogLimit.getLimitBytes(nowNanos) - server.sizeBytes);
+      }
+    }
+    buffer.setCapacityBytes(Math.min(context.bufferBytes(), routedBytes + freeBytes));
+  }
+
   /** Marks the stalled ranges of a full buffer. Returns when to call again if it stays full. */
   long handleFullBuffer(Collection<ServerQueue> servers, long lastPauseEndNanos, long nowNanos) {
     PendingWrite oldest = ledger.getOldest();
@@ -132,7 +164,7 @@ final class StallPolicy {
       return Long.MAX_VALUE;
     }
     // Rows that are old when the buffer first fills did not wait because of backpressure.
-    boolean hasJustFilled = lastFullNanos < nowNanos - context.getFillTimeoutNanos();
+    boolean hasJustFilled = lastFullNanos < nowNanos - fillTimeoutNanos;
     lastFullNanos = nowNanos;
     if (hasJustFilled) {
       backpressureStartNanos = nowNanos;
@@ -141,7 +173,7 @@ final class StallPolicy {
     }
     nextScanNanos = nowNanos + context.getHealthCheckIntervalNanos();
     long cutoffNanos =
-        nowNanos - (hasJustFilled ? context.getFillTimeoutNanos() : stallTimeoutNanos);
+        nowNanos - (hasJustFilled ? fillTimeoutNanos : stallTimeoutNanos);
     if (Math.max(oldest.enqueueNanos, lastPauseEndNanos) <= cutoffNanos) {
       for (ServerQueue server : servers) {
         Share share = shares.get(server);
@@ -183,7 +215,10 @@ final class StallPolicy {
         return false;
       }
     }
-    buffer.setExtensionBytes(Longs.constrainToRange(stalledBytes - limitBytes, 0, limitBytes));
+    if (isEnabled) {
+      buffer.setCapacityBytes(
+          context.bufferBytes() + Longs.constrainToRange(stalledBytes - limitBytes, 0, limitBytes));
+    }
     return true;
   }
 

@@ -46,7 +46,7 @@ public final class WriteBuffer {
     this.context = context;
     this.usedBytes = context.counters().bufferedBytes;
     this.stepTask = stepTask;
-    capacityBytes = context.bufferBytes();
+    capacityBytes = context.getInitialBacklogBytes();
   }
 
   /** If this throws, the write was not added. */
@@ -119,9 +119,8 @@ public final class WriteBuffer {
     return wasFull;
   }
 
-  /** Sets the capacity beyond the configured one. The next {@link #release} unblocks writers. */
-  void setExtensionBytes(long extensionBytes) {
-    long newCapacityBytes = context.bufferBytes() + extensionBytes;
+  /** Replaces the configured capacity. The next {@link #release} unblocks writers. */
+  void setCapacityBytes(long newCapacityBytes) {
     if (capacityBytes != newCapacityBytes) {
       capacityBytes = newCapacityBytes;
     }

@@ -72,7 +72,7 @@ public final class WritePipeline {
     router.restoreWrites();
     // Also if a defect ends every step, each write gets an outcome.
     boolean unusedIsFinished = expireWrites(context.getNowNanos());
-    buffer.setExtensionBytes(0);
+    buffer.setCapacityBytes(context.getInitialBacklogBytes());
     requestStep();
   }
 
@@ -161,6 +161,7 @@ public final class WritePipeline {
     if (!expireWrites(nowNanos) || !stalls.failExcessRows(MAX_FAILURES_PER_STEP)) {
       requestStep();
     }
+    stalls.limitBacklogs(sender.getServers(), nowNanos);
     buffer.release(ledger.takeReleasedBytes());
     monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);

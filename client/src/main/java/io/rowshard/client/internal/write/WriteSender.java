@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class WriteSender {
   private static final Logger LOG = LoggerFactory.getLogger(WriteSender.class);
 
+  /** The number of replies over which the mean latency decays. */
+  private static final int MEAN_LATENCY_WINDOW = 16;
+
   private final ClientContext context;
   private final EventLoop loop;
   private final Cluster cluster;
@@ -48,6 +51,8 @@ final class WriteSender {
 
   /** A caller waits for the writes up to this sequence, so they do not linger. */
   private long urgentSequence;
+
+  private long meanLatencyNanos;
 
   WriteSender(
       ClientContext context,
@@ -161,12 +166,13 @@ final class WriteSender {
   }
 
   /**
-   * A slow reply indicates that the server, this process or the network is saturated or has failed.
-   * Rows that are not urgent wait for it, and then share a request.
+   * Replies that are slow on average indicate that this process or its network is saturated, and one
+   * slow reply that its server is, or has failed. Rows that are not urgent then share requests.
    */
   private boolean canSend(ServerQueue server, long nowNanos) {
+    long slowNanos = context.tuning().lateNanos() / 2;
     boolean isCoalescing =
-        server.getOldestRequestNanos() <= nowNanos - context.tuning().lateNanos() / 2
+        (meanLatencyNanos >= slowNanos || server.getOldestRequestNanos() <= nowNanos - slowNanos)
             && !server.isUrgent(urgentSequence);
     return server.canSend(isCoalescing ? 1 : context.tuning().maxInFlightRequests(), nowNanos);
   }
@@ -251,6 +257,9 @@ final class WriteSender {
     }
     long nowNanos = finishCall(call);
     long latencyNanos = nowNanos - call.sendNanos;
+    // The bound keeps one slow server or range from dominating the mean.
+    long sampleNanos = Math.min(latencyNanos, context.tuning().lateNanos());
+    meanLatencyNanos += (sampleNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
     call.server.recordReply(reply.windowBytes);
     cluster.channels().recordReply(call.server.health.getChannel());
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The buffer holds 100 rows, so its timeouts are the shortest: 0.4 s when it fills, and then 2 s.
+ * The buffer holds 100 rows. Its timeouts are 0.4 s when it fills, and then 2 s.
  */
 class StallPolicyTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.FAIL_STALLED);

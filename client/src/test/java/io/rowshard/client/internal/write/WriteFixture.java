@@ -39,6 +39,7 @@ final class WriteFixture {
             SECONDS.toNanos(30),
             (long) BUFFER_ROW_COUNT * ROW_BYTES,
             policy,
+            SECONDS.toNanos(2),
             new MetricCounters());
     cluster = Cluster.create(context, process.getNetwork(), List.of());
     cluster.clock().addSample(process.getWallClockMillis(), 0);
