@@ -1,0 +1,94 @@
+package io.rowshard.server.admission;
+
+import static io.rowshard.server.admission.CreditPool.MIN_CREDIT_BYTES;
+import static io.rowshard.server.admission.CreditPool.MIN_LIMIT_BYTES;
+import static io.rowshard.server.admission.CreditPool.TARGET_LATENCY_NANOS;
+import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class CreditPoolTest {
+  private static final int MAX_LIMIT_BYTES = 16 << 20;
+  private static final int GRANTS_AT_MIN_LIMIT = (int) MIN_LIMIT_BYTES / MIN_CREDIT_BYTES;
+
+  private record Grant(ClientAccount client, long oldestRowNanos, int byteCount) {}
+
+  private final Simulation simulation = new Simulation(1);
+  private final CreditPool pool =
+      new CreditPool(simulation.addMachine("server").startProcess(), MAX_LIMIT_BYTES);
+  private final List<Grant> grants = new ArrayList<>();
+
+  @Test
+  void oldestRowsGetCreditsUpToTheLimit() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, 4_000 - index));
+    runSteps();
+
+    assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT);
+    assertThat(grants).extracting(Grant::oldestRowNanos).startsWith(1L, 2L).isSorted();
+    assertThat(pool.getWindowBytes()).as("new rows do not overtake").isLessThan(1_000);
+
+    useCredit(grants.get(0), TARGET_QUEUE_NANOS, TARGET_QUEUE_NANOS);
+    assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT + 1);
+  }
+
+  @Test
+  void fewBulkClientsLeaveAWindowToOthers() {
+    LongStream.range(0, 8).forEach(index -> addWaiter(4 << 20, index));
+
+    assertThat(pool.getWindowBytes()).isGreaterThan(50_000);
+  }
+
+  @Test
+  void unusedCreditsExpire() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, index));
+
+    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS).plusMillis(10));
+
+    assertThat(grants).hasSize(2 * GRANTS_AT_MIN_LIMIT);
+  }
+
+  @Test
+  void limitRisesWhileWritesAreFastAndFallsWithEitherDelay() {
+    sendRequests(0, 0);
+    assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
+    sendRequests(2 * TARGET_QUEUE_NANOS, 2 * TARGET_QUEUE_NANOS);
+    assertThat(pool.getWindowBytes()).isEqualTo(MIN_LIMIT_BYTES / 2);
+    sendRequests(0, TARGET_LATENCY_NANOS / 2);
+    assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
+    sendRequests(0, 2 * TARGET_LATENCY_NANOS);
+    assertThat(pool.getWindowBytes()).isEqualTo(MIN_LIMIT_BYTES / 2);
+  }
+
+  private void sendRequests(long queueNanos, long latencyNanos) {
+    for (int i = 0; i < 30; i++) {
+      addWaiter(4 << 20, 0);
+      runSteps();
+      useCredit(grants.remove(0), queueNanos, latencyNanos);
+    }
+  }
+
+  private void addWaiter(int requestedBytes, long oldestRowNanos) {
+    ClientAccount client = new ClientAccount(new FakePeer(), MemoryBudget.divide(1 << 30));
+    pool.addWaiter(
+        client,
+        requestedBytes,
+        oldestRowNanos,
+        byteCount -> grants.add(new Grant(client, oldestRowNanos, byteCount)));
+  }
+
+  private void useCredit(Grant grant, long queueNanos, long latencyNanos) {
+    assertThat(pool.startRequest(grant.client(), grant.byteCount())).isTrue();
+    pool.finishRequest(grant.byteCount(), /* usesCredit= */ true, queueNanos, latencyNanos);
+    runSteps();
+  }
+
+  private void runSteps() {
+    simulation.runFor(Duration.ofMillis(1));
+  }
+}
