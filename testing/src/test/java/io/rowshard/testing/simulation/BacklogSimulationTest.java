@@ -118,7 +118,6 @@ final class BacklogSimulationTest {
   }
 
   private void assertRecovery(Phase fault, Phase steady, long maxLocationRequestCount) {
-    System.out.println("RESULT " + steady + " " + fault + " " + sumMetric(ClientMetrics::getCreditRequestCount) + " " + sumMetric(ClientMetrics::getBufferedBytes));
     assertThat(fault.failedRowCount()).isZero();
     assertThat(fault.bytesPerSavedRow()).isLessThan(1.2 * steady.bytesPerSavedRow());
     assertThat(fault.maxLocationRequestCount()).isLessThanOrEqualTo(maxLocationRequestCount);

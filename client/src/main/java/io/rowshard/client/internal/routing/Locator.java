@@ -279,7 +279,7 @@ public final class Locator {
       request.addAllTableNames(missingTables);
     }
     if (waiters.isEmpty()) {
-      request.setWaitMillis(chooseWaitMillis()).setWaitsForServerChange(!needsAnyChange);
+      request.setWaitMillis(chooseWaitMillis()).setWaitsForServerChange(!needsAnyChange && silentPollCount == 0);
     }
     RpcChannel channel =
         silentPollCount > 0
@@ -291,7 +291,6 @@ public final class Locator {
             context, channel, request.build(), failureRetries.getRequestTimeoutNanos() / 2);
     fetch = started;
     lastStartNanos = started.startNanos;
-    System.out.println("DBG "+System.identityHashCode(this)+" "+context.loop().getWallClockMillis()%100000+" "+lastSource+" v"+request.getVersion()+" w"+request.getWaitMillis()+" "+needsAnyChange+" s"+silentPollCount+" "+channel.isOpen()); //DBG
     context
         .loop()
         .observe(

@@ -231,7 +231,7 @@ final class WriteSender {
           call,
           new RpcException(Code.DISCONNECTED, "invalid credit response from " + call.server));
     } else if (call.server.isCurrent(call)) {
-      call.server.recordReply(response.getWindowBytes());
+      call.server.recordCreditReply(response.getWindowBytes());
       outcomes.applyCredit(call, response, loop.getMonotonicNanos());
       requestStep(call.server);
     }
