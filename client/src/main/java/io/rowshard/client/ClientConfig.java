@@ -1,7 +1,5 @@
 package io.rowshard.client;
 
-import static java.util.Objects.requireNonNullElse;
-import com.google.common.collect.Comparators;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -127,7 +125,8 @@ public final class ClientConfig {
     }
 
     /**
-     * Sets how long rows may wait in a full buffer before their range counts as stalled. Default: 5 s.
+     * Sets how long rows may wait in a full buffer before their range counts as stalled. Default: 5
+     * s.
      */
     public Builder stallTimeout(Duration stallTimeout) {
       this.stallTimeout = requireNonNull(stallTimeout, "stallTimeout");
@@ -175,7 +174,8 @@ public final class ClientConfig {
           bufferBytes,
           MIN_BUFFER_BYTES);
       checkArgument(
-          stallTimeout.compareTo(Duration.ZERO) > 0 && stallTimeout.compareTo(MAX_DELIVERY_TIMEOUT) <= 0,
+          stallTimeout.compareTo(Duration.ZERO) > 0
+              && stallTimeout.compareTo(MAX_DELIVERY_TIMEOUT) <= 0,
           "stallTimeout=%s must be positive and at most %s",
           stallTimeout,
           MAX_DELIVERY_TIMEOUT);

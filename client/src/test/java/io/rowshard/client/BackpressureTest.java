@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import io.rowshard.client.internal.ClientCore;
-import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -350,7 +349,11 @@ class BackpressureTest {
           };
     }
     ClientCore client =
-        busy.connect(busy.configure().bufferBytes(256 << 10).stallTimeout(STALL_TIMEOUT).overflowPolicy(policy));
+        busy.connect(
+            busy.configure()
+                .bufferBytes(256 << 10)
+                .stallTimeout(STALL_TIMEOUT)
+                .overflowPolicy(policy));
     return BulkLoad.run(busy, client, 5_000, i -> random.nextInt(SERVER_COUNT));
   }
 
@@ -397,7 +400,7 @@ class BackpressureTest {
     }
 
     test.await(client.flush());
-    assertThat(client.getMetrics().getSavedRowCount()).isEqualTo(20_000 * rangeCount);
+    assertThat(client.getMetrics().getSavedRowCount()).isEqualTo(20_000L * rangeCount);
   }
 
   @Test

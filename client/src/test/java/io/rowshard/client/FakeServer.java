@@ -1,7 +1,5 @@
 package io.rowshard.client;
 
-import io.rowshard.protocol.proto.CreditRequest;
-import io.rowshard.protocol.proto.CreditResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -17,6 +15,8 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.proto.CreditRequest;
+import io.rowshard.protocol.proto.CreditResponse;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetRequest;
@@ -136,7 +136,8 @@ final class FakeServer {
   }
 
   /** Sees a {@link #refusal} in advance, but not one of {@link #admission}. */
-  private void pollCredit(CreditRequest request, Responder<CreditResponse> responder, long dueNanos) {
+  private void pollCredit(
+      CreditRequest request, Responder<CreditResponse> responder, long dueNanos) {
     CreditResponse.Builder response =
         CreditResponse.newBuilder()
             .setWindowBytes(refusal == WriteOutcome.OVERLOADED ? 0 : windowBytes)
@@ -153,7 +154,8 @@ final class FakeServer {
       boolean isRefused = refusal == WriteOutcome.RETRY;
       if (!isRefused && refusal != WriteOutcome.OVERLOADED && maxCreditBytes > 0) {
         response.setCreditBytes(Math.min(request.getByteCount(), maxCreditBytes));
-      } else if ((!isRefused || request.getWaitsForRange()) && loop.getMonotonicNanos() < dueNanos) {
+      } else if ((!isRefused || request.getWaitsForRange())
+          && loop.getMonotonicNanos() < dueNanos) {
         loop.schedule(MILLISECONDS.toNanos(5), () -> pollCredit(request, responder, dueNanos));
         return;
       }

@@ -1,7 +1,5 @@
 package io.rowshard.client;
 
-import io.rowshard.simulator.SimulatedNetwork.Verdict;
-import io.rowshard.simulator.SimulatedMachine;
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.encode;
 import static java.time.Duration.ofMillis;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

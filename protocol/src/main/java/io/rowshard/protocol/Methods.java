@@ -1,7 +1,5 @@
 package io.rowshard.protocol;
 
-import io.rowshard.protocol.proto.CreditResponse;
-import io.rowshard.protocol.proto.CreditRequest;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
@@ -12,6 +10,8 @@ import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
+import io.rowshard.protocol.proto.CreditRequest;
+import io.rowshard.protocol.proto.CreditResponse;
 import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Empty;

@@ -1,6 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.write.CreditService;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
@@ -24,6 +23,7 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
+import io.rowshard.server.write.CreditService;
 import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
 import java.io.File;

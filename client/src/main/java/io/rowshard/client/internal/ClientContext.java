@@ -2,7 +2,6 @@ package io.rowshard.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.protocol.client.WriteRequest;

@@ -141,8 +141,10 @@ public final class Operation<T> {
     scheduleAttempt(retries.recordFailure(failure, startNanos));
     // The health monitor forgets a lost connection while all its reads wait for their retries.
     boolean isOwnerBusy = code == Code.OVERLOADED || code == Code.UNAVAILABLE;
-    if (rangeId != null && (!isOwnerBusy || retries.isOwnerSuspect())) {
+    if (rangeId != null && !isOwnerBusy) {
       locator.watchMap(startNanos);
+    } else if (rangeId != null && retries.isOwnerSuspect()) {
+      locator.watchEviction(startNanos);
     }
   }
 

@@ -52,7 +52,7 @@ public final class Admission {
   public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
     this.loop = loop;
     this.budget = budget;
-    credits = new CreditPool(loop, budget.requests().getLimitBytes() / 2);
+    credits = new CreditPool(loop, budget.requests().getLimitBytes());
     writeScheduler = new FairScheduler(loop, sliceNanos, WRITE_TIMEOUT_NANOS, isSparse -> true);
     readScheduler =
         new FairScheduler(

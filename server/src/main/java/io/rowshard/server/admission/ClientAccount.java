@@ -1,9 +1,9 @@
 package io.rowshard.server.admission;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.rpc.RpcPeer;
+import org.jspecify.annotations.Nullable;
 
 /** What one client connection holds of the server's memory and of its schedulers' queues. */
 public final class ClientAccount {

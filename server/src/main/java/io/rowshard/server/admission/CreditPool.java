@@ -1,6 +1,5 @@
 package io.rowshard.server.admission;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
@@ -110,7 +109,8 @@ public final class CreditPool {
    * Moves the limit by the request's size times its distance from the nearer target. In one round
    * trip the limit therefore at most doubles or halves.
    */
-  public void finishRequest(int requestBytes, boolean usesCredit, long queueNanos, long latencyNanos) {
+  public void finishRequest(
+      int requestBytes, boolean usesCredit, long queueNanos, long latencyNanos) {
     double load =
         Math.max(
             (double) queueNanos / TARGET_QUEUE_NANOS, (double) latencyNanos / TARGET_LATENCY_NANOS);

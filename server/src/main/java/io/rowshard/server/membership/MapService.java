@@ -1,6 +1,5 @@
 package io.rowshard.server.membership;
 
-import io.rowshard.protocol.proto.ServerInfo;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.cache.CacheBuilder;
@@ -18,6 +17,7 @@ import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;

@@ -11,10 +11,7 @@ import io.rowshard.protocol.client.WriteOutcome;
  *     its reply must wait until the ownership is confirmed
  */
 public record Refusal(
-    WriteOutcome outcome,
-    String reason,
-    boolean appliesToBatch,
-    boolean needsBarrier) {
+    WriteOutcome outcome, String reason, boolean appliesToBatch, boolean needsBarrier) {
   static final Refusal WRONG_OWNER = new Refusal(WriteOutcome.WRONG_OWNER, "", true, false);
 
   static Refusal retryLater(String reason) {

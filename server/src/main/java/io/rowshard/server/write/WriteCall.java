@@ -1,6 +1,5 @@
 package io.rowshard.server.write;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +21,7 @@ import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.session.SessionId;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One write request, and its response as the request's batches are decided. */
 public final class WriteCall implements GroupCommitter.Waiter {
@@ -181,13 +181,19 @@ public final class WriteCall implements GroupCommitter.Waiter {
 
   private void finishRequest() {
     long latencyNanos = factory.loop.getMonotonicNanos() - startNanos;
-    factory.admission.getCredits().finishRequest(requestBytes, usesCredit, holdStartNanos - startNanos, latencyNanos);
+    factory
+        .admission
+        .getCredits()
+        .finishRequest(requestBytes, usesCredit, holdStartNanos - startNanos, latencyNanos);
   }
 
   private void sendResponse() {
     finishRequest();
     WriteOutcome.setResponseHeader(
-        response, factory.map.getVersion(), factory.timeMillis.getAsLong(), factory.admission.getCredits().getWindowBytes());
+        response,
+        factory.map.getVersion(),
+        factory.timeMillis.getAsLong(),
+        factory.admission.getCredits().getWindowBytes());
     responder.respond(response);
   }
 }

@@ -43,7 +43,8 @@ final class BacklogSimulationTest {
   private static final Duration BYTE_COST = ofNanos(250);
 
   /** What the clients did from the start of a fault until its backlog was gone. */
-  private record Phase(double bytesPerSavedRow, long failedRowCount, long maxLocationRequestCount) {}
+  private record Phase(
+      double bytesPerSavedRow, long failedRowCount, long maxLocationRequestCount) {}
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =

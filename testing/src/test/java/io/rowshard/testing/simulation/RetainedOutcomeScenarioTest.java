@@ -119,9 +119,13 @@ class RetainedOutcomeScenarioTest {
 
   @Test
   void retryOfEvictedOutcomeIsUnknownAndNotAppliedAgain() {
-    scenario.blockReplies();
+    long sentRowCount = scenario.client.getMetrics().getSentRowCount();
     List<CompletableFuture<WriteResult>> writes =
         Stream.generate(() -> scenario.client.write(createIncrement(1))).limit(2_000).toList();
+    // The rows leave only after the reply that grants their credit.
+    scenario.simulation.runUntil(
+        () -> scenario.client.getMetrics().getSentRowCount() == sentRowCount + 2_000);
+    scenario.blockReplies();
     scenario.simulation.runFor(Duration.ofSeconds(6));
     Increment other = new Increment(TABLE, KEY).add("other", 1);
     Stream.generate(() -> scenario.observer.write(other))

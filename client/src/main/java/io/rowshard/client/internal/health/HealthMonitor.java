@@ -1,12 +1,12 @@
 package io.rowshard.client.internal.health;
 
-import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.StepTimer;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.client.internal.routing.ServerChannels;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.rowshard.client.internal.health;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
@@ -184,7 +184,7 @@ public final class MonitoredServer {
       locator.watchMap(unhealthySinceNanos);
     } else if (state == ServerState.LATE
         && nowNanos - unhealthySinceNanos < context.tuning().unhealthyNanos()) {
-      locator.watchEviction(channel.getAddress(), unhealthySinceNanos);
+      locator.watchLateServer(channel.getAddress(), unhealthySinceNanos);
     } else {
       locator.avoidServer(channel.getAddress());
       locator.watchMap(unhealthySinceNanos);

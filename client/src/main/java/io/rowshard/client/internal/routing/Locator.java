@@ -1,10 +1,10 @@
 package io.rowshard.client.internal.routing;
 
-import com.google.common.primitives.Longs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
 import io.rowshard.client.internal.StepTimer;
@@ -136,16 +136,24 @@ public final class Locator {
     }
   }
 
+  /** Like {@link #watchEviction}, and makes other servers the preferred source of the map. */
+  public void watchLateServer(Address server, long waitStartNanos) {
+    channels.avoidServer(server);
+    if (cache.getLiveServers().contains(server)) {
+      watchEviction(waitStartNanos);
+    } else {
+      watchMap(waitStartNanos);
+    }
+  }
+
   /**
-   * Like {@link #watchMap}, for work that waits for a late server. A client whose map is recent
+   * Like {@link #watchMap}, for work that waits for a busy server. A client whose map is recent
    * knows every owner until a server is evicted, so a single poll serves a long overload.
    */
-  public void watchEviction(Address server, long waitStartNanos) {
-    channels.avoidServer(server);
+  public void watchEviction(long waitStartNanos) {
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
       fetch.renewSilenceCheck();
-    } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()
-        || !cache.getLiveServers().contains(server)) {
+    } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()) {
       watchMap(waitStartNanos);
     } else if (fetch == null) {
       scheduleWatch(waitStartNanos);
@@ -247,7 +255,8 @@ public final class Locator {
       return Long.MAX_VALUE;
     }
     // While every server is silent, their probes show when a poll is worth repeating.
-    boolean isClusterSilent = silentPollCount > 0 && !isClusterDown && !channels.hasResponsiveServer();
+    boolean isClusterSilent =
+        silentPollCount > 0 && !isClusterDown && !channels.hasResponsiveServer();
     return Longs.max(
         nextFetchNanos,
         isClusterSilent ? lastStartNanos + 2 * context.tuning().longPollNanos() : 0,
@@ -279,7 +288,9 @@ public final class Locator {
       request.addAllTableNames(missingTables);
     }
     if (waiters.isEmpty()) {
-      request.setWaitMillis(chooseWaitMillis()).setWaitsForServerChange(!needsAnyChange && silentPollCount == 0);
+      request
+          .setWaitMillis(chooseWaitMillis())
+          .setWaitsForServerChange(!needsAnyChange && silentPollCount == 0);
     }
     RpcChannel channel =
         silentPollCount > 0

@@ -4,8 +4,8 @@ import io.rowshard.client.internal.ClientContext;
 
 /**
  * How many bytes may wait for one server without missing their deadline: as many as it has finished
- * in the last quarter of the delivery timeout. It starts small, and doubles
- * with each round trip for as long as the server keeps up.
+ * in the last quarter of the delivery timeout. It starts small, and doubles with each round trip
+ * for as long as the server keeps up.
  */
 final class BacklogLimit {
   /** The server may slow down by this factor before a row misses its deadline. */
@@ -35,6 +35,7 @@ final class BacklogLimit {
     double ageNanos = (double) (nowNanos - updateNanos);
     return finishedBytes == 0
         ? 0
-        : finishedBytes * StrictMath.exp(-SAFETY_FACTOR * ageNanos / context.deliveryTimeoutNanos());
+        : finishedBytes
+            * StrictMath.exp(-SAFETY_FACTOR * ageNanos / context.deliveryTimeoutNanos());
   }
 }

@@ -1,7 +1,5 @@
 package io.rowshard.client.internal.write;
 
-import io.rowshard.protocol.proto.CreditResponse;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,7 +9,9 @@ import io.rowshard.client.internal.ClientContext;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.CreditRequest;
+import io.rowshard.protocol.proto.CreditResponse;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One request for permission to send the rows of some ranges. It carries no row. */
 final class CreditCall {

@@ -1,6 +1,7 @@
 package io.rowshard.client.internal.write;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
@@ -172,8 +173,7 @@ final class StallPolicy {
       return nextScanNanos;
     }
     nextScanNanos = nowNanos + context.getHealthCheckIntervalNanos();
-    long cutoffNanos =
-        nowNanos - (hasJustFilled ? fillTimeoutNanos : stallTimeoutNanos);
+    long cutoffNanos = nowNanos - (hasJustFilled ? fillTimeoutNanos : stallTimeoutNanos);
     if (Math.max(oldest.enqueueNanos, lastPauseEndNanos) <= cutoffNanos) {
       for (ServerQueue server : servers) {
         Share share = shares.get(server);

@@ -1,7 +1,6 @@
 package io.rowshard.client.internal.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.WriteResult;

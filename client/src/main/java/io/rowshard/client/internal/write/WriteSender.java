@@ -1,13 +1,12 @@
 package io.rowshard.client.internal.write;
 
-import java.util.concurrent.CompletableFuture;
-import io.rowshard.protocol.proto.CreditResponse;
-import io.rowshard.protocol.rpc.Method;
-import io.rowshard.protocol.Methods;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
@@ -19,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,8 +166,8 @@ final class WriteSender {
   }
 
   /**
-   * Replies that are slow on average indicate that this process or its network is saturated, and one
-   * slow reply that its server is, or has failed. Rows that are not urgent then share requests.
+   * Replies that are slow on average indicate that this process or its network is saturated, and
+   * one slow reply that its server is, or has failed. Rows that are not urgent then share requests.
    */
   private boolean canSend(ServerQueue server, long nowNanos) {
     long slowNanos = context.tuning().lateNanos() / 2;
@@ -193,8 +193,8 @@ final class WriteSender {
   }
 
   /**
-   * A request on a working connection is neither lost nor left unanswered, so to repeat it only adds
-   * to a slow server's work.
+   * A request on a working connection is neither lost nor left unanswered, so to repeat it only
+   * adds to a slow server's work.
    */
   private <Q, R> CompletableFuture<R> callServer(
       ServerQueue server, Method<Q, R> method, Q request, long nowNanos) {
@@ -228,8 +228,7 @@ final class WriteSender {
   private void handleCredit(CreditCall call, CreditResponse response) {
     if (!call.isValid(response)) {
       handleCreditFailure(
-          call,
-          new RpcException(Code.DISCONNECTED, "invalid credit response from " + call.server));
+          call, new RpcException(Code.DISCONNECTED, "invalid credit response from " + call.server));
     } else if (call.server.isCurrent(call)) {
       call.server.recordCreditReply(response.getWindowBytes());
       outcomes.applyCredit(call, response, loop.getMonotonicNanos());

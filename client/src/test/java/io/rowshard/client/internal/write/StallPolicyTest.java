@@ -11,9 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The buffer holds 100 rows. Its timeouts are 0.4 s when it fills, and then 2 s.
- */
+/** The buffer holds 100 rows. Its timeouts are 0.4 s when it fills, and then 2 s. */
 class StallPolicyTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.FAIL_STALLED);
   private final WriteBuffer buffer = new WriteBuffer(fixture.context, () -> {});
