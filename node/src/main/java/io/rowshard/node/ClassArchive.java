@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.reflect.ClassPath;
+import io.rowshard.node.config.NodeRole;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -33,19 +34,19 @@ final class ClassArchive {
 
   private final Path archiveFile;
   private final Path recordedListFile;
-  private final Path completeListFile;
+  private final Path copiedListFile;
   private final Path temporaryFile;
 
   /** The JVM records the classes that it loads in {@code pathPrefix + ".classes"}. */
   ClassArchive(String pathPrefix) {
     archiveFile = Path.of(pathPrefix + ".jsa");
     recordedListFile = Path.of(pathPrefix + ".classes");
-    completeListFile = Path.of(pathPrefix + ".classes.all");
+    copiedListFile = Path.of(pathPrefix + ".classes.copy");
     temporaryFile = Path.of(pathPrefix + ".jsa.new");
   }
 
   /** Creates a missing archive, or deletes one that the JVM has rejected. This blocks. */
-  static void maintainArchive() throws InterruptedException {
+  static void maintainArchive(NodeRole role) throws InterruptedException {
     String pathPrefix = System.getProperty("rowshard.class.archive");
     if (pathPrefix == null) {
       return;
@@ -53,6 +54,7 @@ final class ClassArchive {
     ClassArchive archive = new ClassArchive(pathPrefix);
     try {
       if (!Files.exists(archive.archiveFile)) {
+        loadClasses(role);
         Thread.sleep(RECORDING_TIME.toMillis());
         archive.createArchive(System.getProperty("java.class.path"));
       } else if (!System.getProperty("java.vm.info").contains("sharing")) {
@@ -67,7 +69,9 @@ final class ClassArchive {
   }
 
   void createArchive(String classPath) throws IOException, InterruptedException {
-    writeCompleteList();
+    // The JVM may be writing the last line.
+    String recorded = Files.readString(recordedListFile, ISO_8859_1);
+    Files.writeString(copiedListFile, recorded.substring(0, recorded.lastIndexOf('\n') + 1), ISO_8859_1);
     try {
       Process dump =
           new ProcessBuilder(buildDumpCommand(classPath)).redirectErrorStream(true).start();
@@ -81,21 +85,26 @@ final class ClassArchive {
       Files.move(temporaryFile, archiveFile, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
-      Files.deleteIfExists(completeListFile);
+      Files.deleteIfExists(copiedListFile);
     }
   }
 
-  /** Adds all of Rowshard's classes to the recorded ones, since a recovery may not have run yet. */
-  private void writeCompleteList() throws IOException {
-    String recorded = Files.readString(recordedListFile, ISO_8859_1);
-    // The JVM may be writing the last line.
-    StringBuilder list = new StringBuilder(recorded.substring(0, recorded.lastIndexOf('\n') + 1));
-    for (ClassPath.ClassInfo type : ClassPath.from(getClass().getClassLoader()).getAllClasses()) {
-      if (type.getName().startsWith("io.rowshard.")) {
-        list.append(type.getName().replace('.', '/')).append('\n');
+  /**
+   * Loads and verifies all of Rowshard's classes for {@code role}, without initializing them. They
+   * are then recorded, and this process's first failover does not wait for them either.
+   */
+  private static void loadClasses(NodeRole role) throws IOException {
+    Pattern namePattern =
+        Pattern.compile(
+            switch (role) {
+              case SERVER -> "io.rowshard.(protocol|runtime|segment|server|storage)[.].*";
+              case COORDINATOR -> "io.rowshard.(protocol|runtime|coordinator)[.].*";
+            });
+    for (ClassPath.ClassInfo type : ClassPath.from(ClassArchive.class.getClassLoader()).getAllClasses()) {
+      if (namePattern.matcher(type.getName()).matches()) {
+        var unused = type.load().getDeclaredConstructors(); // Reflection links the class.
       }
     }
-    Files.writeString(completeListFile, list, ISO_8859_1);
   }
 
   private List<String> buildDumpCommand(String classPath) {
@@ -108,7 +117,7 @@ final class ClassArchive {
         List.of(
             "-Xshare:dump",
             "-Xlog:cds*=error",
-            "-XX:SharedClassListFile=" + completeListFile,
+            "-XX:SharedClassListFile=" + copiedListFile,
             "-XX:SharedArchiveFile=" + temporaryFile,
             "-cp",
             classPath));

@@ -71,7 +71,7 @@ public final class NodeLauncher {
                     launcher.prepareStop();
                     log.close();
                   }));
-      ClassArchive.maintainArchive();
+      ClassArchive.maintainArchive(role);
       new CountDownLatch(1).await();
     }
   }
