@@ -15,6 +15,7 @@ import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
+import io.rowshard.coordinator.service.RegistrationQueue;
 import io.rowshard.coordinator.service.TableChangeEnforcer;
 import io.rowshard.coordinator.service.WatchService;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -59,6 +60,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final Drainer drainer;
   private final Balancer balancer;
   private final MembershipService membership;
+  private final RegistrationQueue registrations;
   private final CommitService commits;
   private final WatchService watches;
   private final AdminService admin;
@@ -113,6 +115,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             clocks,
             expiryTime,
             replicas);
+    registrations = new RegistrationQueue(loop, config, metadata, assigner);
     commits = new CommitService(metadata, committer, assigner, metrics);
     watches = new WatchService(loop, config, metadata, committer);
     admin =
@@ -153,6 +156,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   private void evaluateHealth() {
+    registrations.runDueRegistrations();
     healthMonitor.evaluateServers(openFailurePolicy.removeResolvedFailures());
     committer.scheduleBatch();
   }
@@ -175,7 +179,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
     if (membership.validateRegistration(request, responder)) {
-      membership.handleRegister(request, responder);
+      registrations.addRegistration(
+          request.getServer(), () -> membership.handleRegister(request, responder));
     }
   }
 

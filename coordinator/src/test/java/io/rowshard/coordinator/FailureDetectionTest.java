@@ -76,21 +76,41 @@ class FailureDetectionTest {
     assertThat(cluster.getCount("evictions")).isEqualTo(2);
   }
 
-  @Test
-  void serversEvictedJustBeforeAnOutageShareTheRecovery() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7})
+  void serversEvictedJustBeforeAnOutageRecoverTheirOwnRanges(int firstStartedIndex) {
     ControlPlane cluster = new ControlPlane(12, 120);
+    List<List<Long>> rangeIdsBefore = listRangeIds(cluster);
+    evictThreeServersAndRestartCoordinators(cluster);
+    for (int index = 0; index < 12; index++) {
+      cluster.startServer((firstStartedIndex + index) % 12);
+      cluster.runForSeconds(0.05);
+    }
+    cluster.runForSeconds(0.5);
+    assertThat(listRangeIds(cluster)).isEqualTo(rangeIdsBefore);
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void restartWaitsOnlyBrieflyForServersEvictedJustBeforeIt() {
+    ControlPlane cluster = new ControlPlane(12, 120);
+    evictThreeServersAndRestartCoordinators(cluster);
+    IntStream.range(3, 12).forEach(cluster::startServer);
+    cluster.runForSeconds(2);
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    assertThat(cluster.countOpenRanges().subList(3, 12)).containsOnly(13, 14);
+  }
+
+  private static void evictThreeServersAndRestartCoordinators(ControlPlane cluster) {
     cluster.servers.forEach(server -> server.opensRanges = false);
     IntStream.range(0, 3).forEach(index -> cluster.getServerProcess(index).kill());
     cluster.runForSeconds(0.1);
     assertThat(cluster.getCount("evictions")).isEqualTo(3);
     IntStream.range(3, 12).forEach(index -> cluster.getServerProcess(index).kill());
-    cluster.runForSeconds(5);
-    for (int index = 0; index < 12; index++) {
-      cluster.startServer(index);
-      cluster.runForSeconds(0.05);
+    for (int index = 0; index < 3; index++) {
+      cluster.coordinatorMachines.get(index).cutPower();
+      cluster.startCoordinator(index);
     }
-    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(9, 11));
-    assertThat(cluster.getCount("moves")).isZero();
   }
 
   @Test

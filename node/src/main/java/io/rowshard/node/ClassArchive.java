@@ -71,7 +71,8 @@ final class ClassArchive {
   void createArchive(String classPath) throws IOException, InterruptedException {
     // The JVM may be writing the last line.
     String recorded = Files.readString(recordedListFile, ISO_8859_1);
-    Files.writeString(copiedListFile, recorded.substring(0, recorded.lastIndexOf('\n') + 1), ISO_8859_1);
+    Files.writeString(
+        copiedListFile, recorded.substring(0, recorded.lastIndexOf('\n') + 1), ISO_8859_1);
     try {
       Process dump =
           new ProcessBuilder(buildDumpCommand(classPath)).redirectErrorStream(true).start();
@@ -100,7 +101,8 @@ final class ClassArchive {
               case SERVER -> "io.rowshard.(protocol|runtime|segment|server|storage)[.].*";
               case COORDINATOR -> "io.rowshard.(protocol|runtime|coordinator)[.].*";
             });
-    for (ClassPath.ClassInfo type : ClassPath.from(ClassArchive.class.getClassLoader()).getAllClasses()) {
+    for (ClassPath.ClassInfo type :
+        ClassPath.from(ClassArchive.class.getClassLoader()).getAllClasses()) {
       if (namePattern.matcher(type.getName()).matches()) {
         var unused = type.load().getDeclaredConstructors(); // Reflection links the class.
       }

@@ -56,12 +56,13 @@ public final class Assigner {
 
   /** Returns the servers that are eligible for a range, fewest ranges first. */
   List<Server> listHealthyServers() {
-    long nowNanos = loop.getMonotonicNanos();
-    return listServers(
-        server ->
-            canOwnRanges(server)
-                && server.health.isEligible(nowNanos)
-                && !server.info.getDiskFull());
+    return listServers(this::isHealthy);
+  }
+
+  private boolean isHealthy(Server server) {
+    return canOwnRanges(server)
+        && server.health.isEligible(loop.getMonotonicNanos())
+        && !server.info.getDiskFull();
   }
 
   /** Returns the best available owners, fewest ranges first. Empty only if no log is open. */
@@ -84,31 +85,43 @@ public final class Assigner {
     return metadata.getServers().stream().filter(filter).sorted(BY_RANGE_COUNT).toList();
   }
 
-  /** Closes a server's log, if it has one, and opens another that takes over its ranges. */
+  /**
+   * Closes a server's log, if it has one, and opens another that takes over its ranges. Those that
+   * it never opened go back to their last owner if that has returned, so that both share the
+   * recovery.
+   */
   public void replaceLog(Server server, long registrationToken) {
     List<Range> ranges = List.copyOf(server.getRanges());
     if (server.log != null) {
       metadata.closeLog(server.log);
     }
     metadata.openLog(server, registrationToken);
-    // In an outage, the first servers to fail are evicted. They return without ranges, while the
-    // others return with ranges that they never opened, and would be the last to recover.
-    List<Server> targets = new ArrayList<>(listHealthyServers());
-    targets.removeIf(target -> target == server || !target.contact.isEstablished());
-    int keptCount = ranges.size();
     for (Range range : ranges) {
       RangeRecord record = range.decodeRecord();
-      Log dataLog = metadata.getLog(record.getDataLogId());
-      Server owner = server;
-      if (dataLog != null && dataLog.server != server && !targets.isEmpty()) {
-        Server target = Collections.min(targets, BY_RANGE_COUNT);
-        if (target.getPlannedRangeCount() + 1 < keptCount) {
-          owner = target;
-          keptCount--;
-        }
+      Server owner = findLastOwner(record);
+      if (owner == null
+          || !isHealthy(owner)
+          || !owner.contact.isEstablished()
+          || owner.getPlannedRangeCount() >= ranges.size()) {
+        owner = server;
       }
       assignRange(range, record.toBuilder(), owner);
     }
+  }
+
+  /** Returns the evicted servers whose ranges {@code server} has received, but not opened yet. */
+  public Set<Server> findEvictedOwners(Server server) {
+    return server.getRanges().stream()
+        .filter(range -> !range.isOpen())
+        .map(range -> findLastOwner(range.decodeRecord()))
+        .filter(owner -> owner != null && owner.log == null)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the server that last opened the range, unless it has released it. */
+  private @Nullable Server findLastOwner(RangeRecord record) {
+    Log dataLog = metadata.getLog(record.getDataLogId());
+    return dataLog == null ? null : dataLog.server;
   }
 
   /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */
