@@ -45,6 +45,26 @@ final class MetadataBudgetTest {
   }
 
   @Test
+  void heartbeatsCarryRunBudgetAndMeanStoredBytes() {
+    ModelServer server = cluster.servers.get(0);
+    cluster.runForSeconds(1);
+    int crowdedBudget = server.lastHeartbeat.getRunBudget();
+    long emptyBytes = server.lastHeartbeat.getMeanStoredBytes();
+    server.addRun(cluster.getFirstRangeId(0), List.of(1, 2, 3));
+    cluster.runForSeconds(2);
+    cluster.getActiveCoordinator().kill(); // The next term must compute the same values.
+    cluster.runForSeconds(5);
+    assertThat(crowdedBudget).isBetween(64, 128).isEqualTo(server.lastHeartbeat.getRunBudget());
+    assertThat(server.lastHeartbeat.getMeanStoredBytes()).isGreaterThan(emptyBytes);
+
+    cluster.runCommand(AdminRequests.dropTable(1));
+    cluster.runCommand(AdminRequests.createTable("second", 10));
+    cluster.runForSeconds(2);
+    assertThat(server.lastHeartbeat.getRunBudget()).isGreaterThan(128);
+    assertThat(server.lastHeartbeat.getMeanStoredBytes()).isZero();
+  }
+
+  @Test
   void growingManifestsStopSplitsAndThenWrites() {
     ModelServer server = cluster.servers.get(0);
     long rangeId = cluster.getFirstRangeId(0);
@@ -55,18 +75,19 @@ final class MetadataBudgetTest {
         server.addRun(range.getRangeId(), Collections.nCopies(70 * round + 1, 1));
       }
       cluster.runForSeconds(1.5);
-      pressures.add(server.metadataPressure);
+      pressures.add(server.lastHeartbeat.getMetadataPressure());
     }
     assertThat(pressures)
         .containsExactly(
             MetadataPressure.NO_PRESSURE, MetadataPressure.NO_SPLITS, MetadataPressure.NO_WRITES);
     assertThat(cluster.getStatus().getMetadataFull()).isTrue();
+    assertThat(server.lastHeartbeat.getRunBudget()).isEqualTo(1);
     assertThatThrownBy(
             () -> cluster.runCommand(AdminRequests.splitRange(rangeId, ByteString.EMPTY)))
         .hasMessageContaining("'memory'");
 
     cluster.runCommand(AdminRequests.dropTable(1));
     cluster.runForSeconds(1);
-    assertThat(server.metadataPressure).isEqualTo(MetadataPressure.NO_PRESSURE);
+    assertThat(server.lastHeartbeat.getMetadataPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
   }
 }

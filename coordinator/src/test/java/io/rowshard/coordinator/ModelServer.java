@@ -12,9 +12,9 @@ import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.MapUpdate;
-import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
@@ -67,7 +67,7 @@ public final class ModelServer {
   public final List<Long> hintedGarbage = new ArrayList<>();
   public Function<RangeRecord, RangeLoad.Builder> loadModel = record -> RangeLoad.newBuilder();
   public Consumer<MapUpdate> mapListener = update -> {};
-  MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
+  HeartbeatResponse lastHeartbeat = HeartbeatResponse.getDefaultInstance();
   public LongConsumer commitLatencyListener = nanos -> {};
   public boolean releasesRanges = true;
   public boolean opensRanges = true;
@@ -384,7 +384,7 @@ public final class ModelServer {
         HEARTBEAT_TIMEOUT,
         response -> {
           hintedGarbage.addAll(response.getGarbageFileIdsList());
-          metadataPressure = response.getMetadataPressure();
+          lastHeartbeat = response;
           loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeat(logId));
         });
   }

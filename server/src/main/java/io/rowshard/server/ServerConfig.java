@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param timeSliceNanos how long writes, and reads, may each run in one iteration of the event loop
  * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time. At
  *     most a sixth of {@code memoryBytes} applies.
- * @param splitBytes the stored size at which a range splits
+ * @param splitBytes the least stored size at which a range splits
  * @param splitRowsPerSecond the write rate at which a range splits, if a key divides its load
  * @param tickNanos the interval of heartbeats and maintenance
  * @param commitIntervalNanos how long a manifest update waits for others to share its transaction
@@ -51,6 +51,14 @@ public record ServerConfig(
     coordinators = List.copyOf(coordinators);
     // A recovery holds unflushed records on the heap of a server of the same size.
     maxLogBytes = Math.min(maxLogBytes, memoryBytes / 6);
+  }
+
+  /**
+   * Returns the stored size at which a range splits, which leaves a server 100 to 200 ranges of any
+   * size. It follows the cluster's mean, or a new server would split every range that it receives.
+   */
+  public long computeSplitBytes(long meanStoredBytes) {
+    return Math.max(splitBytes, meanStoredBytes / 100);
   }
 
   public static Builder builder(

@@ -1,5 +1,7 @@
 package io.rowshard.storage;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -8,33 +10,33 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares threads and I/O budgets among the compactions and repairs of all ranges, and has the one
- * timer for their periodic checks. The range with the most runs goes first.
+ * Bounds the concurrent compactions and repairs of all ranges, and has the one timer for their
+ * periodic checks. The range with the most runs goes first. Holders of the files pace the I/O.
  */
 final class CompactionScheduler {
-  private static final int REPAIR_CONCURRENCY = 2;
+  /** Each has its own concurrency limit, so that long jobs do not delay short or urgent ones. */
+  enum Queue {
+    REPAIR,
+    SMALL_MERGE,
+    LARGE_MERGE,
+    /** The copy of an intact run whose replicas span too few racks. It waits for all repairs. */
+    RELOCATION
+  }
 
   private final StorageConfig config;
   private final EventLoop loop;
-  private final RateLimiter compactionBudget;
-  private final RateLimiter repairBudget;
   private final List<RangeCompactor> ranges = new ArrayList<>();
 
-  /** The ranges with a job due or running, or with too many runs. Usually there is none. */
+  /** The ranges with a job due or running. Usually there is none. */
   private final Set<RangeCompactor> activeRanges = new LinkedHashSet<>();
 
+  private final Multiset<Queue> runningJobs = EnumMultiset.create(Queue.class);
   private EventLoop.@Nullable Timer timer;
-  private int compactionCount;
-  private int repairCount;
-
-  /** Whether any range slows its writes. All merges then run unthrottled, to free their threads. */
-  private boolean hasPressure;
+  private int runBudget = Integer.MAX_VALUE;
 
   CompactionScheduler(StorageConfig config, EventLoop loop) {
     this.config = config;
     this.loop = loop;
-    compactionBudget = new RateLimiter(loop, config.compactionBytesPerSecond());
-    repairBudget = new RateLimiter(loop, config.repairBytesPerSecond());
   }
 
   void add(RangeCompactor range) {
@@ -45,7 +47,6 @@ final class CompactionScheduler {
   void remove(RangeCompactor range) {
     ranges.remove(range);
     activeRanges.remove(range);
-    updatePressure();
   }
 
   void setActive(RangeCompactor range, boolean isActive) {
@@ -54,6 +55,14 @@ final class CompactionScheduler {
     } else {
       activeRanges.remove(range);
     }
+  }
+
+  int getRunBudget() {
+    return runBudget;
+  }
+
+  void setRunBudget(int runBudget) {
+    this.runBudget = runBudget;
   }
 
   private void scheduleMaintenance() {
@@ -70,50 +79,35 @@ final class CompactionScheduler {
   }
 
   void startDueJobs() {
-    updatePressure();
-    while (compactionCount < config.compactionConcurrency() && startCompaction()) {}
-    while (repairCount < REPAIR_CONCURRENCY && startRepair()) {}
+    for (Queue queue : Queue.values()) {
+      while (hasCapacity(queue) && startJob(queue)) {}
+    }
   }
 
-  private boolean startCompaction() {
+  private boolean hasCapacity(Queue queue) {
+    return runningJobs.count(queue) < config.compactionConcurrency()
+        && !(queue == Queue.RELOCATION && runningJobs.contains(Queue.REPAIR));
+  }
+
+  private boolean startJob(Queue queue) {
     RangeCompactor chosen = null;
     for (RangeCompactor range : activeRanges) {
-      if (range.hasDueCompaction()
-          && (chosen == null || range.getRunCount() > chosen.getRunCount())) {
+      if ((chosen == null || range.getRunCount() > chosen.getRunCount())
+          && range.hasDueJob(queue)) {
         chosen = range;
       }
     }
     if (chosen == null) {
       return false;
     }
-    compactionCount++;
-    chosen.startCompaction(
-        byteCount -> hasPressure ? 0 : compactionBudget.reserve(byteCount),
+    runningJobs.add(queue);
+    chosen.startJob(
+        queue,
         () -> {
-          compactionCount--;
+          runningJobs.remove(queue);
           loop.execute(this::startDueJobs);
         });
     return true;
-  }
-
-  private boolean startRepair() {
-    for (RangeCompactor range : activeRanges) {
-      if (range.hasDueRepair()) {
-        repairCount++;
-        range.startRepair(
-            repairBudget::reserve,
-            () -> {
-              repairCount--;
-              loop.execute(this::startDueJobs);
-            });
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void updatePressure() {
-    hasPressure = activeRanges.stream().anyMatch(range -> range.getPressure() > 0);
   }
 
   long getBacklogBytes() {
@@ -121,6 +115,6 @@ final class CompactionScheduler {
   }
 
   int getRepairBacklogRunCount() {
-    return activeRanges.stream().mapToInt(RangeCompactor::getDamagedRunCount).sum();
+    return activeRanges.stream().mapToInt(RangeCompactor::getRepairBacklogRunCount).sum();
   }
 }

@@ -1,9 +1,11 @@
 package io.rowshard.storage;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
+import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
@@ -56,10 +58,10 @@ final class Flush implements RunWriteJob.Plan {
         new RunWriteJob(
             state,
             this,
-            EventLoop.Pool.FLUSH,
+            RunFiles.WriteClass.FLUSH,
             VersionMerger.Mode.PARTIAL,
             state.engine.metrics().flush,
-            result::complete,
+            runs -> result.complete(getOnlyElement(runs)),
             this::handleFailure);
     job.start(completedFuture(checkpoint));
   }
@@ -92,11 +94,11 @@ final class Flush implements RunWriteJob.Plan {
   }
 
   @Override
-  public List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs) {
+  public List<EntrySource> openSources(Namespace namespace, byte[] startKey, Cutoffs cutoffs) {
     return List.of(
         new MemtableSource(
             memtable.viewFrozen(),
-            namespace.getLowerBound(Bytes.EMPTY),
+            startKey,
             namespace.getUpperBound(Bytes.EMPTY),
             Integer.MAX_VALUE));
   }
@@ -107,7 +109,7 @@ final class Flush implements RunWriteJob.Plan {
   }
 
   @Override
-  public long getDelayNanos(long byteCount) {
-    return 0;
+  public boolean isContinuation() {
+    return false;
   }
 }

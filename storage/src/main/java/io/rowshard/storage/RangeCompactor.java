@@ -3,9 +3,13 @@ package io.rowshard.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Doubles;
-import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.storage.CompactionScheduler.Queue;
+import io.rowshard.storage.compaction.Action;
+import io.rowshard.storage.compaction.CompactionPolicy;
+import io.rowshard.storage.compaction.RangeSummary;
+import io.rowshard.storage.compaction.SortedRun;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
@@ -13,42 +17,54 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.Run;
-import io.rowshard.storage.run.RunSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one range's runs few, unexpired and fully replicated. It works out what is due, and the
- * {@link CompactionScheduler} decides when it starts. A repair is a compaction of one run, which
+ * Carries out the {@link CompactionPolicy} for one range, and keeps its runs fully replicated. The
+ * {@link CompactionScheduler} decides when a job starts. A repair is a compaction of one run, which
  * also verifies it and trims it to the range's bounds.
  */
 final class RangeCompactor {
   /** The failed jobs that had one run as an input. */
   private record Failures(int count, long retryAtNanos) {}
 
+  private record Merge(Action.Kind kind, List<Run> inputs) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   private final RangeState state;
+  private final StorageConfig config;
   private final CompactionScheduler scheduler;
   private final Runnable onRunsChanged;
+  private final RunEstimator estimator;
   private final List<Compaction> running = new ArrayList<>();
+
+  /** The inputs of the running jobs. Not iterated. */
+  private final Set<Run> inputRuns = new HashSet<>();
 
   /** Backoff is by run, so that an unreadable one does not hold up the rest of its range. */
   private final Map<Run, Failures> failures = new LinkedHashMap<>();
 
-  /** The inputs of the next compaction, or none. */
-  private List<Run> dueInputs = List.of();
-
   private final List<Run> damagedRuns = new ArrayList<>();
+
+  /** Intact runs whose replicas span too few racks. */
+  private final List<Run> misplacedRuns = new ArrayList<>();
+
+  private @Nullable Merge dueMerge;
+  private int overdueRunCount;
   private @Nullable CompletableFuture<Void> idle;
   private int measurementCount;
   private boolean isClosed;
@@ -57,47 +73,33 @@ final class RangeCompactor {
     this.state = state;
     this.scheduler = scheduler;
     this.onRunsChanged = onRunsChanged;
+    config = state.engine.config();
+    estimator = new RunEstimator(state, () -> state.engine.loop().execute(this::startDueJobs));
   }
 
   /** Does the periodic checks, which depend on time or on other servers. */
   void maintainRuns() {
-    dropExpiredRuns();
     if (isClosed) {
       return;
     }
     RunFiles files = state.runContext.files();
     damagedRuns.clear();
+    misplacedRuns.clear();
     for (Run run : state.getRuns()) {
       if (files.needsRepair(run.getInfo().getFile())) {
-        damagedRuns.add(run);
+        (files.isDamaged(run.getInfo().getFile()) ? damagedRuns : misplacedRuns).add(run);
       }
     }
     measureInheritedRuns();
-    updateDueInputs();
+    // One at a time, so that a failover does not read the footers of all its ranges at once.
+    estimator.loadEstimates(1);
+    updateDueMerge();
   }
 
-  /**
-   * Drops each expired run that hides nothing, except the newest, which holds the checkpoint. An
-   * older run that stays must have no rows, or else it needs this one's record of the cutoff.
-   */
-  private void dropExpiredRuns() {
-    Cutoffs cutoffs = state.clock.readCutoffs();
-    List<Run> runs = state.getRuns();
-    for (int index = 0; index < runs.size() - 1; index++) {
-      Run run = runs.get(index);
-      RunSummary summary = run.getSummary();
-      if (!isInput(run)
-          && !summary.hasLiveEntries(Namespace.ROW, cutoffs)
-          && !summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)) {
-        state.replaceRuns(List.of(run), List.of());
-        state.engine.metrics().expiredRuns.increment();
-      } else if (summary.hasRows()) {
-        break;
-      }
-    }
-    if (state.getRuns().size() < runs.size()) {
-      dueInputs = List.of();
-      onRunsChanged.run();
+  void handleFlush(Run run) {
+    if (!isClosed) {
+      estimator.loadEstimate(run);
+      startDueJobs();
     }
   }
 
@@ -123,153 +125,163 @@ final class RangeCompactor {
     }
   }
 
-  void updateDueInputs() {
-    failures.keySet().retainAll(state.getRuns());
-    damagedRuns.retainAll(state.getRuns());
-    dueInputs = isClosed ? List.of() : findDueInputs();
-    boolean hasWork =
-        !dueInputs.isEmpty()
-            || !running.isEmpty()
-            || !damagedRuns.isEmpty()
-            || getRunCount() > state.engine.config().maxRunCount();
+  private void startDueJobs() {
+    updateDueMerge();
+    scheduler.startDueJobs();
+  }
+
+  /** Drops the expired runs, and finds the next merge. */
+  private void updateDueMerge() {
+    int runCount = state.getRuns().size();
+    Merge merge = chooseMerge();
+    for (; merge != null && merge.kind == Action.Kind.DROP; merge = chooseMerge()) {
+      replaceRuns(merge.inputs, List.of());
+      state.engine.metrics().expiredRuns.increment(merge.inputs.size());
+    }
+    dueMerge = merge;
+    // Slower writes would not help a merge that fails.
+    overdueRunCount =
+        merge == null
+            ? 0
+            : CompactionPolicy.countOverdueRuns(
+                summarizeRange(run -> inputRuns.contains(run) || failures.containsKey(run)),
+                config);
+    boolean hasWork = merge != null || !running.isEmpty() || getRepairBacklogRunCount() > 0;
     scheduler.setActive(this, hasWork && !isClosed);
-    if (idle != null
-        && (isClosed
-            || (dueInputs.isEmpty() && state.getRuns().stream().noneMatch(this::isBusy)))) {
+    if (state.getRuns().size() < runCount) {
+      onRunsChanged.run();
+    }
+    if (idle != null && (isClosed || isIdle())) {
       CompletableFuture<Void> completed = idle;
       idle = null;
       completed.complete(null);
     }
   }
 
-  private List<Run> findDueInputs() {
-    Cutoffs cutoffs = state.clock.readCutoffs();
-    long halfTimeToLiveMillis = state.clock.getTimeToLiveMillis() / 2;
-    List<Run> runs = state.getRuns();
-    List<TieringPolicy.Candidate> candidates = new ArrayList<>(runs.size());
-    for (Run run : runs) {
-      RunSummary summary = run.getSummary();
-      if (!isBusy(run) && holdsOnlyExpiredRows(run, cutoffs)) {
-        return List.of(run);
+  private boolean isIdle() {
+    return dueMerge == null
+        && !estimator.isLoading()
+        && state.getRuns().stream().noneMatch(this::isBusy);
+  }
+
+  private @Nullable Merge chooseMerge() {
+    Action action =
+        isClosed ? null : CompactionPolicy.chooseAction(summarizeRange(this::isBusy), config);
+    if (action == null) {
+      return null;
+    }
+    return new Merge(
+        action.kind(),
+        state.getSortedRuns().subList(action.startIndex(), action.endIndex()).stream()
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  private RangeSummary summarizeRange(Predicate<Run> isBusy) {
+    List<SortedRun> sortedRuns = new ArrayList<>();
+    for (List<Run> runs : state.getSortedRuns()) {
+      SortedRun sortedRun = estimator.describeRun(runs.get(0), isBusy.test(runs.get(0)));
+      for (Run run : runs.subList(1, runs.size())) {
+        sortedRun = sortedRun.add(estimator.describeRun(run, isBusy.test(run)));
       }
-      boolean expiresSoon =
-          halfTimeToLiveMillis > 0
-              && summary.hasRows()
-              && summary.newestRowMillis() < cutoffs.nowMillis() - halfTimeToLiveMillis;
-      long byteCount =
-          state.isMeasured(run) ? state.getStoredBytes(run) : run.getInfo().getFile().getLength();
-      candidates.add(new TieringPolicy.Candidate(byteCount, isBusy(run), expiresSoon));
+      sortedRuns.add(sortedRun);
     }
-    TieringPolicy.Window window = TieringPolicy.chooseWindow(candidates, state.engine.config());
-    return window == null ? List.of() : runs.subList(window.startIndex(), window.endIndex());
+    return new RangeSummary(
+        state.rangeId,
+        sortedRuns,
+        state.frozen != null || state.active.getMemoryBytes() > 0,
+        state.clock.readCutoffs(),
+        state.clock.getTimeToLiveMillis(),
+        scheduler.getRunBudget());
   }
 
-  /**
-   * Returns whether expired entries waste space in a run that cannot be dropped, because it has the
-   * checkpoint or idempotency keys. Rewriting it reads only those.
-   */
-  private boolean holdsOnlyExpiredRows(Run run, Cutoffs cutoffs) {
-    RunSummary summary = run.getSummary();
-    if (summary.hasLiveEntries(Namespace.ROW, cutoffs)) {
-      return false;
-    }
-    return summary.hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs)
-        ? summary.hasRows()
-        : isNewest(run) && summary.hasEntries();
-  }
-
-  private boolean isNewest(Run run) {
-    return state.getRuns().reverse().get(0).equals(run);
+  private void replaceRuns(List<Run> inputs, List<Run> outputs) {
+    state.replaceRuns(inputs, outputs);
+    estimator.removeEstimates(inputs);
+    inputs.forEach(failures::remove);
+    damagedRuns.removeAll(inputs);
+    misplacedRuns.removeAll(inputs);
+    dueMerge = null;
   }
 
   /** Returns whether a job is rewriting {@code run}, or will try again later. */
   private boolean isBusy(Run run) {
     Failures failed = failures.get(run);
-    return isInput(run)
+    return inputRuns.contains(run)
         || (failed != null && state.engine.loop().getMonotonicNanos() < failed.retryAtNanos);
   }
 
-  private boolean isInput(Run run) {
-    for (Compaction compaction : running) {
-      if (compaction.inputs.contains(run)) {
-        return true;
-      }
+  /** Returns the inputs of this range's next job in {@code queue}, or none. */
+  private List<Run> findDueInputs(Queue queue) {
+    if (queue == Queue.REPAIR || queue == Queue.RELOCATION) {
+      List<Run> runs = queue == Queue.REPAIR ? damagedRuns : misplacedRuns;
+      return runs.stream().filter(run -> !isBusy(run)).limit(1).toList();
     }
-    return false;
+    if (dueMerge == null) {
+      return List.of();
+    }
+    boolean isLarge = state.getStoredBytes(dueMerge.inputs) > config.maxFileBytes() / 8;
+    return isLarge == (queue == Queue.LARGE_MERGE) ? dueMerge.inputs : List.of();
   }
 
-  private boolean canStart() {
-    return !isClosed && !state.runContext.files().isClusterFull();
+  boolean hasDueJob(Queue queue) {
+    return !isClosed
+        && !findDueInputs(queue).isEmpty()
+        && !state.runContext.files().isClusterFull();
   }
 
-  boolean hasDueCompaction() {
-    return !dueInputs.isEmpty() && canStart();
-  }
-
-  boolean hasDueRepair() {
-    return !damagedRuns.isEmpty() && !findRepairableRuns().isEmpty() && canStart();
-  }
-
-  private List<Run> findRepairableRuns() {
-    return damagedRuns.stream()
-        .filter(run -> !isBusy(run) && state.getRuns().contains(run))
-        .toList();
-  }
-
-  /** Returns the number of runs, less those that slowing writes would not help to compact. */
   int getRunCount() {
-    return state.getRuns().size() - failures.size();
+    return state.getRuns().size();
   }
 
-  /** Returns 0 up to the maximum run count, rising to 1 at three times as many. */
+  /** Returns 0 up to twice the least fan-in of overdue runs, rising to 1 at eight times. */
   double getPressure() {
-    int maxRunCount = state.engine.config().maxRunCount();
-    return Doubles.constrainToRange((getRunCount() - maxRunCount) / (2.0 * maxRunCount), 0, 1);
+    return Doubles.constrainToRange(((double) overdueRunCount / config.minFanIn() - 2) / 6, 0, 1);
   }
 
-  int getDamagedRunCount() {
-    return damagedRuns.size();
+  int getRepairBacklogRunCount() {
+    return damagedRuns.size() + misplacedRuns.size();
   }
 
   long getBacklogBytes() {
-    long byteCount = state.getStoredBytes(dueInputs);
+    long byteCount = dueMerge == null ? 0 : state.getStoredBytes(dueMerge.inputs);
     for (Compaction compaction : running) {
       byteCount += state.getStoredBytes(compaction.inputs);
     }
     return byteCount;
   }
 
-  void startCompaction(LongUnaryOperator throttle, Runnable onEnd) {
-    // A merge that waited for many more flushes shows that ingest exceeds the budget.
-    boolean isOverdue = dueInputs.size() > state.engine.config().compactionFanIn() * 3 / 2;
-    start(
+  /** Starts the job for which {@link #hasDueJob} holds. */
+  void startJob(Queue queue, Runnable onEnd) {
+    List<Run> inputs = findDueInputs(queue);
+    StorageMetrics metrics = state.engine.metrics();
+    boolean isMerge = queue == Queue.SMALL_MERGE || queue == Queue.LARGE_MERGE;
+    if (isMerge && dueMerge != null) {
+      metrics.countMerge(dueMerge.kind);
+    }
+    Compaction compaction =
         new Compaction(
-            dueInputs,
-            state.engine.metrics().compaction,
-            isOverdue ? byteCount -> 0 : throttle,
-            onEnd));
-  }
-
-  void startRepair(LongUnaryOperator throttle, Runnable onEnd) {
-    Run run = findRepairableRuns().get(0);
-    start(new Compaction(List.of(run), state.engine.metrics().repair, throttle, onEnd));
-  }
-
-  private void start(Compaction compaction) {
+            inputs,
+            queue == Queue.REPAIR ? RunFiles.WriteClass.REPAIR : RunFiles.WriteClass.MERGE,
+            isMerge ? metrics.compaction : metrics.repair,
+            onEnd);
     running.add(compaction);
-    updateDueInputs();
-    Run newestInput = compaction.inputs.get(compaction.inputs.size() - 1);
+    inputRuns.addAll(inputs);
+    Run newestInput = inputs.get(inputs.size() - 1);
+    boolean hasCheckpoint = newestInput.equals(state.getRuns().reverse().get(0));
+    updateDueMerge();
     compaction.job.start(
-        isNewest(newestInput)
+        hasCheckpoint
             ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
             : completedFuture(Bytes.EMPTY));
   }
 
   private void recordFailure(Run run) {
     int count = failures.getOrDefault(run, new Failures(0, 0)).count;
-    long baseNanos = state.engine.config().maintenanceIntervalNanos() / 2;
     long delayNanos =
-        ExponentialBackoff.withMaxDoublings(baseNanos, MAX_BACKOFF_DOUBLINGS).getDelayNanos(count);
+        ExponentialBackoff.withMaxDoublings(
+                config.maintenanceIntervalNanos() / 2, MAX_BACKOFF_DOUBLINGS)
+            .getDelayNanos(count);
     failures.put(
         run, new Failures(count + 1, state.engine.loop().getMonotonicNanos() + delayNanos));
   }
@@ -280,50 +292,50 @@ final class RangeCompactor {
     }
     CompletableFuture<Void> result = idle.copy();
     if (!isClosed) {
-      dropExpiredRuns();
+      estimator.loadEstimates(Integer.MAX_VALUE);
     }
-    updateDueInputs();
-    scheduler.startDueJobs();
+    startDueJobs();
     return result;
   }
 
   void close() {
     isClosed = true;
     running.forEach(compaction -> compaction.job.cancel());
-    updateDueInputs();
+    updateDueMerge();
   }
 
-  /** One job that replaces consecutive runs with one. */
+  /** Returns whether no run is older than {@code inputs}, so that their tombstones hide nothing. */
+  private boolean includesOldestRun(List<Run> inputs) {
+    return inputs.get(0).equals(state.getRuns().get(0));
+  }
+
+  /** One job that replaces consecutive runs. */
   private final class Compaction implements RunWriteJob.Plan {
     private final List<Run> inputs;
-    private final LongUnaryOperator throttle;
     private final Runnable onEnd;
     private final RunWriteJob job;
 
     Compaction(
         List<Run> inputs,
+        RunFiles.WriteClass writeClass,
         StorageMetrics.JobCounters counters,
-        LongUnaryOperator throttle,
         Runnable onEnd) {
       this.inputs = inputs;
-      this.throttle = throttle;
       this.onEnd = onEnd;
-      boolean includesOldest = inputs.get(0).equals(state.getRuns().get(0));
       job =
           new RunWriteJob(
               state,
               this,
-              EventLoop.Pool.COMPACTION,
-              includesOldest ? VersionMerger.Mode.COMPLETE : VersionMerger.Mode.PARTIAL,
+              writeClass,
+              includesOldestRun(inputs) ? VersionMerger.Mode.COMPLETE : VersionMerger.Mode.PARTIAL,
               counters,
-              this::installOutput,
+              this::installOutputs,
               this::handleFailure);
     }
 
-    private void installOutput(Run output) {
-      state.replaceRuns(inputs, List.of(output));
-      running.remove(this);
-      dueInputs = List.of();
+    private void installOutputs(List<Run> outputs) {
+      replaceRuns(inputs, outputs);
+      outputs.forEach(estimator::loadEstimate);
       onRunsChanged.run();
       finishCompaction();
     }
@@ -333,20 +345,23 @@ final class RangeCompactor {
         LOG.info("Rewriting runs of range {} failed: {}", state.rangeId, failure.toString());
         inputs.forEach(RangeCompactor.this::recordFailure);
       }
-      running.remove(this);
       finishCompaction();
     }
 
     private void finishCompaction() {
-      updateDueInputs();
+      running.remove(this);
+      inputs.forEach(inputRuns::remove);
+      updateDueMerge();
       onEnd.run();
     }
 
     @Override
-    public List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs) {
-      byte[] start = namespace.getLowerBound(state.startKey);
-      byte[] end = namespace.getUpperBound(namespace == Namespace.ROW ? state.endKey : Bytes.EMPTY);
-      int fetchBytes = state.engine.config().ioBytes() / 2;
+    public List<EntrySource> openSources(Namespace namespace, byte[] startKey, Cutoffs cutoffs) {
+      boolean isRow = namespace == Namespace.ROW;
+      byte[] lowerBound = namespace.getLowerBound(state.startKey);
+      byte[] start = Arrays.compareUnsigned(startKey, lowerBound) > 0 ? startKey : lowerBound;
+      byte[] end = namespace.getUpperBound(isRow ? state.endKey : Bytes.EMPTY);
+      int fetchBytes = config.getMergeFetchBytes(inputs.size());
       return RangeState.selectLiveRuns(inputs, namespace, cutoffs).stream()
           .map(
               run ->
@@ -360,8 +375,8 @@ final class RangeCompactor {
     }
 
     @Override
-    public long getDelayNanos(long byteCount) {
-      return throttle.applyAsLong(byteCount);
+    public boolean isContinuation() {
+      return inputs.get(0).getSummary().isContinuation();
     }
   }
 }

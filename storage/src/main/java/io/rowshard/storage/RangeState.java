@@ -74,6 +74,19 @@ final class RangeState {
     return runs;
   }
 
+  /** Returns the runs, oldest first, grouped by the flush or merge that wrote them. */
+  List<List<Run>> getSortedRuns() {
+    List<List<Run>> sortedRuns = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= runs.size(); end++) {
+      if (end == runs.size() || !runs.get(end).getSummary().isContinuation()) {
+        sortedRuns.add(runs.subList(start, end));
+        start = end;
+      }
+    }
+    return sortedRuns;
+  }
+
   /** Returns the newest timestamp of a row in the runs, or 0 if they have none. */
   long findNewestRunMillis() {
     return runs.stream().mapToLong(run -> run.getSummary().newestRowMillis()).max().orElse(0);

@@ -2,10 +2,10 @@ package io.rowshard.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -20,27 +20,35 @@ import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunBuilder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges sources into one new run, for a flush, a compaction or a repair. It alternates between
+ * Merges sources into new runs, for a flush, a compaction or a repair. It alternates between
  * merging on a background thread and I/O on the event loop, so no thread ever waits, and its memory
  * is one read for each source and one chunk of output.
+ *
+ * <p>A flush writes one run, and other jobs as many of bounded size as they need. Each run opens
+ * the sources anew, behind the last key of the previous one, so a failure costs only the current
+ * run.
  */
 final class RunWriteJob {
   /** What differs between kinds of job. */
   interface Plan {
-    /** Opens the sources of one namespace, newest first. Called on a background thread. */
-    List<EntrySource> openSources(Namespace namespace, Cutoffs cutoffs);
+    /**
+     * Opens the sources of one namespace from the entry key {@code startKey} on, newest first.
+     * Called on a background thread.
+     */
+    List<EntrySource> openSources(Namespace namespace, byte[] startKey, Cutoffs cutoffs);
 
     /** Returns whether to cache a row that increments or appends use. Likewise called. */
     boolean shouldCache(EntryKey key);
 
-    /** Returns the delay before more work, after {@code byteCount} bytes of I/O. */
-    long getDelayNanos(long byteCount);
+    /** Returns whether the first output belongs to the sorted run before it. */
+    boolean isContinuation();
   }
 
   /** Why a merge step ended. */
@@ -48,28 +56,43 @@ final class RunWriteJob {
     NEEDS_FETCH,
     AT_LARGE_ROW,
     CHUNK_FULL,
+    FILE_FULL,
     FINISHED
   }
 
+  /** The attempts at one run, after which a job gives up the runs that it has finished. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
   private final RangeState state;
+  private final StorageConfig config;
   private final EventLoop loop;
   private final Plan plan;
-  private final EventLoop.Pool pool;
+  private final RunFiles.WriteClass writeClass;
+  private final boolean isFlush;
   private final VersionMerger.Mode mode;
   private final StorageMetrics.JobCounters counters;
   private final Cutoffs cutoffs;
-  private final RunBuilder builder;
-  private final Consumer<Run> onSuccess;
+  private final Consumer<List<Run>> onSuccess;
   private final Consumer<IOException> onFailure;
 
   private final Slice rowKeyView = new Slice();
   private final VersionMerger merger = new VersionMerger();
+  private final List<Run> outputs = new ArrayList<>();
+
+  /** They protect the files of {@link #outputs} from garbage collection. */
+  private final List<RunFiles.Writer> finishedWriters = new ArrayList<>();
 
   private byte[] checkpoint = {};
+  private boolean isCancelled;
+
+  /** The least entry key of the current run. */
+  private byte[] startKey = Namespace.ROW.getLowerBound(Bytes.EMPTY);
+
+  private int failureCount;
+  private RunBuilder builder;
   private Namespace namespace = Namespace.ROW;
   private @Nullable MergingCursor cursor;
   private RunFiles.@Nullable Writer writer;
-  private boolean isCancelled;
 
   /** The merge of the cursor's row, while that is a large one. */
   private @Nullable FragmentMerger largeRow;
@@ -77,31 +100,36 @@ final class RunWriteJob {
   /**
    * Exactly one of the callbacks runs, after the last use of the sources.
    *
-   * @param onSuccess must put the run into the range's list, which then protects its file
+   * @param onSuccess must put the runs into the range's list, which then protects their files; the
+   *     last one holds the checkpoint
    */
   RunWriteJob(
       RangeState state,
       Plan plan,
-      EventLoop.Pool pool,
+      RunFiles.WriteClass writeClass,
       VersionMerger.Mode mode,
       StorageMetrics.JobCounters counters,
-      Consumer<Run> onSuccess,
+      Consumer<List<Run>> onSuccess,
       Consumer<IOException> onFailure) {
     this.state = state;
     this.plan = plan;
-    this.pool = pool;
+    this.writeClass = writeClass;
     this.mode = mode;
     this.counters = counters;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
+    config = state.engine.config();
     loop = state.engine.loop();
+    isFlush = writeClass == RunFiles.WriteClass.FLUSH;
     cutoffs = state.clock.readCutoffs();
-    StorageConfig config = state.engine.config();
-    builder =
-        new RunBuilder(
-            state.runContext,
-            state.engine.allocator(),
-            pool == EventLoop.Pool.FLUSH ? config.getFlushLayout() : config.getMergeLayout());
+    builder = createBuilder();
+  }
+
+  private RunBuilder createBuilder() {
+    return new RunBuilder(
+        state.runContext,
+        state.engine.allocator(),
+        isFlush ? config.getFlushLayout() : config.getMergeLayout());
   }
 
   void start(CompletableFuture<byte[]> checkpoint) {
@@ -111,6 +139,14 @@ final class RunWriteJob {
           this.checkpoint = bytes;
           submitStep();
         });
+  }
+
+  private void startNextRun() {
+    builder = createBuilder();
+    namespace = Namespace.of(Slice.of(startKey));
+    cursor = null;
+    largeRow = null;
+    submitStep();
   }
 
   /** Makes the job fail as soon as its current step ends. */
@@ -132,7 +168,9 @@ final class RunWriteJob {
   }
 
   private void submitStep() {
-    continueWith(loop.submit(pool, this::mergeEntries), this::performIo);
+    continueWith(
+        loop.submit(isFlush ? EventLoop.Pool.FLUSH : EventLoop.Pool.COMPACTION, this::mergeEntries),
+        this::performIo);
   }
 
   private void performIo(Step step) {
@@ -140,7 +178,7 @@ final class RunWriteJob {
       case NEEDS_FETCH ->
           continueWith(
               largeRow == null ? requireNonNull(cursor).fetch() : largeRow.fetch(),
-              this::submitStepAfterDelay);
+              byteCount -> submitStep());
       case AT_LARGE_ROW ->
           continueWith(
               Futures.collectAll(requireNonNull(cursor).openFragments()),
@@ -148,43 +186,29 @@ final class RunWriteJob {
                 largeRow = new FragmentMerger(versions, mode, cutoffs.getCutoffMillis(namespace));
                 submitStep();
               });
-      case CHUNK_FULL, FINISHED -> writeChunk(step);
+      case CHUNK_FULL, FILE_FULL, FINISHED -> writeChunk(step);
     }
   }
 
   private void writeChunk(Step step) {
     if (writer == null) {
-      writer =
-          state
-              .runContext
-              .files()
-              .createWriter(
-                  pool == EventLoop.Pool.FLUSH
-                      ? RunFiles.WriteClass.FLUSH
-                      : RunFiles.WriteClass.MERGE);
+      writer = state.runContext.files().createWriter(writeClass);
     }
-    ByteBuf chunk = builder.takeChunk();
-    int byteCount = chunk.readableBytes();
     if (step == Step.CHUNK_FULL) {
-      continueWith(writer.append(chunk), unused -> submitStepAfterDelay(byteCount));
+      continueWith(writer.append(builder.takeChunk()), unused -> submitStep());
     } else {
-      continueWith(writer.finish(chunk), this::completeWithFile);
-    }
-  }
-
-  private void submitStepAfterDelay(int byteCount) {
-    long delayNanos = plan.getDelayNanos(byteCount);
-    if (delayNanos == 0) {
-      submitStep();
-    } else {
-      loop.schedule(delayNanos, this::submitStep);
+      continueWith(writer.finish(builder.takeChunk()), file -> addOutput(file, step));
     }
   }
 
   private Step mergeEntries() throws IOException {
     while (!builder.isChunkFull()) {
       if (cursor == null) {
-        cursor = new MergingCursor(plan.openSources(namespace, cutoffs));
+        byte[] firstKey =
+            namespace == Namespace.of(Slice.of(startKey))
+                ? startKey
+                : namespace.getLowerBound(Bytes.EMPTY);
+        cursor = new MergingCursor(plan.openSources(namespace, firstKey, cutoffs));
       }
       if (largeRow != null) {
         if (mergeFragment(cursor.getKey(), largeRow) == Status.NEEDS_FETCH) {
@@ -196,6 +220,10 @@ final class RunWriteJob {
       if (status == Status.READY) {
         if (!isInRange(cursor.getKey())) {
           continue;
+        }
+        if (!isFlush && builder.hasReachedSize(config.maxFileBytes())) {
+          builder.finish(Bytes.EMPTY);
+          return Step.FILE_FULL;
         }
         if (cursor.hasLargeVersion()) {
           return Step.AT_LARGE_ROW;
@@ -220,7 +248,7 @@ final class RunWriteJob {
   }
 
   private Status mergeFragment(Slice key, FragmentMerger row) throws IOException {
-    Status status = row.mergeCells(state.engine.config().getLargeEntryBytes(), Long.MAX_VALUE);
+    Status status = row.mergeCells(config.getLargeEntryBytes(), Long.MAX_VALUE);
     if (status == Status.READY) {
       builder.addFragment(key, row.takeFragment());
     } else if (status == Status.EXHAUSTED) {
@@ -249,27 +277,44 @@ final class RunWriteJob {
     }
   }
 
-  private void completeWithFile(FileInfo file) {
-    Run run;
+  private void addOutput(FileInfo file, Step step) {
+    boolean isContinuation = !outputs.isEmpty() || plan.isContinuation();
     try {
-      run = builder.open(file, state.rangeId, 0, false, cutoffs);
+      outputs.add(builder.open(file, state.rangeId, isContinuation, cutoffs));
     } catch (IOException e) {
       throw new IllegalStateException("a run that was just written is malformed", e);
     }
+    finishedWriters.add(requireNonNull(writer));
+    writer = null;
     counters.completions().increment();
     counters.writtenBytes().increment((double) file.getLength());
-    onSuccess.accept(run);
-    requireNonNull(writer).close();
+    if (step == Step.FILE_FULL) {
+      startKey = requireNonNull(cursor).getKey().toByteArray();
+      failureCount = 0;
+      startNextRun();
+    } else {
+      state.engine.metrics().continuationRuns.increment(outputs.size() - 1);
+      onSuccess.accept(outputs);
+      finishedWriters.forEach(RunFiles.Writer::close);
+    }
   }
 
   private void fail(IOException failure) {
     builder.takeChunk().release();
     if (writer != null) {
       writer.close();
+      writer = null;
     }
     if (!isCancelled) {
       counters.failures().increment();
+      if (!outputs.isEmpty() && ++failureCount < MAX_ATTEMPT_COUNT) {
+        state.engine.metrics().resumedMerges.increment();
+        loop.schedule(config.maintenanceIntervalNanos() / 2, this::startNextRun);
+        return;
+      }
     }
+    finishedWriters.forEach(RunFiles.Writer::close);
+    outputs.forEach(Run::evictPartitions);
     onFailure.accept(failure);
   }
 }

@@ -8,7 +8,7 @@ import io.rowshard.storage.run.RunBuilder;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The sizes, rates and intervals of a {@link StorageEngine}.
+ * The sizes and intervals of a {@link StorageEngine}.
  *
  * @param cacheBytes heap memory for Bloom filters, indexes, entries and blocks of runs
  * @param loadBytes heap memory for the cells that increments and appends read from runs; one
@@ -25,13 +25,15 @@ import java.util.concurrent.TimeUnit;
  * @param rowPageBytes the size at which one response of a large row ends
  * @param pagedReadBytes the memory for reads of rows that take several responses; large rows that
  *     take one have a quarter as much again
- * @param compactionFanIn how many runs of similar size are merged into one
- * @param minRunBytes smaller runs count as this size when they are grouped for compaction
- * @param maxRunCount above this many runs a range is compacted whatever their sizes, with no rate
- *     limit; compaction pressure rises from 0 here to 1 at three times as many
- * @param compactionConcurrency how many compactions run at once
- * @param compactionBytesPerSecond the limit on bytes that compactions read and write
- * @param repairBytesPerSecond the limit on bytes that repairs read and write
+ * @param minFanIn how many runs of similar size are merged if their keys overlap
+ * @param maxFanIn how many are merged if their keys are disjoint
+ * @param maxWindowCount into how many time windows a time to live is divided
+ * @param minRunBytes smaller runs count as this size when they are grouped for compaction, and less
+ *     garbage is removed only from an idle range
+ * @param maxFileBytes the size at which a merge ends one output file and starts the next
+ * @param idleMillis how long after its last write a range is idle, and the age at which a memtable
+ *     is flushed
+ * @param compactionConcurrency how many small merges, large merges and repairs each run at once
  * @param maintenanceIntervalNanos how often runs are checked for expiry and damage, and failed
  *     compactions are retried
  * @param flushRetryNanos the delay after the first failure of a flush; it doubles up to the
@@ -48,12 +50,13 @@ public record StorageConfig(
     int ioBytes,
     int rowPageBytes,
     long pagedReadBytes,
-    int compactionFanIn,
+    int minFanIn,
+    int maxFanIn,
+    int maxWindowCount,
     long minRunBytes,
-    int maxRunCount,
+    long maxFileBytes,
+    long idleMillis,
     int compactionConcurrency,
-    long compactionBytesPerSecond,
-    long repairBytesPerSecond,
     long maintenanceIntervalNanos,
     long flushRetryNanos) {
   public StorageConfig {
@@ -67,12 +70,13 @@ public record StorageConfig(
     checkAtLeast("ioBytes", ioBytes, 2);
     checkAtLeast("rowPageBytes", rowPageBytes, 1);
     checkAtLeast("pagedReadBytes", pagedReadBytes, 0);
-    checkAtLeast("compactionFanIn", compactionFanIn, 2);
+    checkAtLeast("minFanIn", minFanIn, 2);
+    checkAtLeast("maxFanIn", maxFanIn, minFanIn);
+    checkAtLeast("maxWindowCount", maxWindowCount, 1);
     checkAtLeast("minRunBytes", minRunBytes, 1);
-    checkAtLeast("maxRunCount", maxRunCount, compactionFanIn);
+    checkAtLeast("maxFileBytes", maxFileBytes, 1);
+    checkAtLeast("idleMillis", idleMillis, 1);
     checkAtLeast("compactionConcurrency", compactionConcurrency, 1);
-    checkAtLeast("compactionBytesPerSecond", compactionBytesPerSecond, 1);
-    checkAtLeast("repairBytesPerSecond", repairBytesPerSecond, 1);
     checkAtLeast("maintenanceIntervalNanos", maintenanceIntervalNanos, 1);
     checkAtLeast("flushRetryNanos", flushRetryNanos, 1);
     checkArgument(
@@ -92,6 +96,11 @@ public record StorageConfig(
 
   int getMergedBlockBytes() {
     return 4 * blockBytes;
+  }
+
+  /** Returns the size of one read of a merge, whose memory is one read for each input. */
+  int getMergeFetchBytes(int inputCount) {
+    return (int) Math.min(ioBytes / 2, Math.max(ioBytes / 16, cacheBytes / 8 / inputCount));
   }
 
   /** A flush is soon merged, so it saves CPU. Its rows are recent, so its indexes are cached. */
@@ -133,12 +142,13 @@ public record StorageConfig(
         .ioBytes(512 << 10)
         .rowPageBytes(2 << 20)
         .pagedReadBytes(cacheBytes / 2)
-        .compactionFanIn(10)
+        .minFanIn(10)
+        .maxFanIn(64)
+        .maxWindowCount(20)
         .minRunBytes(64 << 10)
-        .maxRunCount(30)
+        .maxFileBytes(2L << 30)
+        .idleMillis(TimeUnit.MINUTES.toMillis(3))
         .compactionConcurrency(2)
-        .compactionBytesPerSecond(64 << 20)
-        .repairBytesPerSecond(128 << 20)
         .maintenanceIntervalNanos(TimeUnit.SECONDS.toNanos(2))
         .flushRetryNanos(TimeUnit.MILLISECONDS.toNanos(20));
   }
@@ -166,17 +176,19 @@ public record StorageConfig(
 
     Builder pagedReadBytes(long value);
 
-    Builder compactionFanIn(int value);
+    Builder minFanIn(int value);
+
+    Builder maxFanIn(int value);
+
+    Builder maxWindowCount(int value);
 
     Builder minRunBytes(long value);
 
-    Builder maxRunCount(int value);
+    Builder maxFileBytes(long value);
+
+    Builder idleMillis(long value);
 
     Builder compactionConcurrency(int value);
-
-    Builder compactionBytesPerSecond(long value);
-
-    Builder repairBytesPerSecond(long value);
 
     Builder maintenanceIntervalNanos(long value);
 

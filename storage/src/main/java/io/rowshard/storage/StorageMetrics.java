@@ -2,6 +2,8 @@ package io.rowshard.storage;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.storage.compaction.Action;
+import java.util.Locale;
 
 /** The counters of the storage engine. File bytes are those of one replica. */
 final class StorageMetrics {
@@ -13,6 +15,8 @@ final class StorageMetrics {
   final JobCounters repair;
   final JobCounters filter;
   final Counter expiredRuns;
+  final Counter continuationRuns;
+  final Counter resumedMerges;
   final Counter loads;
   final Counter replayedRecords;
   final Counter reads;
@@ -32,11 +36,21 @@ final class StorageMetrics {
             registerCounter("filter.failures", "Failed attempts to write a combined filter"),
             registerCounter("filter.bytes", "Bytes of combined filters written"));
     expiredRuns = registerCounter("expired.runs", "Runs dropped whole because they had expired");
+    continuationRuns = registerCounter("continuation.runs", "Runs of a merge after its first");
+    resumedMerges = registerCounter("resumed.merges", "Failures after which a merge kept its runs");
     loads = registerCounter("loads", "Batched reads of runs for increments and appends");
     replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");
     reads = registerCounter("run.reads", "Reads of run files");
     readBytes = registerCounter("run.read.bytes", "Bytes read from run files");
     continuedPages = registerCounter("continued.pages", "Pages of large rows after their first");
+  }
+
+  void countMerge(Action.Kind kind) {
+    Counter.builder("rowshard.storage.merges")
+        .description("Merges started, by the rule that chose them")
+        .tag("rule", kind.name().toLowerCase(Locale.ROOT))
+        .register(registry)
+        .increment();
   }
 
   private JobCounters registerJob(String job) {

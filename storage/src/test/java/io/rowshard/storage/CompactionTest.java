@@ -7,15 +7,22 @@ import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.segment.RunFiles.WriteClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Tiering, expiry, repair, rate limits and backpressure. */
+/** Merges, expiry, repair and backpressure in a store. */
 class CompactionTest {
   private static final Duration ONE_DAY = Duration.ofDays(1);
 
@@ -29,11 +36,169 @@ class CompactionTest {
   /** Flushes ten new rows of 1,000 incompressible bytes. */
   private void flushRandomRows() {
     for (int count = 0; count < 10; count++) {
-      byte[] value = new byte[1_000];
-      random.nextBytes(value);
-      fixture.apply(put(Long.toHexString(random.nextLong()), "c", toText(value)));
+      fixture.apply(put(Long.toHexString(random.nextLong()), "c", generateValue(1_000)));
     }
     fixture.simulation.await(fixture.store.flush(toBytes("sessions")));
+  }
+
+  private String generateValue(int length) {
+    byte[] value = new byte[length];
+    random.nextBytes(value);
+    return toText(value);
+  }
+
+  /** Applies {@code mutation} to each index from {@code start} up to {@code end}, and flushes. */
+  private void flushRows(int start, int end, IntFunction<TestMutation> mutation) {
+    IntStream.range(start, end).mapToObj(mutation).forEach(fixture::apply);
+    fixture.flush();
+    fixture.compact();
+  }
+
+  private TestMutation putRow(int index) {
+    return put("row" + index, "c", generateValue(200));
+  }
+
+  /** Flushes the next 20 rows of each of five devices, whose keys end with a sequence number. */
+  private void flushDeviceRows(int flushIndex) {
+    flushRows(
+        100 * flushIndex,
+        100 * flushIndex + 100,
+        index ->
+            put("device" + index % 5 + toText(Longs.toByteArray(index)), "c", generateValue(50)));
+  }
+
+  @Test
+  void mergesDeviceKeysOnceWhereUnorderedKeysTakeTwoPasses() {
+    IntStream.range(0, 300).forEach(this::flushDeviceRows);
+    assertThat(fixture.getCount("compaction.bytes")).isLessThan(fixture.getCount("flush.bytes"));
+    assertThat(fixture.store.getRuns()).hasSizeLessThan(70);
+
+    fixture.engine.setRunBudget(20);
+    fixture.compact();
+    assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(20);
+    assertThat(fixture.scanAll()).hasSize(30_000);
+  }
+
+  @Test
+  void mergesEachTimeWindowOnceAndDropsItWhole() {
+    fixture.setExpiry(Duration.ofMinutes(200), ONE_DAY);
+    for (int flushIndex = 0; flushIndex < 500; flushIndex++) {
+      flushDeviceRows(flushIndex);
+      fixture.simulation.runFor(Duration.ofMinutes(1));
+    }
+    long flushBytes = fixture.getCount("flush.bytes");
+    assertThat(fixture.getCount("compaction.bytes")).isLessThan(flushBytes);
+    assertThat(fixture.store.getRuns()).hasSizeBetween(20, 31);
+    assertThat(fixture.store.getStoredBytes()).isLessThan(flushBytes * 210 / 500);
+    assertThat(fixture.scanAll()).hasSizeBetween(19_900, 20_000);
+  }
+
+  @Test
+  void mergesIdempotencyKeysThatOutliveTheirRows() {
+    fixture.setExpiry(Duration.ofMinutes(1), ONE_DAY);
+    for (int flushCount = 0; flushCount < 200; flushCount++) {
+      fixture.apply(increment("row", "n", 1).withIdempotencyKey("key" + flushCount));
+      fixture.flush();
+      fixture.simulation.runFor(Duration.ofSeconds(35));
+    }
+    assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(30);
+  }
+
+  @Test
+  void keepsOverwrittenRowsWithinTwiceTheirSize() {
+    flushRows(0, 5_000, this::putRow);
+    long liveBytes = fixture.store.getStoredBytes();
+    for (int flushCount = 0; flushCount < 200; flushCount++) {
+      flushRows(0, 250, index -> putRow(random.nextInt(5_000)));
+      assertThat(fixture.store.getStoredBytes()).isLessThan(2 * liveBytes);
+    }
+    assertThat(fixture.getCount("compaction.bytes"))
+        .isLessThan(5 * fixture.getCount("flush.bytes"));
+  }
+
+  @Test
+  void freesDeletedRowsAtOnceOrWhenIdle() {
+    flushRows(0, 5_000, this::putRow);
+    long fullBytes = fixture.store.getStoredBytes();
+    flushRows(0, 750, index -> deleteRow("row" + index));
+    assertThat(fixture.getCount("compaction.bytes")).isZero();
+    fixture.reopen(1, "", "");
+    fixture.simulation.runFor(Duration.ofMinutes(4));
+    assertThat(fixture.store.getStoredBytes()).isLessThan(fullBytes * 87 / 100);
+
+    flushRows(750, 5_000, index -> deleteRow("row" + index));
+    assertThat(fixture.store.getStoredBytes()).isLessThan(100);
+    assertThat(fixture.scanAll()).isEmpty();
+  }
+
+  @Test
+  void leavesIdleRangeWithoutGarbageAlone() {
+    IntStream.range(0, 1_000).mapToObj(this::putRow).forEach(fixture::apply);
+    fixture.simulation.await(
+        fixture.store.flush(new byte[0]).thenCompose(unused -> fixture.store.awaitCompactions()));
+    fixture.simulation.runFor(Duration.ofHours(1));
+    assertThat(fixture.getCount("compaction.runs")).isZero();
+  }
+
+  @Test
+  void doesNotTakeChangesOfWideRowsForOverwrites() {
+    flushRows(0, 10_000, index -> put("row" + index % 20, "c" + index / 20, generateValue(200)));
+    flushRows(0, 20, index -> put("row" + index, "c0", "new"));
+    flushRows(0, 20, index -> put("row" + index, "added", "new"));
+    flushRows(
+        0,
+        20,
+        index ->
+            new TestMutation(
+                MutationType.DELETE, "row" + index, new TreeMap<>(Map.of("c0", "")), ""));
+    fixture.simulation.runFor(Duration.ofMinutes(4));
+    assertThat(fixture.getCount("compaction.bytes")).isLessThan(10_000);
+  }
+
+  @Test
+  void idleHalfOfSplitRangeReleasesSharedFile() {
+    flushRows(1_000, 5_000, this::putRow);
+    List<RunInfo> shared = fixture.store.getRuns();
+    fixture.reopen(2, "", "row3");
+    fixture.simulation.runFor(Duration.ofMinutes(4));
+    assertThat(fixture.store.getRuns()).doesNotContainAnyElementsOf(shared);
+    assertThat(fixture.scanAll()).hasSize(2_000);
+  }
+
+  @Test
+  void mergeOfSeveralFilesSurvivesFailureOfEachStep() {
+    int successCount = 0;
+    int resumedCount = 0;
+    do {
+      random.setSeed(1);
+      fixture =
+          new StoreFixture(
+              1, createConfig().maxFileBytes(20_000).blockBytes(500).ioBytes(16_000).build());
+      fixture.apply(increment("counter", "n", 1).withIdempotencyKey("key"));
+      fixture.files.isClusterFull = true;
+      IntStream.range(0, 10).forEach(index -> flushRandomRows());
+      List<RunInfo> inputs = fixture.store.getRuns();
+      Map<String, Map<String, String>> rows = fixture.scanAll();
+      fixture.files.isClusterFull = false;
+      fixture.files.successCount = successCount++;
+      CompletableFuture<Void> compacted = fixture.store.awaitCompactions();
+      fixture.simulation.runUntil(() -> !fixture.store.getRuns().equals(inputs));
+      List<RunInfo> outputs = fixture.store.getRuns();
+      fixture.simulation.await(compacted);
+      boolean hasFailed = fixture.files.successCount < 0;
+      fixture.files.successCount = -1;
+
+      assertThat(outputs).hasSize(6).allMatch(run -> run.getFile().getLength() < 25_000);
+      assertThat(fixture.getCount("compaction.runs")).as("finished files").isEqualTo(6);
+      resumedCount += (int) fixture.getCount("resumed.merges");
+      fixture.reopen(1, "", "");
+      assertThat(toText(fixture.store.takeCheckpoint())).isEqualTo("sessions");
+      fixture.apply(increment("counter", "n", 1).withIdempotencyKey("key"));
+      assertThat(fixture.scanAll()).isEqualTo(rows);
+      fixture.closeAndAssertNoLeak();
+      successCount = hasFailed ? successCount : 0;
+    } while (successCount > 0);
+    assertThat(resumedCount).isGreaterThan(20);
   }
 
   @Test
@@ -94,6 +259,9 @@ class CompactionTest {
 
   @Test
   void doesNotReviveDeletedRowWhenTimeToLiveGrows() {
+    // The key prevents a drop of the old run, and the full cluster its rewrite.
+    fixture.files.isClusterFull = true;
+    fixture.apply(increment("counter", "n", 1).withIdempotencyKey("key"));
     fixture.apply(put("row", "c", "old"));
     fixture.flush();
     fixture.apply(deleteRow("row"));
@@ -107,19 +275,24 @@ class CompactionTest {
   }
 
   @Test
-  void repairsDamagedRunsAtLimitedRate() {
-    fixture =
-        new StoreFixture(
-            1, createConfig().repairBytesPerSecond(2_000).blockBytes(500).ioBytes(2_000).build());
+  void repairsDamagedRunsBeforeMisplacedOnes() {
     for (int flushCount = 0; flushCount < 4; flushCount++) {
       flushRandomRows();
     }
     List<RunInfo> damaged = fixture.store.getRuns();
-    damaged.forEach(run -> fixture.files.damagedFileIds.add(run.getFile().getFileId()));
+    fixture.files.misplacedFileIds.add(damaged.get(0).getFile().getFileId());
+    damaged.stream()
+        .skip(1)
+        .forEach(run -> fixture.files.damagedFileIds.add(run.getFile().getFileId()));
+    fixture.files.writeClasses.clear();
+    fixture.files.isClusterFull = true;
     fixture.simulation.runFor(Duration.ofSeconds(10));
     assertThat(fixture.engine.getRepairBacklogRunCount()).isEqualTo(4);
 
+    fixture.files.isClusterFull = false;
     fixture.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.files.writeClasses)
+        .containsExactly(WriteClass.REPAIR, WriteClass.REPAIR, WriteClass.REPAIR, WriteClass.MERGE);
     assertThat(fixture.engine.getRepairBacklogRunCount()).isZero();
     assertThat(fixture.store.getRuns()).hasSize(4).doesNotContainAnyElementsOf(damaged);
     fixture.reopen(1, "", "");

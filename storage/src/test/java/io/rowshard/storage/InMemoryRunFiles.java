@@ -8,7 +8,9 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +22,13 @@ final class InMemoryRunFiles implements RunFiles {
 
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
+  final Set<Long> misplacedFileIds = new HashSet<>();
+  final List<WriteClass> writeClasses = new ArrayList<>();
   double failureProbability;
+
+  /** The number of reads and appends that succeed before one fails, or negative for all. */
+  int successCount = -1;
+
   long maxLatencyNanos = 2_000_000;
   boolean isClusterFull;
   int openWriterCount;
@@ -50,7 +58,7 @@ final class InMemoryRunFiles implements RunFiles {
     loop.schedule(
         loop.getRandom().nextLong(maxLatencyNanos),
         () -> {
-          if (loop.getRandom().nextDouble() < failureProbability) {
+          if (successCount-- == 0 || loop.getRandom().nextDouble() < failureProbability) {
             future.completeExceptionally(new IOException("injected failure"));
           } else {
             future.complete(result.get());
@@ -61,12 +69,13 @@ final class InMemoryRunFiles implements RunFiles {
 
   @Override
   public boolean isDamaged(FileInfo file) {
-    return needsRepair(file);
+    return damagedFileIds.contains(file.getFileId());
   }
 
   @Override
   public Writer createWriter(WriteClass writeClass) {
     openWriterCount++;
+    writeClasses.add(writeClass);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     return new Writer() {
       @Override
@@ -111,7 +120,7 @@ final class InMemoryRunFiles implements RunFiles {
 
   @Override
   public boolean needsRepair(FileInfo file) {
-    return damagedFileIds.contains(file.getFileId());
+    return isDamaged(file) || misplacedFileIds.contains(file.getFileId());
   }
 
   @Override

@@ -48,6 +48,8 @@ class LoadTest {
       fixture.apply(put(getName(index), "n", encodeLong(index)));
     }
     fixture.flush();
+    fixture.compact();
+    fixture.files.readCount = 0; // The compactor has read the run's sample.
   }
 
   private static WriteBatch createBatch(Stream<TestMutation> mutations) {

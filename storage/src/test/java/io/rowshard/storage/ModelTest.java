@@ -48,6 +48,7 @@ class ModelTest {
     private final StoreFixture fixture;
     private final ReferenceStore expected;
     private final boolean isReadMemoryScarce;
+    private final int maxFileBytes;
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
@@ -65,12 +66,16 @@ class ModelTest {
     Scenario(long seed) {
       random = new Random(seed);
       isReadMemoryScarce = random.nextInt(5) == 0;
+      maxFileBytes = choose(200, 2_000, Integer.MAX_VALUE);
       fixture =
           new StoreFixture(
               seed,
               StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24))
                   .pagedReadBytes(isReadMemoryScarce ? choose(0, 10_000) : 1 << 30)
                   .loadBytes(choose(0, 100_000, 1 << 24))
+                  .maxFileBytes(maxFileBytes)
+                  .maxWindowCount(2)
+                  .idleMillis(choose(500, 60_000))
                   .build());
       int timeToLiveMillis = choose(0, 0, 3_000, 30_000);
       int keyRetentionMillis = choose(2_000, 20_000, 1 << 30);
@@ -110,7 +115,10 @@ class ModelTest {
       fixture.files.failureProbability = 0;
       fixture.simulation.await(flush);
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
-      assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
+      assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
+      if (maxFileBytes == Integer.MAX_VALUE) {
+        assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
+      }
       verifyReadsWithoutContention();
       fixture.simulation.runFor(Duration.ofSeconds(10));
       fixture.closeAndAssertNoLeak();

@@ -41,7 +41,7 @@ final class StorageBenchmark {
   private final InMemoryRunFiles files = new InMemoryRunFiles(runtime.getEventLoop(), allocator);
   private final StorageEngine engine =
       StorageEngines.create(
-          StorageConfig.builder(150 << 20).compactionBytesPerSecond(1L << 40).build(),
+          StorageConfig.forMemory(150 << 20),
           runtime.getEventLoop(),
           new WallStorageClock(runtime.getEventLoop()),
           allocator,

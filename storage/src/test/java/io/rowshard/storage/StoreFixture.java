@@ -86,8 +86,8 @@ final class StoreFixture {
         .partitionBytes(64)
         .ioBytes(1024)
         .rowPageBytes(4096)
-        .compactionFanIn(3)
-        .maxRunCount(8)
+        .minFanIn(3)
+        .maxFanIn(6)
         .minRunBytes(256);
   }
 

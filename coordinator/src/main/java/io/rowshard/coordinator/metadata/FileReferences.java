@@ -36,6 +36,7 @@ public final class FileReferences {
   private final MisplacedFiles misplacedFiles;
   private @Nullable Listener listener;
   private List<ReplicaId> unreferencedReplicas = new ArrayList<>();
+  private long runBytes;
 
   FileReferences(MisplacedFiles misplacedFiles) {
     this.misplacedFiles = misplacedFiles;
@@ -112,6 +113,7 @@ public final class FileReferences {
     for (int index = 0; index < file.getServerIdsCount(); index++) {
       if (isCoded ? references.addReference(file.getShardIds(index)) : isFirst) {
         replicaCountsByServer.addTo(file.getServerIds(index), 1);
+        runBytes += file.getLength() / file.getServerIdsCount();
         if (listener != null) {
           replicas.add(Replicas.getReplica(file, index));
         }
@@ -130,6 +132,7 @@ public final class FileReferences {
     for (ReplicaId replica : Replicas.listReplicas(file)) {
       if (isCoded ? references.removeReference(replica.getFileId()) : wasLast) {
         replicaCountsByServer.addTo(replica.getServerId(), -1);
+        runBytes -= file.getLength() / file.getServerIdsCount();
         unreferencedReplicas.add(replica);
         if (listener != null) {
           listener.onUnreferenced(replica);
@@ -158,6 +161,11 @@ public final class FileReferences {
   /** Returns whether the holders of a file or shard must keep it intact. */
   public boolean isNeeded(long fileId) {
     return references.contains(fileId);
+  }
+
+  /** Returns the length of all runs. One that several ranges share counts once. */
+  public long getRunBytes() {
+    return runBytes;
   }
 
   boolean isReferenced(long fileId) {

@@ -23,8 +23,13 @@ public final class MetadataBudget {
   /** Both hold the encoding, and the reference counts of its files take less than half of it. */
   private static final double HEAP_BYTES_PER_MANIFEST_BYTE = 2.5;
 
+  private static final int MANIFEST_BYTES_PER_RUN = 25;
+
   /** The 80 runs of a range that has reached its time to live. */
-  private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 2000;
+  private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 80 * MANIFEST_BYTES_PER_RUN;
+
+  /** Compaction aims below the share at which splits stop. */
+  private static final double TARGET_HEAP_SHARE = 0.45;
 
   // The rest of the heap is for batches, snapshots, map pages and the collector.
   private static final double MAX_ADMITTED_HEAP_SHARE = 0.5;
@@ -63,6 +68,24 @@ public final class MetadataBudget {
     return estimateMatureBytes(1, 0) > MAX_ADMITTED_HEAP_SHARE * heapBytes
         ? MetadataPressure.NO_SPLITS
         : MetadataPressure.NO_PRESSURE;
+  }
+
+  /**
+   * Returns the mean number of runs per range that compaction should not exceed. It ignores the
+   * current manifests unless they are too large, so that merges do not make it oscillate.
+   */
+  public int getRunBudget() {
+    if (getPressure() != MetadataPressure.NO_PRESSURE) {
+      return 1;
+    }
+    double freeBytes =
+        TARGET_HEAP_SHARE * heapBytes - estimateHeapBytes(recordCount, encodedBytes, 0);
+    return Math.max(
+        1,
+        (int)
+            (freeBytes
+                / Math.max(1, rangeCount)
+                / estimateHeapBytes(0, 0, MANIFEST_BYTES_PER_RUN)));
   }
 
   /** Fails unless {@code addedRangeCount} more ranges and {@code addedBytes} of records fit. */

@@ -123,7 +123,10 @@ public final class MembershipService {
 
   public void handleHeartbeat(HeartbeatRequest request, Responder<HeartbeatResponse> responder) {
     HeartbeatResponse.Builder response =
-        HeartbeatResponse.newBuilder().setMetadataPressure(metadata.getBudget().getPressure());
+        HeartbeatResponse.newBuilder()
+            .setMetadataPressure(metadata.getBudget().getPressure())
+            .setRunBudget(metadata.getBudget().getRunBudget())
+            .setMeanStoredBytes(computeMeanStoredBytes());
     Log log = metadata.getOpenLog(request.getLogId());
     if (log == null) {
       committer.respondAfterCommit(
@@ -150,6 +153,11 @@ public final class MembershipService {
             .setMetadataVersion(
                 response.getGarbageFileIdsCount() == 0 ? 0 : committer.getCommittedVersion())
             .build());
+  }
+
+  private long computeMeanStoredBytes() {
+    long liveCount = metadata.getServers().stream().filter(server -> server.info.getLive()).count();
+    return metadata.getFiles().getRunBytes() / Math.max(1, liveCount);
   }
 
   private void recordLoads(Log log, List<RangeLoad> loads) {

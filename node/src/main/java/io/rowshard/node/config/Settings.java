@@ -145,7 +145,7 @@ public final class Settings {
           SERVER,
           ValueType.createSize("64KiB", "1TiB"),
           formatQuantity(SERVER_DEFAULTS.splitBytes(), SIZE_UNITS),
-          "The stored size at which a range splits.");
+          "The least stored size at which a range splits. A hundredth of the mean stored size per server applies if that is larger.");
   static final Setting<Integer> SPLIT_RATE =
       new Setting<>(
           "split-rate",

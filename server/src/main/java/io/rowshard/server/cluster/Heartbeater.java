@@ -39,6 +39,7 @@ public final class Heartbeater {
   private double lastRowCount;
   private long roundTripNanos;
   private MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
+  private long meanStoredBytes = Long.MAX_VALUE;
 
   public Heartbeater(
       EventLoop loop,
@@ -105,6 +106,8 @@ public final class Heartbeater {
     this.roundTripNanos = roundTripNanos;
     clock.applyHeartbeat(response, roundTripNanos);
     metadataPressure = response.getMetadataPressure();
+    meanStoredBytes = response.getMeanStoredBytes();
+    engine.setRunBudget(response.getRunBudget());
     garbageCollector.deleteFiles(response.getGarbageFileIdsList(), response.getMetadataVersion());
   }
 
@@ -116,6 +119,11 @@ public final class Heartbeater {
   /** Returns the value of the last response. */
   public MetadataPressure getMetadataPressure() {
     return metadataPressure;
+  }
+
+  /** Returns the stored bytes per server in the last response, or the maximum before the first. */
+  public long getMeanStoredBytes() {
+    return meanStoredBytes;
   }
 
   /** Makes an idle log that cannot reach its followers report a stall, so that it gets no range. */

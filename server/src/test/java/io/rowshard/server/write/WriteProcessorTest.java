@@ -82,7 +82,8 @@ final class WriteProcessorTest {
         new GroupCommitter(
             loop, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {});
     Flusher flusher =
-        new Flusher(loop, 256 << 20, budget.memtableBytes(), () -> 0, groups, log, metrics);
+        new Flusher(
+            loop, 256 << 20, budget.memtableBytes(), Long.MAX_VALUE, () -> 0, groups, log, metrics);
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
     writeAdmission =
         new WriteAdmission(admission, groups, sessionMemory, flusher, loop.getRandom());

@@ -80,6 +80,31 @@ public final class KeyIntervals implements RunCache.Index {
     return new Slice().wrap(bounds, offset, boundOffsets[boundIndex + 1] - offset);
   }
 
+  /**
+   * Returns the share of these intervals that intersect one of {@code other}, in the namespace
+   * where that share is higher.
+   */
+  public double measureOverlap(KeyIntervals other) {
+    if (this == ALL_KEYS) {
+      return 1;
+    }
+    int keysIndex =
+        findNextInterval(Slice.of(Namespace.IDEMPOTENCY_KEY.getLowerBound(Bytes.EMPTY)));
+    return Math.max(
+        measureOverlap(other, 0, keysIndex), measureOverlap(other, keysIndex, getCount()));
+  }
+
+  private double measureOverlap(KeyIntervals other, int startIndex, int endIndex) {
+    int overlapCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      Slice otherKey = other.findLowerBound(getFirstKey(index));
+      if (otherKey != null && compareWithBound(otherKey, 2 * index + 1) <= 0) {
+        overlapCount++;
+      }
+    }
+    return (double) overlapCount / Math.max(1, endIndex - startIndex);
+  }
+
   /** Returns the first interval whose last key is at least {@code key}, or else the count. */
   private int findNextInterval(Slice key) {
     int low = 0;

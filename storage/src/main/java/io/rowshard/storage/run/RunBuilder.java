@@ -267,14 +267,13 @@ public final class RunBuilder {
    * Opens the finished run, whose entries had been filtered by {@code cutoffs}. {@link RunSummary}
    * describes the other parameters.
    */
-  public Run open(FileInfo file, long rangeId, int level, boolean isContinuation, Cutoffs cutoffs)
+  public Run open(FileInfo file, long rangeId, boolean isContinuation, Cutoffs cutoffs)
       throws IOException {
     long newestRowMillis = footer.getRows().getNewestTimestampMillis();
     long newestKeyMillis = footer.getIdempotencyKeys().getNewestTimestampMillis();
     RunSummary summary =
         new RunSummary(
             rangeId,
-            level,
             isContinuation,
             footerBytes,
             newestRowMillis,

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * What a manifest holds about a run: enough to open and expire it without reading it.
  *
  * @param rangeId the range that wrote the run; another range inherited it in a split
- * @param level 0 for a flush and for format versions 1 and 2, and otherwise chosen by the merge
  * @param isContinuation whether the run's keys follow those of the previous run of the same merge
  * @param footerBytes the length of the file's last section, or 0 if it has no footer
  * @param newestRowMillis the newest timestamp of a row, or {@link #NO_TIMESTAMP}
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunSummary(
     long rangeId,
-    int level,
     boolean isContinuation,
     int footerBytes,
     long newestRowMillis,
@@ -60,7 +58,7 @@ public record RunSummary(
         new long[] {
           Sections.FORMAT_VERSION,
           rangeId,
-          2L * level + (isContinuation ? 1 : 0),
+          isContinuation ? 1 : 0,
           footerBytes,
           newestRowMillis,
           newestIdempotencyKeyMillis,
@@ -87,12 +85,9 @@ public record RunSummary(
   }
 
   private static RunSummary parseWithFooter(CodedInputStream input) throws IOException {
-    long rangeId = input.readUInt64();
-    int levelAndContinuation = input.readUInt32();
     return new RunSummary(
-        rangeId,
-        levelAndContinuation >>> 1,
-        (levelAndContinuation & 1) != 0,
+        input.readUInt64(),
+        input.readBool(),
         input.readUInt32(),
         input.readUInt64(),
         input.readUInt64(),
@@ -126,7 +121,6 @@ public record RunSummary(
     footer.getIdempotencyKeysBuilder().setNewestTimestampMillis(newestKeyMillis);
     return new RunSummary(
         rangeId,
-        0,
         false,
         0,
         newestRowMillis,

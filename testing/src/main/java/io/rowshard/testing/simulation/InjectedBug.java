@@ -34,6 +34,7 @@ enum InjectedBug {
   FLUSHED_RECORDS_REPLAYED,
   LOG_RELEASED_EARLY,
   NO_RUN_CHECKSUM,
+  TOMBSTONES_DROPPED_EARLY,
   STORE_FREED_DURING_LOAD,
   INTERVAL_EXCLUDES_LAST_KEY,
   NO_FILE_ID_FLOOR,
@@ -131,6 +132,8 @@ enum InjectedBug {
               "server.range.RangeLogPosition", "getFirstNeededLsn", "return Long.MAX_VALUE;");
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
+      case TOMBSTONES_DROPPED_EARLY ->
+          replaceBody("storage.RangeCompactor", "includesOldestRun", "return true;");
       case STORE_FREED_DURING_LOAD ->
           replaceUses(
               "storage.RangeLoader",

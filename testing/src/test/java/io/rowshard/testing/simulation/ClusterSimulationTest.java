@@ -43,7 +43,13 @@ final class ClusterSimulationTest {
           "rowshard.server.write.duplicates",
           "rowshard.server.write.parks",
           "rowshard.storage.compaction.runs",
+          "rowshard.storage.continuation.runs",
+          "rowshard.storage.expired.runs",
           "rowshard.storage.flush.failures",
+          "rowshard.storage.merges.garbage",
+          "rowshard.storage.merges.level",
+          "rowshard.storage.merges.window",
+          "rowshard.storage.resumed.merges",
           "rowshard.storage.repair.runs");
 
   @Test

@@ -4,10 +4,12 @@ import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,33 @@ class DiskSpaceScenarioTest {
     assertThat(listRunFiles()).containsExactlyInAnyOrderElementsOf(expectedRuns);
     assertThat(scenario.cluster.getServers())
         .allMatch(server -> server.getMachine().getDisk().getUsedBytes() < DISK_BYTES / 3);
+  }
+
+  @Test
+  void idleServerFreesSpaceOfDeletedRows() {
+    simulation.await(scenario.getAdmin().createTable(LARGE_TABLE, List.of()));
+    int rowCount = 20;
+    for (int index = 0; index < rowCount; index++) {
+      assertThat(tryWriteRow(index)).isTrue();
+    }
+    simulation.await(scenario.getAdmin().flushTable(LARGE_TABLE));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(sumRunBytes()).isGreaterThan((long) rowCount * ROW_BYTES);
+
+    for (int index = 0; index < rowCount; index++) {
+      scenario.save(new Delete(LARGE_TABLE, toBytes(String.valueOf(index))));
+    }
+    simulation.runFor(Duration.ofSeconds(200));
+
+    assertThat(sumRunBytes()).isLessThan(ROW_BYTES);
+    assertThat(listRunFiles()).hasSizeLessThanOrEqualTo(3 * 4);
+  }
+
+  private long sumRunBytes() {
+    return scenario.cluster.getMetadata().getRanges().stream()
+        .flatMap(range -> Manifests.listRuns(range.getManifest()).stream())
+        .mapToLong(run -> run.getFile().getLength())
+        .sum();
   }
 
   /** Writes until the cluster refuses a row, also after compactions and deletions have finished. */

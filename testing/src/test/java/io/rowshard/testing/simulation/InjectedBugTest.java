@@ -83,6 +83,8 @@ final class InjectedBugTest {
           FLUSH_REPORTED_EARLY,
           LOG_RELEASED_EARLY ->
           Set.of(Kind.LOST_WRITE);
+      case TOMBSTONES_DROPPED_EARLY ->
+          Set.of(Kind.LOST_WRITE, Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case INTERVAL_EXCLUDES_LAST_KEY -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
@@ -146,6 +148,7 @@ final class InjectedBugTest {
           UNKNOWN_REPORTED_AS_NOT_APPLIED,
           RELEASE_WITHOUT_FLUSH ->
           List.of(FRAME_LOSS);
+      case TOMBSTONES_DROPPED_EARLY -> List.of(SERVER_KILL);
       case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);
       case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->

@@ -103,7 +103,8 @@ final class LargeRowScenarioTest {
     scenario.flushTable();
     Runnable compaction =
         () -> {
-          while (scenario.getCount("storage.compaction.runs") == 0) {
+          long earlierCount = scenario.getCount("storage.compaction.runs");
+          while (scenario.getCount("storage.compaction.runs") == earlierCount) {
             scenario.simulation.await(scenario.observer.write(Scenario.createPut("later")));
             scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
           }

@@ -1,0 +1,86 @@
+package io.rowshard.storage.compaction;
+
+import io.rowshard.storage.run.RunSummary;
+
+/**
+ * The output of one flush or merge: one or more consecutive runs with disjoint keys. All sizes are
+ * estimates within the range's bounds.
+ *
+ * @param fileBytes its size after compression
+ * @param keys its idempotency keys
+ * @param overlap the share of its keys that lie within the key intervals of an older sorted run
+ * @param isBusy whether a job rewrites one of its runs, or has recently failed to
+ */
+public record SortedRun(
+    long fileBytes, Entries rows, Entries keys, Garbage garbage, double overlap, boolean isBusy) {
+  /** The entries of one namespace, with their size before compression. */
+  public record Entries(long rawBytes, long oldestMillis, long newestMillis) {
+    public static final Entries NONE =
+        new Entries(0, RunSummary.NO_TIMESTAMP, RunSummary.NO_TIMESTAMP);
+
+    boolean isEmpty() {
+      return newestMillis == RunSummary.NO_TIMESTAMP;
+    }
+
+    boolean hasLiveEntries(long cutoffMillis) {
+      return !isEmpty() && newestMillis >= cutoffMillis;
+    }
+
+    /** Returns the bytes older than {@code cutoffMillis}, assuming a constant write rate. */
+    public long estimateExpiredBytes(long cutoffMillis) {
+      if (newestMillis < cutoffMillis) {
+        return rawBytes;
+      }
+      double expiredMillis = Math.max(0, cutoffMillis - oldestMillis);
+      return (long) (rawBytes * expiredMillis / (newestMillis - oldestMillis + 1));
+    }
+
+    public Entries add(Entries other) {
+      if (isEmpty() || other.isEmpty()) {
+        return isEmpty() ? other : this;
+      }
+      return new Entries(
+          rawBytes + other.rawBytes,
+          Math.min(oldestMillis, other.oldestMillis),
+          Math.max(newestMillis, other.newestMillis));
+    }
+  }
+
+  /**
+   * What a merge could remove, in bytes before compression.
+   *
+   * @param hiddenBytes of cells that newer runs overwrite or delete
+   * @param tombstoneBytes which only a merge that includes the oldest run removes
+   * @param foreignBytes of rows beyond the range's bounds, in files inherited in a split
+   */
+  public record Garbage(long hiddenBytes, long tombstoneBytes, long foreignBytes) {
+    public static final Garbage NONE = new Garbage(0, 0, 0);
+
+    Garbage add(Garbage other) {
+      return new Garbage(
+          hiddenBytes + other.hiddenBytes,
+          tombstoneBytes + other.tombstoneBytes,
+          foreignBytes + other.foreignBytes);
+    }
+  }
+
+  long getRawBytes() {
+    return rows.rawBytes + keys.rawBytes;
+  }
+
+  long getNewestMillis() {
+    return Math.max(rows.newestMillis, keys.newestMillis);
+  }
+
+  /** Returns the sorted run that has the files of this one and of {@code other}. */
+  public SortedRun add(SortedRun other) {
+    long totalBytes = fileBytes + other.fileBytes;
+    return new SortedRun(
+        totalBytes,
+        rows.add(other.rows),
+        keys.add(other.keys),
+        garbage.add(other.garbage),
+        (overlap * fileBytes + other.overlap * other.fileBytes) / Math.max(1, totalBytes),
+        isBusy || other.isBusy);
+  }
+}

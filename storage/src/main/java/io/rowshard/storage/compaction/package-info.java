@@ -1,0 +1,5 @@
+/** Decides which runs to drop or merge, without I/O. docs/storage.md describes the rules. */
+@NullMarked
+package io.rowshard.storage.compaction;
+
+import org.jspecify.annotations.NullMarked;
