@@ -64,16 +64,23 @@ final class RangeOpenerTest {
   private CompletableFuture<RangeStore> storeOpen = CompletableFuture.completedFuture(store);
   private int storeOpenCount;
   private boolean isRunDamaged;
+  private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
+  private int fenceCount;
   private final RangeOpener opener =
       new RangeOpener(
           loop,
           () -> new RangeSessions.Now(1_000, 1_000),
-          log -> CompletableFuture.completedFuture(null),
+          this::fenceLog,
           new ReplayQueue(loop, memory, this::openLog),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
           range -> openStore(),
           recoveredRanges::add,
           metrics);
+
+  private CompletableFuture<Void> fenceLog(LogInfo unused) {
+    fenceCount++;
+    return fence;
+  }
 
   private CompletableFuture<RangeStore> openStore() {
     storeOpenCount++;
@@ -152,6 +159,24 @@ final class RangeOpenerTest {
   private void dropRange(Range range) {
     range.enterState(Range.State.DROPPED);
     opener.remove(range);
+  }
+
+  @Test
+  void rangesShareAFenceAndReadTheLogOnlyOnceItSucceeds() {
+    CompletableFuture<Void> failingFence = new CompletableFuture<>();
+    fence = failingFence;
+    List<Range> ranges = recoverRanges(2);
+    fence = new CompletableFuture<>();
+    failingFence.completeExceptionally(new IOException("no replica responds"));
+    runTasks();
+    assertThat(fenceCount).isEqualTo(2);
+    assertThat(reads).isEmpty();
+    assertThat(ranges).noneMatch(Range::isFenced);
+
+    fence.complete(null);
+    runTasks();
+    assertThat(reads).hasSize(1);
+    assertThat(ranges).allMatch(Range::isFenced).noneMatch(Range::isReplayBlocked);
   }
 
   @Test

@@ -67,7 +67,16 @@ public final class Workload {
       return new WriteRequest(
           random.nextBoolean() ? replayCandidates.removeLast() : replayCandidates.removeFirst());
     }
-    return new WriteRequest(generateWrite());
+    return new WriteRequest(generateWrite(chooseActiveRowIndex()));
+  }
+
+  /** Returns a put or a delete or, if the chosen row takes neither, a read. */
+  synchronized Request generateBlindRequest() {
+    int rowIndex = chooseActiveRowIndex();
+    return switch (activeRows.get(rowIndex).id.getKind()) {
+      case REGISTER, WIDE -> new WriteRequest(generateWrite(rowIndex));
+      case COUNTER, LIST -> generateRead();
+    };
   }
 
   synchronized ReadRequest generateRead() {
@@ -78,8 +87,7 @@ public final class Workload {
     return new ReadRequest(row, row, 1);
   }
 
-  private RowWrite generateWrite() {
-    int rowIndex = chooseActiveRowIndex();
+  private RowWrite generateWrite(int rowIndex) {
     ActiveRow row = activeRows.get(rowIndex);
     RowWrite write = new RowWrite(row.id, row.writeCount++, chooseType(row.id.getKind()));
     if (row.writeCount == row.writeLimit) {

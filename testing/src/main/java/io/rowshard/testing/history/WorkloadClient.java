@@ -61,13 +61,21 @@ public final class WorkloadClient {
 
   /** Issues the workload's next request. The future completes once any outcome is recorded. */
   public CompletableFuture<?> issueRequest() {
-    Workload.Request request = workload.generateRequest();
+    return issueRequest(workload.generateRequest());
+  }
+
+  private CompletableFuture<?> issueRequest(Workload.Request request) {
     return request instanceof WriteRequest write
         ? issueWrite(write.write())
         : issueRead((ReadRequest) request);
   }
 
-  /** Like {@link #issueRequest}, but always a get or a scan. */
+  /** Like {@link #issueRequest()}, but never an increment or an append. */
+  public CompletableFuture<?> issueBlindRequest() {
+    return issueRequest(workload.generateBlindRequest());
+  }
+
+  /** Like {@link #issueRequest()}, but always a get or a scan. */
   public CompletableFuture<?> issueReadRequest() {
     return issueRead(workload.generateRead());
   }

@@ -17,6 +17,7 @@ enum FaultScenario {
   STARVE_SERVER(DIRECT, ServerFaults::starveServer),
   KILL_TWO_SERVERS(DIRECT, ServerFaults::killTwoServers),
   KILL_NEW_OWNER(DIRECT, ServerFaults::killNewOwner),
+  KILL_OWNER_WITH_PENDING_RECORDS(DIRECT, PendingWriteFaults::killOwnerWithPendingRecords),
   RESTART_FOLLOWERS_OF_PAUSED_OWNER(DIRECT, ServerFaults::restartFollowersOfPausedOwner),
   EMPTY_SERVER_DISK(DIRECT, ServerFaults::restartWithEmptyDisk),
   OLD_SERVER_DISK(DIRECT, ServerFaults::restartWithOldDisk),

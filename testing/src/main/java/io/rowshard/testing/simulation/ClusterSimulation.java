@@ -26,6 +26,7 @@ import io.rowshard.testing.simulation.workload.TableWorkload;
 import io.rowshard.testing.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -201,18 +202,16 @@ public final class ClusterSimulation {
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));
     tableWorkloads.forEach(each -> simulation.await(each.createTable()));
-    for (int index = choices.chooseCount(3, 5); index > 0; index--) {
-      clients.add(
-          new SimulatedClient(
-              cluster,
-              "client-" + clients.size(),
-              Role.WRITER,
-              workload,
-              tableWorkloads,
-              recorder));
+    List<Role> roles = new ArrayList<>(Collections.nCopies(choices.chooseCount(3, 5), Role.WRITER));
+    if (faultTypes.contains(FaultType.DELAYED_FENCE)
+        || faultTypes.contains(FaultType.DELAYED_REPLAY)) {
+      roles.addAll(Collections.nCopies(3, Role.BLIND_WRITER));
     }
-    clients.add(
-        new SimulatedClient(cluster, "reader", Role.READER, workload, tableWorkloads, recorder));
+    roles.add(Role.READER);
+    for (Role role : roles) {
+      String host = role == Role.READER ? "reader" : "client-" + clients.size();
+      clients.add(new SimulatedClient(cluster, host, role, workload, tableWorkloads, recorder));
+    }
   }
 
   private void runFaultyLoad() {

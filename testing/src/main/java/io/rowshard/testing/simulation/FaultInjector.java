@@ -42,6 +42,7 @@ final class FaultInjector {
   private final FaultSchedule schedule;
   private final DiskFaults diskFaults;
   private final ClockFaults clockFaults;
+  private final RecoveryFaults recoveryFaults;
   private final @Nullable FormerCluster formerCluster;
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
@@ -62,12 +63,16 @@ final class FaultInjector {
     this.schedule = new FaultSchedule(cluster);
     this.diskFaults = new DiskFaults(cluster, schedule);
     this.clockFaults = new ClockFaults(cluster, schedule);
+    this.recoveryFaults = new RecoveryFaults(cluster, schedule);
     this.simulation = cluster.getSimulation();
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
     network.setFrameFilter(
-        (source, target, content) -> chooseVerdict(source, target, content.remaining()));
+        (source, target, content) ->
+            recoveryFaults.mustHoldFrame(source, content)
+                ? Verdict.HOLD
+                : chooseVerdict(source, target, content.remaining()));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
     cluster.getMetadata().setFlushListener(this::countFlushCommit);
@@ -221,6 +226,8 @@ final class FaultInjector {
         partition(side, duration.plusSeconds(choices.chooseCount(0, 3)), /* isSymmetric= */ true);
       }
       case FALSE_SUSPICION -> causeSuspicion(server, duration.plusSeconds(2));
+      case DELAYED_FENCE -> suspectWithDelayedFences(server, duration.plusSeconds(3));
+      case DELAYED_REPLAY -> crashWithDelayedReplay(server, duration.plusSeconds(3));
       case COORDINATORS_UNREACHABLE ->
           cutOff(server, cluster.getCoordinators(), duration.plusSeconds(3));
       case PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ true);
@@ -394,9 +401,9 @@ final class FaultInjector {
     for (SimulatedMachine outside : simulation.getMachines()) {
       if (!side.contains(outside)) {
         for (SimulatedMachine inside : side) {
-          blockLink(inside, outside, duration);
+          schedule.blockLink(inside, outside, duration);
           if (isSymmetric) {
-            blockLink(outside, inside, duration);
+            schedule.blockLink(outside, inside, duration);
           }
         }
       }
@@ -423,14 +430,54 @@ final class FaultInjector {
   private void cutOff(Node node, List<Node> others, Duration duration) {
     LOG.info("Cutting {} off from {}", node, others);
     for (Node other : others) {
-      blockLink(node.getMachine(), other.getMachine(), duration);
-      blockLink(other.getMachine(), node.getMachine(), duration);
+      schedule.blockLink(node.getMachine(), other.getMachine(), duration);
+      schedule.blockLink(other.getMachine(), node.getMachine(), duration);
     }
   }
 
-  private void blockLink(SimulatedMachine source, SimulatedMachine target, Duration duration) {
-    network.block(source, target);
-    schedule.scheduleRepair(duration, () -> network.unblock(source, target));
+  private void suspectWithDelayedFences(Node server, Duration duration) {
+    recoveryFaults.delayFences(server, duration);
+    causeSuspicion(server, duration);
+    for (SimulatedClient client : clients) {
+      boolean reachesOldOwner = choices.isChosen(0.5);
+      cluster.getServers().stream()
+          .filter(other -> other.equals(server) != reachesOldOwner)
+          .forEach(other -> schedule.blockLink(client.getMachine(), other.getMachine(), duration));
+    }
+  }
+
+  private void crashWithDelayedReplay(Node server, Duration duration) {
+    recoveryFaults.delayLogReads(duration);
+    // The retries of the last writes are then duplicates.
+    Duration replyLoss = choices.chooseDuration(1, 1_000);
+    for (SimulatedClient client : choices.chooseSubset(clients, 0.5)) {
+      schedule.blockLink(server.getMachine(), client.getMachine(), replyLoss.plusSeconds(1));
+    }
+    schedule.scheduleRepair(replyLoss, () -> crash(server));
+    for (int remaining = choices.chooseCount(0, 3); remaining > 0; remaining--) {
+      simulation.schedule(
+          Duration.ofNanos(choices.random().nextLong(duration.toNanos())), this::interruptReplay);
+    }
+  }
+
+  private void interruptReplay() {
+    List<Node> owners = recoveryFaults.listRecoveringOwners();
+    if (owners.isEmpty() || schedule.isHealed()) {
+      return;
+    }
+    cluster.getCounts().increment("fault.interrupted_replay");
+    Node owner = choices.chooseElement(owners);
+    Duration duration = schedule.chooseFaultDuration().plusSeconds(3);
+    choices
+        .<Runnable>chooseElement(
+            List.of(
+                () -> crash(owner),
+                () -> suspectWithDelayedFences(owner, duration),
+                () -> {
+                  cutOff(owner, cluster.getCoordinators(), duration);
+                  schedule.scheduleRepair(duration.plusSeconds(1), () -> crash(owner));
+                }))
+        .run();
   }
 
   private void crashWithHeldFrames(SimulatedClient client) {
@@ -514,6 +561,11 @@ final class FaultInjector {
   }
 
   private void handleTransition(RangeRecord range) {
+    if (recoveryFaults.handleAssignment(range) && choices.isChosen(0.3)) {
+      simulation.schedule(
+          choices.chooseDuration(1, 100),
+          () -> recoveryFaults.listRecoveringOwners().stream().findFirst().ifPresent(this::crash));
+    }
     if (transitionCrashCount == 0 || choices.isChosen(0.5)) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.rowshard.testing.simulation;
 
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,6 +62,12 @@ final class FaultSchedule {
       affected.getMachine().cutPower();
       scheduleRepair(chooseFaultDuration(), affected::start);
     }
+  }
+
+  void blockLink(SimulatedMachine source, SimulatedMachine target, Duration duration) {
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.block(source, target);
+    scheduleRepair(duration, () -> network.unblock(source, target));
   }
 
   void healAllFaults() {

@@ -44,6 +44,16 @@ public enum FaultType {
    * A server is evicted while it still reaches its followers and clients, so only a fence stops it.
    */
   FALSE_SUSPICION,
+  /**
+   * Like {@link #FALSE_SUSPICION}, but the fences arrive late, and some clients reach only the old
+   * owner and others only the new ones. A new owner may crash before it has fenced.
+   */
+  DELAYED_FENCE,
+  /**
+   * A server crashes, and its log cannot be read for a while. Meanwhile, the owners that have
+   * pending records crash, are suspected, or cannot commit their opens.
+   */
+  DELAYED_REPLAY,
   /** A server cannot reach the coordinators, but everyone else reaches it. */
   COORDINATORS_UNREACHABLE,
   PARTITION,

@@ -15,6 +15,18 @@ enum InjectedBug {
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
   APPEND_AFTER_FINAL_RECORD,
+  NO_FENCE_WAIT,
+  ONLY_FIRST_LOG_FENCED,
+  ONLY_LAST_LOG_FENCED,
+  PENDING_LOGS_NOT_REPLAYED,
+  PENDING_RECORDS_OUTSIDE_CHAIN,
+  PENDING_RECORDS_NOT_APPLIED,
+  NO_PENDING_FLOOR_CHECK,
+  NO_PENDING_MARK_CHECK,
+  PENDING_TIMESTAMPS_NOT_RAISED,
+  PENDING_RECORD_ACKNOWLEDGES_UNKNOWN,
+  FLUSH_PASSES_PENDING_RECORD,
+  RELEASE_WITH_PENDING_RECORDS,
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
   RESTARTED_REPLICA_TRUSTED,
@@ -69,6 +81,31 @@ enum InjectedBug {
               "server.write.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
       case APPEND_AFTER_FINAL_RECORD -> replaceBody("segment.replica.LogAppender", "stop", "{}");
+      case NO_FENCE_WAIT ->
+          replaceUses("server.range.Range", "acceptsPendingRecords", "isFenced", "$_ = true;");
+      case ONLY_FIRST_LOG_FENCED -> fenceOnly("0, 1");
+      case ONLY_LAST_LOG_FENCED -> fenceOnly("$_.size() - 1, $_.size()");
+      case PENDING_LOGS_NOT_REPLAYED ->
+          replaceBody("coordinator.metadata.Metadata", "hasSegments", "return false;");
+      case PENDING_RECORDS_OUTSIDE_CHAIN ->
+          replaceUses(
+              "server.range.Range", "acceptsPendingRecords", "isOwnerInChain", "$_ = true;");
+      case PENDING_RECORDS_NOT_APPLIED ->
+          replaceUses("server.write.PendingRecords", "applyChunk", "applyRedos", "");
+      case NO_PENDING_FLOOR_CHECK ->
+          replaceBody("server.range.Range", "isExpiredInManifest", "return false;");
+      case NO_PENDING_MARK_CHECK ->
+          replaceUses("server.write.MutationRecord", "replay", "getHighestSequence", "$_ = 0L;");
+      case PENDING_TIMESTAMPS_NOT_RAISED ->
+          replaceBody("storage.RedoRecord", "raiseTimestamps", "{}");
+      case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN ->
+          prependCode(
+              "server.write.MutationApplier", "logPendingRecord", "$3 = mutation.getSequence();");
+      case FLUSH_PASSES_PENDING_RECORD ->
+          replaceUses("server.write.Flusher", "canFlush", "isReadable", "$_ = $0.isRecovered();");
+      case RELEASE_WITH_PENDING_RECORDS ->
+          replaceUses(
+              "server.lifecycle.RangeReleaser", "releaseRange", "hasRecords", "$_ = false;");
       case FILE_IN_ONE_RACK ->
           replaceBody("protocol.cluster.Topology", "getMinRackCount", "return 1;");
       case MISPLACED_FILES_NOT_REPORTED ->
@@ -184,5 +221,13 @@ enum InjectedBug {
               "respondAfterCommit",
               "$1.respond($2.apply(getCommittedVersion()));");
     };
+  }
+
+  private static Rewrite fenceOnly(String subListBounds) {
+    return replaceUses(
+        "server.lifecycle.RangeOpener$Recovery",
+        "fenceLogs",
+        "closedLogs",
+        "$_ = $proceed(); $_ = $_.subList(" + subListBounds + ");");
   }
 }

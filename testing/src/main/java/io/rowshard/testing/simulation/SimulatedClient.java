@@ -35,6 +35,8 @@ final class SimulatedClient {
   enum Role {
     /** Writes and reads. */
     WRITER,
+    /** Puts, deletes and reads, so that none of its writes waits for a range's replay. */
+    BLIND_WRITER,
     /** Only reads, so that no write of its own reveals that a server has lost its ranges. */
     READER
   }
@@ -104,7 +106,11 @@ final class SimulatedClient {
     List<CompletableFuture<?>> requests = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       requests.add(
-          role == Role.READER ? session.client.issueReadRequest() : session.client.issueRequest());
+          switch (role) {
+            case WRITER -> session.client.issueRequest();
+            case BLIND_WRITER -> session.client.issueBlindRequest();
+            case READER -> session.client.issueReadRequest();
+          });
     }
     return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> requests.stream().allMatch(each -> Boolean.TRUE.equals(each.join())));

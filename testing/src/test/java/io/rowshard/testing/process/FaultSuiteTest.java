@@ -26,6 +26,7 @@ class FaultSuiteTest {
         "DROP_REPLIES_THEN_KILL",
         "KILL_ACTIVE_COORDINATOR",
         "KILL_CLUSTER",
+        "KILL_OWNER_WITH_PENDING_RECORDS",
         "OLD_DISK_AND_TWO_EMPTY"
       })
   void keepsPromises(

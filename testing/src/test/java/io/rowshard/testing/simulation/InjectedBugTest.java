@@ -8,6 +8,7 @@ import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_FLUSH_COMMIT;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
+import static io.rowshard.testing.simulation.FaultType.DELAYED_REPLAY;
 import static io.rowshard.testing.simulation.FaultType.EMPTY_DISK;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
 import static io.rowshard.testing.simulation.FaultType.FOREIGN_CLIENT;
@@ -23,25 +24,47 @@ import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.rowshard.testing.bytecode.RewritingClassLoader;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** The simulation reports the expected violation for each bug, on a seed that passes without it. */
 final class InjectedBugTest {
   private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
   private static final int MAX_SEED_COUNT = 1_000;
+  private static final int MAX_SCENARIO_SEED_COUNT = 20;
+
+  /** The bugs that most random seeds miss, with the scripted tests that find them. */
+  private static final Map<InjectedBug, String> EXPOSING_SCENARIOS =
+      Map.of(
+          InjectedBug.NO_FENCE_WAIT, "lastLogOfTheChainIsFenced",
+          InjectedBug.ONLY_FIRST_LOG_FENCED, "lastLogOfTheChainIsFenced",
+          InjectedBug.ONLY_LAST_LOG_FENCED, "firstLogOfTheChainIsFenced",
+          InjectedBug.PENDING_RECORDS_OUTSIDE_CHAIN, "chainHasAtMostTwoPendingLogsAndLosesNoPut",
+          InjectedBug.NO_PENDING_FLOOR_CHECK, "putOfAnExpiredSessionIsRefused",
+          InjectedBug.NO_PENDING_MARK_CHECK, "retryOfAnAppliedPutOverwritesNothing",
+          InjectedBug.PENDING_TIMESTAMPS_NOT_RAISED, "expiryOfAPendingPutRevealsNoOlderValue",
+          InjectedBug.FLUSH_PASSES_PENDING_RECORD, "noFlushPassesAPendingRecord",
+          InjectedBug.RELEASE_WITH_PENDING_RECORDS,
+              "ownerThatCannotOpenTheRangePassesItsPendingRecordsOn");
 
   @ParameterizedTest
   @Execution(CONCURRENT)
-  @EnumSource
+  @MethodSource("listBugsOfRandomSeeds")
   void simulationCatchesBug(InjectedBug bug) {
     SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
     List<FaultType> faults = getExposingFaults(bug);
@@ -65,6 +88,34 @@ final class InjectedBugTest {
             .formatted(MAX_SEED_COUNT, expectedKinds, bug));
   }
 
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @MethodSource("listBugsOfScenarios")
+  void scenarioCatchesBug(InjectedBug bug) throws NoSuchMethodException {
+    Class<?> copy =
+        new RewritingClassLoader(List.of(bug.createRewrite()), List.of())
+            .loadCopy(PendingWriteScenarioTest.class);
+    Constructor<?> constructor = copy.getDeclaredConstructor(long.class);
+    constructor.setAccessible(true);
+    Method test = copy.getDeclaredMethod(EXPOSING_SCENARIOS.get(bug));
+
+    assertThatThrownBy(
+            () -> {
+              for (long seed = 1; seed <= MAX_SCENARIO_SEED_COUNT; seed++) {
+                ReflectionSupport.invokeMethod(test, constructor.newInstance(seed));
+              }
+            })
+        .hasMessageContaining("[the value]");
+  }
+
+  private static Stream<InjectedBug> listBugsOfRandomSeeds() {
+    return Stream.of(InjectedBug.values()).filter(bug -> !EXPOSING_SCENARIOS.containsKey(bug));
+  }
+
+  private static Stream<InjectedBug> listBugsOfScenarios() {
+    return EXPOSING_SCENARIOS.keySet().stream().sorted();
+  }
+
   private static boolean isExpectedAbort(InjectedBug bug, AssertionError caught) {
     return bug == InjectedBug.STORE_FREED_DURING_LOAD
         && String.valueOf(caught.getMessage()).contains("a memtable is used after its release");
@@ -85,6 +136,8 @@ final class InjectedBugTest {
           Set.of(Kind.LOST_WRITE);
       case TOMBSTONES_DROPPED_EARLY ->
           Set.of(Kind.LOST_WRITE, Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
+      case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> Set.of(Kind.LOST_WRITE);
+      case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> Set.of(Kind.NOT_APPLIED_VISIBLE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case INTERVAL_EXCLUDES_LAST_KEY -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
       case NO_READ_BARRIER -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
@@ -114,6 +167,7 @@ final class InjectedBugTest {
       case NO_RUN_CHECKSUM -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
           Set.of(Kind.LIVE_FILE_DELETED, Kind.INVALID_METADATA);
+      default -> throw new IllegalArgumentException("bug=" + bug + " needs a case or a scenario");
     };
   }
 
@@ -131,6 +185,8 @@ final class InjectedBugTest {
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
+      case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> List.of(DELAYED_REPLAY);
+      case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> List.of(DELAYED_REPLAY, FRAME_LOSS);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
@@ -153,6 +209,7 @@ final class InjectedBugTest {
       case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
           List.of(SLOW_METADATA, COORDINATOR_CRASH);
+      default -> throw new IllegalArgumentException("bug=" + bug + " needs a case or a scenario");
     };
   }
 }

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,9 @@ class InterruptionScenarioTest {
     FLUSH,
     MOVE,
     SPLIT,
-    RECOVERY
+    RECOVERY,
+    /** A recovery whose flush waits until a put is saved. */
+    PENDING_WRITE
   }
 
   enum Target {
@@ -53,7 +57,9 @@ class InterruptionScenarioTest {
     "SPLIT, OWNER",
     "SPLIT, COORDINATOR",
     "RECOVERY, NEW_OWNER",
-    "RECOVERY, COORDINATOR"
+    "RECOVERY, COORDINATOR",
+    "PENDING_WRITE, NEW_OWNER",
+    "PENDING_WRITE, COORDINATOR"
   })
   void survivesPowerLossAtEachStep(Procedure procedure, Target target) {
     // Runs are deterministic, so one without a fault tells the target and its number of steps.
@@ -126,6 +132,8 @@ class InterruptionScenarioTest {
     private final Simulation simulation;
     private final CompletableFuture<WriteResult> increment;
     private int remainingStepCount = -1;
+    private boolean isHoldingFlushes;
+    private String expectedValue = "first";
 
     Run(long seed) {
       scenario = new Scenario(seed);
@@ -138,6 +146,13 @@ class InterruptionScenarioTest {
       scenario.blockReplies();
       increment = scenario.client.write(createIncrement(5));
       simulation.runFor(Duration.ofMillis(50));
+      scenario.network.setFrameFilter((source, destination, content) -> chooseVerdict(content));
+    }
+
+    private Verdict chooseVerdict(ByteBuffer frame) {
+      return isHoldingFlushes && Scenario.getMethodId(frame) == SegmentMethods.WRITE_RUN.id()
+          ? Verdict.HOLD
+          : Verdict.DELIVER;
     }
 
     void cutPowerAtStep(String host, int stepIndex) {
@@ -155,7 +170,7 @@ class InterruptionScenarioTest {
             if (source == machine || destination == machine) {
               simulation.schedule(Duration.ZERO, () -> countStep(target));
             }
-            return Verdict.DELIVER;
+            return chooseVerdict(content);
           });
     }
 
@@ -177,6 +192,14 @@ class InterruptionScenarioTest {
         case MOVE -> simulation.await(scenario.startMove(scenario.findOtherServer()));
         case SPLIT -> simulation.await(scenario.startSplit());
         case RECOVERY -> scenario.getOwner().kill();
+        case PENDING_WRITE -> {
+          isHoldingFlushes = true;
+          scenario.getOwner().kill();
+          expectedValue = "pending";
+          simulation.await(scenario.observer.write(Scenario.createPut(expectedValue)));
+          isHoldingFlushes = false;
+          simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
+        }
       }
       scenario.readRow();
     }
@@ -185,6 +208,7 @@ class InterruptionScenarioTest {
       scenario.dropRepliesAndHeal();
       assertThat(simulation.await(increment).getLong("count")).as(description).isEqualTo(5);
       assertThat(scenario.save(createIncrement(1)).getLong("count")).as(description).isEqualTo(6);
+      assertThat(scenario.readText("value")).as(description).isEqualTo(expectedValue);
       assertThat(scenario.readText("list")).as(description).isEqualTo("flushed,logged");
       assertThat(
               simulation.await(scenario.observer.get(TABLE, LOWER_KEY)).orElseThrow().getColumns())

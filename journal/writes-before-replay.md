@@ -1,0 +1,26 @@
+# Writes before replay
+
+**Problem.** A range took no write until its log was read, replayed and flushed, by machines that were already busy. On 30 separate
+machines, commit 0793b80 stalled puts for 3.8 s after one power loss, and 4.2 million writes failed after a restart of the cluster.
+Tuning the replay had not closed the gap ([failover-latency.md](failover-latency.md)).
+
+**Decision.** A new owner logs and acknowledges puts and deletes once the earlier logs are fenced, and applies them after the open.
+[Architecture](../docs/architecture.md#range-lifecycle) has the rules. A pending record is an ordinary log record, so the owner and any
+successor apply it with the same code. Failovers, restarts, moves and splits share the path.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What ends a recovery? | The flush, as before | Committing the log's end: the closed log then has only two replicas. |
+| A mutation that needs the replay | Refused | Parked: a request has one reply, so it would delay other ranges. |
+| Memory | 1/5 of `memory`, counted with the memtables; 307 MiB by default | A pool of 1/32: a restarted server takes a backlog of 15 s and 20 s of replay at 7 MB/s, which is 245 MB. The replay pool: pending records could block the replay that frees them. |
+| Writes while the records are applied | Accepted, and appended to the same queue | Refused: every open would cause a round of retries. The range's bound makes the queue end. |
+| A replay that fails with pending records | The owner closes its log | A spill file: a second format, for a rare case. Reading a log fences it, so the records cannot leave an open one. |
+| An operator's `declare-lost` or `accept-loss` | The changed log record reaches the running recovery | A new epoch, as before: it drops pending records. A move to the same owner: it closes up to 32 logs, and is lost with the coordinator's term. |
+| A fence that fails | Retried, and writes start once it succeeds | Treated as a failed replay: after a restart the first fence often precedes the holders' start. |
+
+**Testing.** The earlier faults seldom kept a range unopened: 400 seeds logged 6 pending records each, and with a prototype the simulation
+missed four of five injected bugs in 80 seeds each. Two things hid them. A follower fences its own replica without a frame, so delaying
+frames is not enough, and `DELAYED_FENCE` also delays the followers' assignments. And a client's puts mostly wait behind its increments, so
+seeds with these faults add clients without increments. Of 25 such seeds, 19 find a lost pending log, but only 0 to 3 find
+a missing fence or mark check. The floor and the timestamps also need a step back of all clocks. So `InjectedBugTest` runs a scripted scenario
+with nine of the twelve bugs.

@@ -1,0 +1,337 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createAppend;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.Delete;
+import io.rowshard.client.Put;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteResult;
+import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.simulator.SimulatedDisk.Operation;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Puts and deletes that a range acknowledges before its replay. Durations are virtual. */
+@ForEachSeed
+class PendingWriteScenarioTest {
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  PendingWriteScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(8, ""));
+    simulation = scenario.simulation;
+  }
+
+  @Test
+  void onlyPutsAndDeletesAreSavedBeforeTheReplay() {
+    scenario.save(createAppend("a"));
+    scenario.save(createIncrement(1));
+    holdFlushes();
+    killOwner();
+
+    scenario.save(new Delete(TABLE, KEY).add("list"));
+    scenario.save(createPut("pending"));
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(1));
+    CompletableFuture<WriteResult> laterPut = scenario.client.write(createPut("later"));
+    CompletableFuture<?> read = scenario.observer.get(TABLE, KEY);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(List.of(increment, laterPut, read)).noneMatch(CompletableFuture::isDone);
+    assertThat(scenario.getCount("server.write.pending")).isEqualTo(2);
+
+    releaseFrames();
+    assertThat(simulation.await(increment).getLong("count")).isEqualTo(2);
+    simulation.await(laterPut);
+    assertThat(scenario.readText("value")).isEqualTo("later");
+    assertThat(scenario.readText("list")).isEmpty();
+  }
+
+  @Test
+  void chainHasAtMostTwoPendingLogsAndLosesNoPut() {
+    holdFlushes();
+    for (String column : List.of("first", "second")) {
+      killOwner();
+      scenario.save(createPut(column).add(column, toBytes("saved")));
+    }
+    killOwner();
+
+    CompletableFuture<WriteResult> put =
+        scenario.client.write(new Put(TABLE, KEY).add("third", toBytes("saved")));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.getRange().getPendingLogsCount()).isEqualTo(2);
+    killOwner();
+
+    releaseFrames();
+    simulation.await(put);
+    assertThat(scenario.readText("value")).isEqualTo("second");
+    for (String column : List.of("first", "second", "third")) {
+      assertThat(scenario.readText(column)).as("the value").isEqualTo("saved");
+    }
+    assertThat(scenario.getRange().getPendingLogsList()).isEmpty();
+  }
+
+  @Test
+  void retryOfAnAppliedPutOverwritesNothing() {
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> put = scenario.client.write(createPut("older"));
+    simulation.runFor(Duration.ofMillis(50));
+    simulation.await(scenario.observer.write(createPut("newer")));
+    holdFlushes();
+    killOwner();
+
+    scenario.dropRepliesAndHeal();
+    simulation.await(put);
+    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+
+    releaseFrames();
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("newer");
+    scenario.crashOwner();
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("newer");
+  }
+
+  /** The clocks go back, so that only the floor in the manifest shows that the put is too old. */
+  @Test
+  void putOfAnExpiredSessionIsRefused() {
+    List<byte[]> requests = scenario.interceptRequests();
+    CompletableFuture<WriteResult> put = scenario.client.write(createPut("older"));
+    simulation.runUntil(() -> !requests.isEmpty());
+    scenario.network.setFrameFilter(null);
+    simulation.await(put);
+    simulation.runFor(Duration.ofMinutes(1));
+    simulation.await(scenario.observer.write(createPut("newer")));
+    scenario.flushTable();
+    simulation.await(scenario.observer.write(createAppend("unflushed")));
+    jumpClocks(Duration.ofMinutes(-2));
+    holdFlushes();
+    killOwner();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    List<WriteOutcome> outcomes = simulation.await(scenario.deliverRequest(requests.get(0)));
+
+    releaseFrames();
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("newer");
+    assertThat(outcomes).containsExactly(WriteOutcome.DENIED);
+  }
+
+  /** The old owner misses a correction of the clocks, so its put has the later timestamp. */
+  @Test
+  void expiryOfAPendingPutRevealsNoOlderValue() {
+    Duration timeToLive = Duration.ofSeconds(60);
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, new TableOptions(timeToLive, timeToLive)));
+    jumpClocks(Duration.ofSeconds(20));
+    cutOffFromCoordinators(scenario.getOwner());
+    jumpClocks(Duration.ofSeconds(-20));
+    scenario.save(createPut("older"));
+    scenario.network.heal();
+    holdFlushes();
+    killOwner();
+    scenario.save(createPut("newer"));
+    releaseFrames();
+    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    scenario.flushTable(); // Reads skip a run whose rows have all expired.
+
+    String value = "newer";
+    for (int second = 0; second < 100 && value.equals("newer"); second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      value =
+          simulation
+              .await(scenario.observer.get(TABLE, KEY))
+              .map(row -> new String(row.getValue("value"), UTF_8))
+              .orElse("expired");
+    }
+    assertThat(value).as("the value").isEqualTo("expired");
+  }
+
+  @Test
+  void firstLogOfTheChainIsFenced() {
+    // The first owner's successors would be its followers, which fence without a frame.
+    simulation.await(scenario.startMove(scenario.cluster.getServers().get(3)));
+    scenario.save(createPut("locates the owner"));
+    evictOwnerAndHoldFences();
+    killOwner();
+
+    verifyOrderOfPuts();
+  }
+
+  @Test
+  void lastLogOfTheChainIsFenced() {
+    holdFlushes();
+    killOwner();
+    scenario.save(createPut("second owner"));
+    evictOwnerAndHoldFences();
+
+    verifyOrderOfPuts();
+  }
+
+  /** The owner keeps running, and is the only server that the client reaches. */
+  private void evictOwnerAndHoldFences() {
+    Node suspect = scenario.getOwner();
+    holdFlushesAndFences(scenario.getRange().getOwnerLogId());
+    suspect.getMachine().setDroppingConnectRequests(true);
+    cutOffFromCoordinators(suspect);
+    scenario.cluster.getServers().stream()
+        .filter(server -> server != suspect)
+        .forEach(server -> scenario.network.block(scenario.clientMachine, server.getMachine()));
+    simulation.runUntil(() -> scenario.getOwner() != suspect);
+  }
+
+  /** The observer writes to the new owner, and then the client to the evicted one. */
+  private void verifyOrderOfPuts() {
+    CompletableFuture<WriteResult> observerPut = scenario.observer.write(createPut("observer"));
+    simulation.runFor(Duration.ofSeconds(1));
+    boolean isObserverFirst = observerPut.isDone();
+    CompletableFuture<WriteResult> clientPut = scenario.client.write(createPut("client"));
+    simulation.runFor(Duration.ofMillis(200));
+    boolean isClientFirst = clientPut.isDone() && !observerPut.isDone();
+
+    scenario.network.heal();
+    releaseFrames();
+    simulation.await(CompletableFuture.allOf(observerPut, clientPut));
+    assertThat(scenario.readText("value"))
+        .as("the value")
+        .isIn("client", "observer")
+        .isNotEqualTo(isObserverFirst ? "observer" : isClientFirst ? "client" : "");
+  }
+
+  @Test
+  void fullRangeRefusesPutsUntilItsReplayEnds() {
+    holdFlushes();
+    killOwner();
+
+    // A range's bound is an eighth of the memtables, which get 30% of 8 MiB.
+    List<CompletableFuture<WriteResult>> puts =
+        IntStream.range(0, 500)
+            .mapToObj(
+                index ->
+                    scenario.client.write(
+                        new Put(TABLE, toBytes("key" + index)).add("value", new byte[1_000])))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(puts.stream().filter(CompletableFuture::isDone).count()).isBetween(250L, 315L);
+
+    releaseFrames();
+    puts.forEach(simulation::await);
+    assertThat(
+            simulation
+                .await(scenario.observer.scanPage(TABLE, toBytes("key"), toBytes("kez"), 1_000))
+                .rows())
+        .hasSize(500);
+  }
+
+  /** The put fills the range, which would normally start a flush. */
+  @Test
+  void noFlushPassesAPendingRecord() {
+    killOwner();
+    scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(1));
+    scenario.save(createPut("pending").add("padding", new byte[320_000]));
+    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    scenario.cluster.getStore().setExtraLatency(Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    scenario.crashOwner();
+
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("pending");
+  }
+
+  @Test
+  void moveWaitsUntilThePendingRecordsAreApplied() {
+    holdFlushes();
+    killOwner();
+    scenario.save(createPut("pending"));
+    Node owner = scenario.getOwner();
+    Node target =
+        scenario.cluster.getServers().stream()
+            .filter(server -> server != owner && server.isRunning())
+            .findFirst()
+            .orElseThrow();
+
+    CompletableFuture<Void> move = scenario.startMove(target);
+    simulation.runFor(Duration.ofSeconds(2));
+    releaseFrames();
+    simulation.await(move);
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.getOwner()).isSameAs(target);
+    assertThat(scenario.getCount("server.log.closures")).isZero();
+  }
+
+  @Test
+  void ownerThatCannotOpenTheRangePassesItsPendingRecordsOn() {
+    scenario.flushTable();
+    killOwner();
+    Node failingOwner = scenario.getOwner();
+    SimulatedMachine machine = failingOwner.getMachine();
+    machine
+        .getDisk()
+        .setInterceptor((operation, name) -> operation == Operation.READ && name.endsWith(".run"));
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            source == machine && Scenario.getMethodId(content) == SegmentMethods.READ_RUN.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+    scenario.save(createPut("pending"));
+    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+
+    scenario.awaitOwnerOtherThan(failingOwner);
+
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("pending");
+    assertThat(scenario.getCount("server.log.closures")).isPositive();
+  }
+
+  /** Returns once the range has its next owner, which does not know it yet. */
+  private void killOwner() {
+    Node owner = scenario.getOwner();
+    owner.kill();
+    simulation.runUntil(() -> scenario.getOwner() != owner);
+    owner.start();
+  }
+
+  /** A range with unflushed records then cannot open. */
+  private void holdFlushes() {
+    holdFlushesAndFences(/* logId= */ 0);
+  }
+
+  private void holdFlushesAndFences(int logId) {
+    scenario.network.setFrameFilter(
+        (source, target, content) -> {
+          int methodId = Scenario.getMethodId(content);
+          return methodId == SegmentMethods.WRITE_RUN.id()
+                  || (methodId == SegmentMethods.FENCE.id()
+                      && RecoveryFaults.parseFencedLogId(content) == logId)
+              ? Verdict.HOLD
+              : Verdict.DELIVER;
+        });
+  }
+
+  private void releaseFrames() {
+    scenario.network.setFrameFilter(null);
+    simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
+  }
+
+  private void cutOffFromCoordinators(Node server) {
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      scenario.network.block(coordinator.getMachine(), server.getMachine());
+      scenario.network.block(server.getMachine(), coordinator.getMachine());
+    }
+  }
+
+  private void jumpClocks(Duration offset) {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+  }
+}
