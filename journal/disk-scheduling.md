@@ -1,0 +1,50 @@
+# Slow disks and repeated work
+
+## The problem
+
+With every disk at 8 MiB/s, four servers saved 4,500 rows/s at first and nothing after 30 s. Beside a backfill on disks of
+125 MiB/s, live writes had a p99 of 4 to 9 s, and four of five runs evicted a healthy server. On 30 machines, one run with
+faults restarted 1,500 flushes. The simulator showed none of this, because its disks had a latency but no bandwidth.
+
+Three causes add up. The log was bounded by memory, so it queued seconds of work in FIFO order. A call timed out after 5 s in that
+queue, and its repetition joined the same queue. Flushes, merges and replay reached each disk unpaced, from up to nine owners.
+
+## Decisions
+
+| Question | Chosen | Rejected on paper |
+|---|---|---|
+| How much may be uncommitted? | 512 KiB plus 30 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
+| When does a call time out? | When neither the oldest call nor a probe of the disk completes for 5 s | Counting any response hides a stalled disk behind its barriers. |
+| When does a flush leave a holder? | When a probe that bypasses the holder's queue is late too | The lateness of a write now measures mostly that queue. |
+| What limits background work? | A rate, and 15 ms of it in flight | A window alone protects a slow disk, but not a slow network in front of a fast one. |
+| What lowers the rate? | Any local append over 50 ms, or the first remote acknowledgement of the holder's own log | Latencies that owners report include their own congestion. |
+| What is the minimum? | 16 MiB/s plus the rate of appends | With a constant, a backfill's log starves its own flushes. |
+| When is a stall a server's own? | At five times the upper quartile of the servers' latencies | The median is low while a load saturates only the slower third. |
+
+## Measurements
+
+`DiskBandwidthScenarioTest` with larger parameters: four simulated servers, one seed. *Rate* is the saved bytes over those that the
+disks sustain at six writes for each, so it exceeds 1 while memtables grow.
+
+| Version | Disks | `memory` | Backfill rate | Live p99 with a linger of 20 ms |
+|---|---|---|---|---|
+| Before | 24 MiB/s | 1.5 GiB | 1.63 | 4.19 s |
+| Before | 24 MiB/s | 96 MiB | 0.82 | 3.15 s |
+| Scheduler only | 24 MiB/s | 96 MiB | 1.12 | 1.34 s |
+| Scheduler and window (256 KiB, 40 ms) | 24 MiB/s | 1.5 GiB | 1.43 | 0.62 s |
+| Before | 125 MiB/s | 384 MiB | 0.92 | 1.40 s |
+| Scheduler and window | 125 MiB/s | 384 MiB | 0.99 | 0.21 s |
+| The same; a due group waits at most 20 ms for a commit | 125 MiB/s | 384 MiB | 1.01 | 0.19 s |
+
+Overloaded at 8 MiB/s, the rate in each 5 s was 1.11, 1.20, 1.40, 1.39, 1.00, 0.71, 0, 0, 0 before, with 19 timeouts of a log. With
+the scheduler and the first window it stayed between 1.01 and 1.80, with none.
+
+## Wrong guesses
+
+- Cancelling an abandoned segment first failed its running write too. The owner then never learned how long that stall had lasted, and
+  switched 36 times instead of twice under stalls that all servers have. Only queued groups are dropped now.
+- The window first lowered the limit of the log's memory pool. One record of 9 MiB then blocked small writers as well.
+- With 30 ms of background work in flight, repairs on a disk of 32 MiB/s delayed an append by 211 ms; with 15 ms by 102 ms, and
+  without a scheduler by 1,000 ms.
+- A fifth of that disk seemed idle, and we blamed repeated halving for one delay. Ignoring older samples changed nothing: the fifth
+  was the zero-filling of new spares.
