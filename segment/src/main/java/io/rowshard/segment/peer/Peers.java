@@ -112,7 +112,9 @@ public final class Peers {
       String message = "serverId=" + serverId + " is not in the cluster map";
       loop.execute(() -> onFailure.accept(new RpcException(Code.UNREACHABLE, message)));
     } else if (server.getIncarnation() == incarnation) {
-      callLocally(serverId, traffic, method, request, onResponse, onFailure);
+      @SuppressWarnings("unchecked") // register stored it with the same method.
+      Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
+      observeLocalCall(getLocalCalls(serverId, traffic), invokeHandler(handler, request), onResponse, onFailure);
     } else {
       Link link = getLink(server, traffic);
       long callId = link.calls.addCall(onFailure);
@@ -147,22 +149,18 @@ public final class Peers {
   }
 
   /** A local call times out like a remote one, because a disk can stall. */
-  private <Q, R> void callLocally(
-      int serverId,
-      Traffic traffic,
-      Method<Q, R> method,
-      Q request,
+  private PendingCalls getLocalCalls(int serverId, Traffic traffic) {
+    return localCalls.computeIfAbsent(
+        traffic,
+        unused -> new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
+  }
+
+  private <R> void observeLocalCall(
+      PendingCalls calls,
+      CompletableFuture<R> response,
       Consumer<R> onResponse,
       Consumer<IOException> onFailure) {
-    PendingCalls calls =
-        localCalls.computeIfAbsent(
-            traffic,
-            unused ->
-                new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
     long callId = calls.addCall(onFailure);
-    @SuppressWarnings("unchecked") // register stored it with the same method.
-    Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
-    CompletableFuture<R> response = invokeHandler(handler, request);
     Runnable observation =
         () ->
             loop.observe(
