@@ -13,7 +13,7 @@ queue, and its repetition joined the same queue. Flushes, merges and replay reac
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|
-| How much may be uncommitted? | 512 KiB plus 30 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
+| How much may be uncommitted? | 512 KiB plus 40 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
 | When does a call time out? | When neither the oldest call nor a probe of the disk completes for 5 s | Counting any response hides a stalled disk behind its barriers. |
 | When does a flush leave a holder? | When a probe that bypasses the holder's queue is late too | The lateness of a write now measures mostly that queue. |
 | What limits background work? | A rate, and 15 ms of it in flight | A window alone protects a slow disk, but not a slow network in front of a fast one. |

@@ -42,8 +42,8 @@ that none is late. It gets four times their latency and at least 30 ms.
 | It follows twice the recent peak of the *other* servers, up to 150 ms | Kept. In simulation, 60 stalls of 60 ms that rotate over five servers cause at most 2 switches, and a single slow server is still left within 50 ms each time. |
 
 On 30 overloaded machines that limit still caused 800 switches in one run, most after 150 ms or more. So the allowance is also
-twice the recent peak of each call's *second* acknowledgement, without a limit. One slow server cannot raise that peak. A pause of
-the owner can, so it halves every second. [disk-scheduling.md](disk-scheduling.md) has the other rules against repeated work.
+four times the recent peak of each call's *second* acknowledgement, without a limit. One slow server cannot raise that peak. A pause of
+the owner can, so it halves every second. With a factor of two, the same run had 470 switches. [disk-scheduling.md](disk-scheduling.md) has the other rules against repeated work.
 
 The price is that a pause in a noisy cluster stalls its neighbors for up to 150 ms instead of 30 ms.
 

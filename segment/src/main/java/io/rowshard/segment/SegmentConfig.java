@@ -78,7 +78,7 @@ public record SegmentConfig(
         .minCompressedBytes(Disk.BLOCK_BYTES)
         .minSpareCount(3)
         .maxSealedCount(64)
-        .runChunkBytes(256 << 10)
+        .runChunkBytes(512 << 10)
         .lateLogNanos(MILLISECONDS.toNanos(30))
         .lateRunNanos(MILLISECONDS.toNanos(200))
         .hedgeNanos(MILLISECONDS.toNanos(20))

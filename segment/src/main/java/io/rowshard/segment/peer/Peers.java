@@ -114,7 +114,8 @@ public final class Peers {
     } else if (server.getIncarnation() == incarnation) {
       @SuppressWarnings("unchecked") // register stored it with the same method.
       Handler<Q, R> handler = (Handler<Q, R>) requireNonNull(handlers.get(method.id()));
-      observeLocalCall(getLocalCalls(serverId, traffic), invokeHandler(handler, request), onResponse, onFailure);
+      observeLocalCall(
+          getLocalCalls(serverId, traffic), invokeHandler(handler, request), onResponse, onFailure);
     } else {
       Link link = getLink(server, traffic);
       long callId = link.calls.addCall(onFailure);
@@ -152,7 +153,8 @@ public final class Peers {
   private PendingCalls getLocalCalls(int serverId, Traffic traffic) {
     return localCalls.computeIfAbsent(
         traffic,
-        unused -> new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
+        unused ->
+            new PendingCalls(context, serverId, context.scheduler()::awaitProgress, () -> {}));
   }
 
   private <R> void observeLocalCall(

@@ -85,7 +85,7 @@ final class LatenessPolicy {
       timeoutNanos *= PEER_LATENCY_FACTOR;
     }
     timeoutNanos = Math.max(timeoutNanos, call.getLatencyNanos() * PEER_LATENCY_FACTOR);
-    return Math.max(timeoutNanos, getMajorityPeakNanos(nowNanos) * PEAK_LATENCY_FACTOR);
+    return Math.max(timeoutNanos, getMajorityPeakNanos(nowNanos) * PEER_LATENCY_FACTOR);
   }
 
   private long getMajorityPeakNanos(long nowNanos) {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Merges and repairs wait, because they would lose more work and no write waits for them.
  */
 final class RunWriter implements RunFiles.Writer {
-  private static final int MAX_IN_FLIGHT_COUNT = 4;
+  private static final int MAX_IN_FLIGHT_COUNT = 3;
 
   /** A request, and then its probe, may each take this many times as long as an append. */
   private static final int TIMEOUT_FACTOR = 3;

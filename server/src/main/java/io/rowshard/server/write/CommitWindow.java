@@ -10,16 +10,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * <p>While commits are faster than that delay, the window grows exponentially with its use.
  */
 final class CommitWindow {
-  private static final double QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(30);
+  private static final double QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(40);
   private static final long MIN_BYTES = 512 << 10;
 
-  /** Small writers pass a full window, until this multiple of it is in use. */
-  private static final int MAX_OVERCOMMIT = 3;
+  /** A client with at most this many waiting bytes is a small writer. */
+  private static final int MAX_SMALL_DEMAND_BYTES = 32 << 10;
 
-  private static final int HEADROOM_TO_DEMAND_RATIO = 16;
+  /**
+   * Small writers may use this multiple of the window. A server that lacks CPU commits slowly with
+   * any window, and a write that waits costs it more.
+   */
+  private static final int SMALL_WRITER_FACTOR = 8;
 
   /** Holders acknowledge groups in bursts, so the rate is an average over several of them. */
-  private static final double AVERAGING_NANOS = MILLISECONDS.toNanos(300);
+  private static final double AVERAGING_NANOS = MILLISECONDS.toNanos(400);
 
   /** The sum of the committed bytes, each decayed by its age at {@link #commitNanos}. */
   private double recentBytes;
@@ -29,13 +33,12 @@ final class CommitWindow {
 
   /** Returns whether a client with {@code demandBytes} of waiting writes may add records. */
   boolean admits(long demandBytes) {
-    long windowBytes = getBytes();
-    return usedBytes <= windowBytes
-        || usedBytes + HEADROOM_TO_DEMAND_RATIO * demandBytes <= MAX_OVERCOMMIT * windowBytes;
+    return usedBytes
+        <= getBytes() * (demandBytes <= MAX_SMALL_DEMAND_BYTES ? SMALL_WRITER_FACTOR : 1);
   }
 
   /**
-   * Counts an appended group, and returns its charge. One large record does not take the headroom;
+   * Counts an appended group, and returns its charge. One large record does not stop small writers;
    * {@link LargeRecordWindow} limits those.
    */
   long chargeGroup(int byteCount) {
