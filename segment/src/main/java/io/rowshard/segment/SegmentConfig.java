@@ -17,7 +17,6 @@ import io.rowshard.runtime.Disk;
  * @param maxSealedCount the unreleased segments above which the log asks for a flush
  * @param runChunkBytes the unit in which runs are sent, written and scrubbed; a multiple of 4 KiB
  * @param lateLogNanos the least that a log replica may lag its peers before the log leaves it
- * @param lateRunNanos the unit of the delay before a recovery asks a second holder
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
  * @param rpcTimeoutNanos how long a holder may make no progress before the calls to it fail
  * @param avoidNanos how long a late or failed server is avoided
@@ -36,7 +35,6 @@ public record SegmentConfig(
     int maxSealedCount,
     int runChunkBytes,
     long lateLogNanos,
-    long lateRunNanos,
     long hedgeNanos,
     long rpcTimeoutNanos,
     long avoidNanos,
@@ -54,7 +52,6 @@ public record SegmentConfig(
     checkPositive("minSpareCount", minSpareCount);
     checkPositive("maxSealedCount", maxSealedCount);
     checkPositive("lateLogNanos", lateLogNanos);
-    checkPositive("lateRunNanos", lateRunNanos);
     checkPositive("hedgeNanos", hedgeNanos);
     checkPositive("rpcTimeoutNanos", rpcTimeoutNanos);
     checkPositive("avoidNanos", avoidNanos);
@@ -80,7 +77,6 @@ public record SegmentConfig(
         .maxSealedCount(64)
         .runChunkBytes(512 << 10)
         .lateLogNanos(MILLISECONDS.toNanos(30))
-        .lateRunNanos(MILLISECONDS.toNanos(200))
         .hedgeNanos(MILLISECONDS.toNanos(20))
         .rpcTimeoutNanos(SECONDS.toNanos(5))
         .avoidNanos(SECONDS.toNanos(10))
@@ -124,8 +120,6 @@ public record SegmentConfig(
     Builder runChunkBytes(int value);
 
     Builder lateLogNanos(long value);
-
-    Builder lateRunNanos(long value);
 
     Builder hedgeNanos(long value);
 

@@ -53,7 +53,7 @@ class LogRecoveryTest {
 
     largeLog.assertRecoverable(large.getServer(2));
     assertThat(large.sumCounter("recovery.loads")).isEqualTo(1);
-    assertThat(large.sumCounter("recovery.scans")).isEqualTo(2);
+    assertThat(large.sumCounter("recovery.scans")).isEqualTo(3);
   }
 
   @Test

@@ -19,15 +19,21 @@ import java.io.IOException;
  */
 public record ReplayPage(long lastLsn, Long2ObjectMap<ByteBuf> recordsByRangeId) {
   /** A page takes no more groups once it has this many bytes of records. */
-  static final int TARGET_BYTES = 4 << 20;
+  static final int TARGET_BYTES = 3 << 20;
 
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** Returns a heap buffer, and releases {@code records}. */
+  /** Returns a new heap buffer. */
   static ByteBuf encode(long lastLsn, ByteBuf records, boolean compress) {
-    GroupPayload payload = GroupPayload.encode(records, compress, Unpooled::buffer);
-    ByteBuf header = Unpooled.buffer(HEADER_BYTES).writeLong(lastLsn).writeInt(payload.checksum());
-    return Unpooled.wrappedBuffer(header, payload.bytes());
+    ByteBuf page = Unpooled.buffer(0);
+    GroupPayload payload =
+        GroupPayload.encode(
+            records.retainedSlice(),
+            compress,
+            byteCount ->
+                page.capacity(HEADER_BYTES + byteCount).slice(HEADER_BYTES, byteCount).clear());
+    page.writeLong(lastLsn).writeInt(payload.checksum());
+    return page.writerIndex(HEADER_BYTES + payload.bytes().readableBytes());
   }
 
   /** Decodes the response to a request for {@code firstLsn} to {@code maxLsn}. Thread-safe. */

@@ -13,16 +13,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a segment, which builds a {@link ReplayPage} for each of several requests. It
- * decompresses a group once, into a buffer that it reuses, and visits each record once.
+ * Builds a {@link ReplayPage} for each of several requests in one pass over a segment. It
+ * decompresses a group once, and visits each record once. Consecutive passes reuse its buffers;
+ * they may run on any thread, one at a time.
  */
 public final class SegmentScan {
   private static final class PageBuilder {
     final ReadSegmentRequest request;
-    final ByteBuf records = Unpooled.buffer();
+    final ByteBuf records;
     long lastLsn;
 
-    PageBuilder(ReadSegmentRequest request) {
+    PageBuilder(ReadSegmentRequest request, ByteBuf records) {
+      this.records = records;
       this.request = request;
       this.lastLsn = request.getFirstLsn() - 1;
     }
@@ -39,29 +41,33 @@ public final class SegmentScan {
 
   private final List<PageBuilder> pages = new ArrayList<>();
   private final Long2ObjectMap<Target> targetsByRangeId = new Long2ObjectOpenHashMap<>();
+  private final List<ByteBuf> recordBuffers = new ArrayList<>();
   private final ByteBuf scratch = Unpooled.buffer();
 
-  private SegmentScan(List<ReadSegmentRequest> requests) {
-    for (ReadSegmentRequest request : requests) {
-      PageBuilder page = new PageBuilder(request);
-      pages.add(page);
-      for (RecordFilter filter : request.getFiltersList()) {
-        long rangeId = filter.getRangeId();
-        targetsByRangeId.put(rangeId, new Target(page, filter, targetsByRangeId.get(rangeId)));
-      }
-    }
-  }
-
   /** Returns the first page of each request, whose groups {@code content} must hold. */
-  public static List<ByteBuf> encodePages(SegmentContent content, List<ReadSegmentRequest> requests)
+  public List<ByteBuf> encodePages(SegmentContent content, List<ReadSegmentRequest> requests)
       throws IOException {
-    SegmentScan scan = new SegmentScan(requests);
+    pages.clear();
+    targetsByRangeId.clear();
+    requests.forEach(this::addRequest);
     for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
-      scan.addGroup(lsn, content.getGroup(lsn));
+      addGroup(lsn, content.getGroup(lsn));
     }
-    return scan.pages.stream()
+    return pages.stream()
         .map(page -> ReplayPage.encode(page.lastLsn, page.records, page.request.getRemote()))
         .toList();
+  }
+
+  private void addRequest(ReadSegmentRequest request) {
+    if (recordBuffers.size() == pages.size()) {
+      recordBuffers.add(Unpooled.buffer());
+    }
+    PageBuilder page = new PageBuilder(request, recordBuffers.get(pages.size()).clear());
+    pages.add(page);
+    for (RecordFilter filter : request.getFiltersList()) {
+      long rangeId = filter.getRangeId();
+      targetsByRangeId.put(rangeId, new Target(page, filter, targetsByRangeId.get(rangeId)));
+    }
   }
 
   private void addGroup(long lsn, GroupPayload group) throws IOException {

@@ -9,6 +9,8 @@ import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one attempt of a recovery knows about one replica of a segment. */
@@ -21,6 +23,7 @@ final class Holder {
   @Nullable IOException failure;
 
   private final FenceRequest fenceRequest;
+  private final List<Runnable> listeners = new ArrayList<>();
 
   Holder(LogInfo log, SegmentInfo segment, int serverId) {
     replica = ReplicaId.newBuilder().setFileId(segment.getFileId()).setServerId(serverId).build();
@@ -33,8 +36,7 @@ final class Holder {
             .build();
   }
 
-  /** Fences the replica, and runs {@code onOutcome} after the response or the failure. */
-  void sendFence(Peers peers, Runnable onOutcome) {
+  void sendFence(Peers peers) {
     peers.call(
         getServerId(),
         Traffic.INTERACTIVE,
@@ -43,12 +45,21 @@ final class Holder {
         fenced -> {
           response = fenced;
           failure = null;
-          onOutcome.run();
+          notifyListeners();
         },
         cause -> {
           failure = cause;
-          onOutcome.run();
+          notifyListeners();
         });
+  }
+
+  /** Runs {@code listener} after each later outcome of a fence. */
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void notifyListeners() {
+    List.copyOf(listeners).forEach(Runnable::run);
   }
 
   int getServerId() {

@@ -6,24 +6,20 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.RecordFilter;
-import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.format.ReplayPage;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Collects some ranges' records from the segments of a fenced log. Their size is unknown until they
  * arrive, so whenever they exceed the memory limit, the last range is dropped from the read.
  */
 final class LogRead {
-  /** Keeps several holders busy, and bounds the time that a request waits in a holder's queue. */
-  private static final int MAX_CONCURRENT_SEGMENTS = 8;
-
   /** Starts a {@link SegmentRead}. */
   interface SegmentReader {
     CompletableFuture<Void> readSegment(
@@ -32,20 +28,14 @@ final class LogRead {
 
   private record Selection(RecordFilter filter, ListMultimap<Integer, ByteBuf> recordsBySegment) {}
 
-  private final EventLoop loop;
   private final SegmentReader reader;
   private final List<FencedSegment> segments;
   private final long maxBytes;
   private final List<Selection> selections = new ArrayList<>();
-  private final List<IOException> failures = new ArrayList<>();
-  private final CompletableFuture<List<List<ByteBuf>>> result = new CompletableFuture<>();
-  private int nextSegmentIndex;
-  private int runningCount;
   private long byteCount;
 
   /** {@code segments} are in log order and do not overlap. */
   LogRead(
-      EventLoop loop,
       SegmentReader reader,
       List<FencedSegment> segments,
       List<ReplayFilter> filters,
@@ -55,7 +45,6 @@ final class LogRead {
         "filters=%s name a range twice",
         filters);
     long baseLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElseThrow();
-    this.loop = loop;
     this.reader = reader;
     this.segments =
         segments.stream()
@@ -69,40 +58,24 @@ final class LogRead {
     }
   }
 
+  /** Requests all segments at once, so that a holder has every reader's request before its scan. */
   CompletableFuture<List<List<ByteBuf>>> start() {
-    startSegments();
-    return result;
+    List<CompletableFuture<Void>> reads =
+        IntStream.range(0, segments.size())
+            .mapToObj(
+                index ->
+                    reader.readSegment(
+                        segments.get(index), this::listFilters, page -> addPage(index, page)))
+            .toList();
+    return RecoveryBlockedException.awaitAll(reads).thenApply(completed -> takeRecords());
   }
 
-  private void startSegments() {
-    while (failures.isEmpty()
-        && nextSegmentIndex < segments.size()
-        && runningCount < MAX_CONCURRENT_SEGMENTS) {
-      int index = nextSegmentIndex++;
-      runningCount++;
-      loop.observe(
-          reader.readSegment(segments.get(index), this::listFilters, page -> addPage(index, page)),
-          completed -> finishSegment(),
-          failure -> {
-            failures.add(failure);
-            finishSegment();
-          });
-    }
-    if (runningCount > 0) {
-      return;
-    }
-    if (failures.isEmpty()) {
-      result.complete(
-          selections.stream().map(each -> List.copyOf(each.recordsBySegment.values())).toList());
-    } else {
-      result.completeExceptionally(RecoveryBlockedException.mergeFailures(failures));
-    }
+  /** The holders still refer to this object, so it must not keep the records. */
+  private List<List<ByteBuf>> takeRecords() {
+    List<List<ByteBuf>> records =
+        selections.stream().map(each -> List.copyOf(each.recordsBySegment.values())).toList();
     selections.clear();
-  }
-
-  private void finishSegment() {
-    runningCount--;
-    startSegments();
+    return records;
   }
 
   private List<RecordFilter> listFilters() {

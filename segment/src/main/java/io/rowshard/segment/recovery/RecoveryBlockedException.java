@@ -6,7 +6,9 @@ import com.google.common.collect.ImmutableList;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.segment.format.ReplicaName;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A log's end or content cannot be established from the replicas that are available. */
 final class RecoveryBlockedException extends IOException {
@@ -29,13 +31,27 @@ final class RecoveryBlockedException extends IOException {
         holders.stream().filter(Holder::isBlocking).map(holder -> holder.replica).toList());
   }
 
-  /** Names the missing replicas of several segments, so that an operator sees them at once. */
-  static RecoveryBlockedException mergeFailures(List<? extends Throwable> failures) {
+  /**
+   * Waits for the work on all {@code segments}. A failure names the missing replicas of each, so
+   * that an operator sees them at once.
+   */
+  static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> segments) {
+    return CompletableFuture.allOf(segments.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(mergeFailures(segments)));
+  }
+
+  private static RecoveryBlockedException mergeFailures(
+      List<? extends CompletableFuture<?>> segments) {
+    List<RecoveryBlockedException> failures = new ArrayList<>();
+    for (CompletableFuture<?> segment : segments) {
+      if (segment.handle((result, failure) -> failure).join()
+          instanceof RecoveryBlockedException blocked) {
+        failures.add(blocked);
+      }
+    }
     return new RecoveryBlockedException(
         String.valueOf(failures.get(0).getMessage()),
-        failures.stream()
-            .flatMap(failure -> ((RecoveryBlockedException) failure).missingReplicas.stream())
-            .toList());
+        failures.stream().flatMap(failure -> failure.missingReplicas.stream()).toList());
   }
 
   /**

@@ -53,32 +53,29 @@ final class SegmentFence {
 
   CompletableFuture<FencedSegment> start() {
     advanceFence(); // A sealed segment that is not read needs no call.
-    holders.forEach(this::fenceReplica);
-    if (!result.isDone()) {
-      context
-          .loop()
-          .schedule(
-              context.config().rpcTimeoutNanos(),
-              () -> {
-                timedOut = true;
-                advanceFence();
-              });
+    if (result.isDone()) {
+      return result;
     }
+    for (Holder holder : holders) {
+      holder.addListener(() -> handleOutcome(holder));
+      holder.sendFence(peers);
+    }
+    context
+        .loop()
+        .schedule(
+            context.config().rpcTimeoutNanos(),
+            () -> {
+              timedOut = true;
+              advanceFence();
+            });
     return result;
   }
 
-  private void fenceReplica(Holder holder) {
-    if (result.isDone()) {
-      return;
+  private void handleOutcome(Holder holder) {
+    advanceFence();
+    if (holder.response == null && !result.isDone()) {
+      context.loop().schedule(RETRY_NANOS, () -> holder.sendFence(peers));
     }
-    holder.sendFence(
-        peers,
-        () -> {
-          if (holder.response == null) {
-            context.loop().schedule(RETRY_NANOS, () -> fenceReplica(holder));
-          }
-          advanceFence();
-        });
   }
 
   private void advanceFence() {

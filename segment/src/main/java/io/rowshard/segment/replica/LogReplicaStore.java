@@ -383,7 +383,7 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   private CompletableFuture<SegmentContent> loadContent(ReplicaName name) {
     return cache
-        .load(name, /* isForeground= */ true)
+        .load(name)
         .whenComplete(
             (content, failure) -> {
               if (failure != null) {

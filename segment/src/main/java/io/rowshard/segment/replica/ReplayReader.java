@@ -21,11 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves recoveries' reads of local log replicas. It scans one replica at a time, for all requests
- * that wait for it, so reads take at most one core. Its loads and its sends are background
- * operations, which yield to the appends of live logs.
+ * that wait for it, so reads take at most one core and one request of the disk. Pages for other
+ * servers are sent as background operations, which yield to the appends of live logs.
  */
 final class ReplayReader {
   private record Read(ReadSegmentRequest request, CompletableFuture<ByteBuf> page) {}
@@ -34,7 +35,9 @@ final class ReplayReader {
   private final SegmentCache cache;
   private final BiConsumer<ReplicaName, Throwable> onCorruption;
   private final Map<ReplicaName, List<Read>> waitingReads = new LinkedHashMap<>();
-  private boolean isScanning;
+
+  /** Null while no read waits, so that its buffers are freed. */
+  private @Nullable SegmentScan scan;
 
   ReplayReader(
       SegmentContext context, SegmentCache cache, BiConsumer<ReplicaName, Throwable> onCorruption) {
@@ -46,15 +49,16 @@ final class ReplayReader {
   CompletableFuture<ByteBuf> readPage(ReplicaName name, ReadSegmentRequest request) {
     Read read = new Read(request, new CompletableFuture<>());
     waitingReads.computeIfAbsent(name, unused -> new ArrayList<>()).add(read);
-    if (!isScanning) {
+    if (scan == null) {
+      scan = new SegmentScan();
       startScan();
     }
     return read.page;
   }
 
   private void startScan() {
-    isScanning = !waitingReads.isEmpty();
-    if (!isScanning) {
+    if (waitingReads.isEmpty()) {
+      scan = null;
       return;
     }
     // A load may evict replicas that are still needed, so those go first.
@@ -66,9 +70,17 @@ final class ReplayReader {
     context
         .loop()
         .observe(
-            cache.load(name, /* isForeground= */ false),
+            cache.load(name),
             content -> scanContent(name, content, takeReads(name)),
             failure -> failScan(name, takeReads(name), failure));
+  }
+
+  /** Overlaps the next load with a scan. A failure recurs when that replica has its turn. */
+  private void prefetchContent() {
+    if (!waitingReads.isEmpty() && waitingReads.keySet().stream().noneMatch(cache::contains)) {
+      ReplicaName name = waitingReads.keySet().iterator().next();
+      context.loop().observe(cache.load(name), content -> {}, failure -> {});
+    }
   }
 
   private List<Read> takeReads(ReplicaName name) {
@@ -87,10 +99,12 @@ final class ReplayReader {
     }
     List<ReadSegmentRequest> requests = reads.stream().map(Read::request).toList();
     context.metrics().scannedSegments.increment();
+    prefetchContent();
+    SegmentScan current = requireNonNull(scan);
     context
         .loop()
         .observe(
-            context.loop().submit(Pool.REPLICA, () -> SegmentScan.encodePages(content, requests)),
+            context.loop().submit(Pool.REPLICA, () -> current.encodePages(content, requests)),
             pages -> sendPages(reads, pages),
             failure -> failScan(name, reads, failure));
   }

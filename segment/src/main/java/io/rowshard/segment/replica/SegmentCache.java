@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
-import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.SegmentContent;
@@ -38,7 +37,7 @@ final class SegmentCache {
     return contents.containsKey(name.fileId());
   }
 
-  CompletableFuture<SegmentContent> load(ReplicaName name, boolean isForeground) {
+  CompletableFuture<SegmentContent> load(ReplicaName name) {
     SegmentContent cached = contents.getAndMoveToLast(name.fileId());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
@@ -51,12 +50,7 @@ final class SegmentCache {
       context
           .loop()
           .observe(
-              isForeground
-                  ? context.scheduler().submitForeground(Pool.READ, () -> readContent(name))
-                  : context
-                      .scheduler()
-                      .submit(
-                          IoClass.REPLAY, context.config().segmentBytes(), () -> readContent(name)),
+              context.scheduler().submitForeground(Pool.REPLICA, () -> readContent(name)),
               content -> onLoaded(name.fileId(), content),
               failure ->
                   loads.remove(name.fileId()).forEach(each -> each.completeExceptionally(failure)));

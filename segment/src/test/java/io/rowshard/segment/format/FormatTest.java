@@ -156,7 +156,9 @@ class FormatTest {
             .build();
     byte[] page =
         ByteBufUtil.getBytes(
-            SegmentScan.encodePages(parseLog(loadFixture(LOG), LOG), List.of(request)).get(0));
+            new SegmentScan()
+                .encodePages(parseLog(loadFixture(LOG), LOG), List.of(request))
+                .get(0));
     page[offset] ^= mask;
     List<ReplayPage> pages = new ArrayList<>();
 

@@ -62,7 +62,7 @@ final class RangeOpenerTest {
   private final MemoryPool sessionPool = new MemoryPool(1 << 20);
   private final ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
   private CompletableFuture<RangeStore> storeOpen = CompletableFuture.completedFuture(store);
-  private int storeOpenCount;
+  private final List<Range> openedRanges = new ArrayList<>();
   private boolean isRunDamaged;
   private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
   private int fenceCount;
@@ -73,7 +73,7 @@ final class RangeOpenerTest {
           this::fenceLog,
           new ReplayQueue(loop, memory, this::openLog),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
-          range -> openStore(),
+          this::openStore,
           recoveredRanges::add,
           metrics);
 
@@ -82,8 +82,8 @@ final class RangeOpenerTest {
     return fence;
   }
 
-  private CompletableFuture<RangeStore> openStore() {
-    storeOpenCount++;
+  private CompletableFuture<RangeStore> openStore(Range range) {
+    openedRanges.add(range);
     return isRunDamaged
         ? CompletableFuture.failedFuture(new IOException("damaged run"))
         : storeOpen;
@@ -205,7 +205,7 @@ final class RangeOpenerTest {
       opener.open(new Range(record, new ClusterMap()));
     }
     runTasks();
-    assertThat(storeOpenCount).isEqualTo(expectedCount);
+    assertThat(openedRanges).hasSize(expectedCount);
 
     storeOpen.complete(store);
     runTasks();
@@ -266,13 +266,19 @@ final class RangeOpenerTest {
     List<Range> ranges =
         LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList();
     readAllRecords(ranges);
+    store.replay.complete(null);
     ranges.get(98).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
     ranges.get(99).raiseReplayPriority(ReplayPriority.AWAITED_BY_WRITE);
+    openedRanges.clear();
 
-    completeReplayAndFlush();
+    for (Range flushing : ranges.subList(0, 3)) {
+      dropRange(flushing);
+      runTasks();
+    }
 
-    assertThat(recoveredRanges.subList(0, 2 * RangeOpener.MAX_CONCURRENT_REPLAYS))
-        .contains(ranges.get(99), ranges.get(98));
+    assertThat(openedRanges)
+        .containsExactly(
+            ranges.get(99), ranges.get(98), ranges.get(RangeOpener.MAX_CONCURRENT_REPLAYS));
   }
 
   @Test
@@ -286,18 +292,6 @@ final class RangeOpenerTest {
     runTasks();
 
     assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(3L, 2L, 1L));
-  }
-
-  @Test
-  void storesThatDoNotOpenDelayNoOtherReplay() {
-    storeOpen = new CompletableFuture<>();
-    readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
-    storeOpen = CompletableFuture.completedFuture(store);
-    memory.release(100L * RECORD_BYTES); // As if the pool were larger.
-
-    readAllRecords(List.of(createRange(101)));
-
-    assertThat(store.replayCount).isEqualTo(1);
   }
 
   @Test

@@ -69,7 +69,6 @@ final class RandomSettings {
         .maxSealedCount(choices.chooseInt(4, 40))
         .runChunkBytes(Disk.BLOCK_BYTES * choices.chooseInt(1, 8))
         .lateLogNanos(choices.chooseNanos(5, 50))
-        .lateRunNanos(choices.chooseNanos(50, 200))
         .hedgeNanos(choices.chooseNanos(2, 20))
         .rpcTimeoutNanos(choices.chooseNanos(1_000, 5_000))
         .avoidNanos(choices.chooseNanos(500, 10_000))
