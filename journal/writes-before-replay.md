@@ -13,6 +13,7 @@ successor apply it with the same code. Failovers, restarts, moves and splits sha
 | What ends a recovery? | The flush, as before | Committing the log's end: the closed log then has only two replicas. |
 | A mutation that needs the replay | Refused | Parked: a request has one reply, so it would delay other ranges. |
 | Memory | 1/5 of `memory`, counted with the memtables; 307 MiB by default | A pool of 1/32: a restarted server takes a backlog of 15 s and 20 s of replay at 7 MB/s, which is 245 MB. The replay pool: pending records could block the replay that frees them. |
+| The log that pending records pin | Outside the server's log limit until the range opens; an overdue range gets priority | Inside it, at first: on 30 machines some replays took 60 s, and the limit would stop all ranges of a server after 35 to 50 s. |
 | Writes while the records are applied | Accepted, and appended to the same queue | Refused: every open would cause a round of retries. The range's bound makes the queue end. |
 | A replay that fails with pending records | The owner closes its log | A spill file: a second format, for a rare case. Reading a log fences it, so the records cannot leave an open one. |
 | An operator's `declare-lost` or `accept-loss` | The changed log record reaches the running recovery | A new epoch, as before: it drops pending records. A move to the same owner: it closes up to 32 logs, and is lost with the coordinator's term. |

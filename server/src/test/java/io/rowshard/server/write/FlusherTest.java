@@ -2,12 +2,58 @@ package io.rowshard.server.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.server.FakeStore;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.session.RangeSessions;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FlusherTest {
   private static final long MAX_LOG_BYTES = 256 << 20;
   private static final int RANGE_COUNT = 200;
+
+  private final SimulatedProcess loop = new Simulation(1).addMachine("server").startProcess();
+  private final ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
+  private final FakeLog log = new FakeLog();
+  private final GroupCommitter groups =
+      new GroupCommitter(
+          loop, loop.getNetwork().getAllocator(), new MemoryPool(1 << 20), log, metrics, () -> {});
+
+  @Test
+  void pendingRecordsStopNoWritesAndAreFlushedAfterTheOpen() throws IOException {
+    Flusher flusher =
+        new Flusher(loop, 1_000, 1 << 20, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+    Range pending = createOpeningRange(1);
+    Range open = createOpeningRange(2);
+    open.enterState(Range.State.OPEN);
+    flusher.addRecord(pending, 10, 0);
+    groups.getGroup().writeZero(3_000);
+    groups.appendGroup();
+    flusher.addRecord(open, 10, 0);
+    assertThat(flusher.isServerBehind(10)).isFalse();
+    assertThat(flusher.isFlushRequired(pending)).isTrue();
+
+    pending.enterState(Range.State.OPEN);
+    groups.getGroup().writeZero(10);
+    flusher.addOpenedRange(pending);
+
+    assertThat(pending.getLogPosition().getMemtableLogBytes()).as("unflushed bytes").isZero();
+  }
+
+  private static Range createOpeningRange(long rangeId) throws IOException {
+    Range range = new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), new ClusterMap());
+    range.setStore(new FakeStore());
+    range.finishRecovery(new RangeSessions(new byte[0], new RangeSessions.Now(1_000, 1_000)));
+    return range;
+  }
 
   @Test
   void eachFlushOfAnOverdueRangeRaisesTheLogLimit() {

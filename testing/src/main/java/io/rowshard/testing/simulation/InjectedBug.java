@@ -102,7 +102,7 @@ enum InjectedBug {
           prependCode(
               "server.write.MutationApplier", "logPendingRecord", "$3 = mutation.getSequence();");
       case FLUSH_PASSES_PENDING_RECORD ->
-          replaceUses("server.write.Flusher", "canFlush", "isReadable", "$_ = $0.isRecovered();");
+          replaceUses("server.write.Flusher", "addRecord", "isReadable", "$_ = $0.isRecovered();");
       case RELEASE_WITH_PENDING_RECORDS ->
           replaceUses(
               "server.lifecycle.RangeReleaser", "releaseRange", "hasRecords", "$_ = false;");
