@@ -50,3 +50,47 @@ like any other. It is dropped after 1 s. A server with the default memory holds 
 
 Warm scans went from about 240 to 350-375 MB/s, and a new JVM's first from about 140 to 275. These runs also differ in `memory` and in other
 changes, and the run that was to isolate the prefetch is the lost one above.
+
+## Many runs
+
+At day 30 a range has about 80 runs, each of which spans the range's keys, and far more Bloom filters than cache. Consulting a filter then costs
+a read, which takes 0.3-0.4 ms of CPU. A run's first and last key exclude nothing when keys start with a device, and the server does not know
+where a key's time is. So each run records its wide gaps, and reads skip it there.
+
+One range of 80 runs, 62 devices and 1.24 million rows of 1 KB, with 2 MiB of cache and files in memory. Reads and kilobytes per operation:
+
+| | Without intervals | With |
+|---|---|---|
+| Get | 66; 682 | 2.4; 12 |
+| Cold increment | 65; 679 | 1.9; 12 |
+| Scan of 10 rows | 145; 914 | 3.1; 16 |
+| Scan of 1,000 rows | 244; 1,584 | 14; 392 |
+
+- Decimal times gave 12 times the intervals, because the carry from `0999` to `1000` looks like a wide gap. Pairs of digits now have radix 10.
+- A scan that opened one run at a time would wait for 80 rounds of reads when keys are random. It doubles the number in each round.
+- Sizing a scan's first read by each run's share of the range took 26 reads for 1,000 rows. It now also considers the mean interval.
+- Intervals do not help random keys, nor a flush with fewer than eight rows for each device.
+
+## Random idempotency keys
+
+Checking a new key must consult every run with unexpired keys. With `memory=256MiB` their filters outgrow the cache at 5.5 million keys a server.
+
+| Option | Verdict |
+|---|---|
+| Keep all keys of a range in one run | Every merge rewrites all keys. |
+| Each merged run lists the hashes of all older keys | About 64 more bytes written and stored for each key, also where the cache suffices, and a lasting format. |
+| A filter for the whole file in each run, combined in a derived file | The writer would hold a hash of each key until the file ends, and older runs lack it. |
+| Combine the partitions' existing filters in a derived file | Chosen. It needs no format, repair or migration, because it is a pinned file that only its writer reads. |
+
+A filter's blocks ascend with the hash, so a page can hold the same slice of many filters. The owner writes the file once the reads of uncovered
+runs equal its cost, which bounds the waste to a factor of two and needs no setting.
+
+Three real servers with 9.5 million keys each and 3,000 single increments a second, on a busy machine, before and after on the same data:
+
+| | Reads per key | KB per key | p50, p99 beyond the linger, ms |
+|---|---|---|---|
+| Before | 1.4 | 23 | 10.6, 57 |
+| After | 0.49 | 5.2 | 2.3, 17 |
+
+Half of the keys fell into ranges whose filters stayed cached. A bulk load gained nothing measurable: a round of about 90 keys already shared its
+partitions, and now reads most pages instead, about 5 KB a key. Its rate still falls to a third once the filters exceed the cache.

@@ -21,9 +21,36 @@ Block size matters little. For the JSON, LZ4 gives 2.29x at 8 KiB, 2.36x at 16 K
 
 ## Decision
 
-LZ4 with its default acceleration, in blocks of 16 KiB.
+Flushes use LZ4 with its default acceleration, in blocks of 16 KiB. Merges use zstd 1, in blocks of 64 KiB.
 
-- For the JSON, a flush and one compaction cost 4.2 µs per KiB with LZ4 and 9.3 µs with zstd 1. A get's decompression is four times faster.
-- zstd 1 halves the disk bytes for text. Sections carry a codec ID, so a table limited by disk can get it later without a new format.
-- Acceleration 4 saves 0.4 µs but stored 22% more bytes on one data set, and each stored byte is written three times.
-- 16 KiB blocks cost a get about 6 µs of decompression, which is cheaper than a handoff, so it runs on the event loop.
+The first format used LZ4 throughout, because it judged by CPU alone. With weeks of retention, disks cost 25 times as much as the CPU, and nearly
+all stored bytes come from merges. Bytes per synthetic row, then µs to compress and to decompress it:
+
+| Codec and block | Benchmark rows | JSON | 44 numeric columns |
+|---|---|---|---|
+| LZ4, 16 KiB | 445; 1.2, 0.3 | 212; 1.4, 0.3 | 227; 1.1, 0.4 |
+| zstd 1, 16 KiB | 326; 3.2, 0.8 | 114; 1.9, 0.8 | 128; 2.0, 0.8 |
+| zstd 1, 64 KiB | 318; 2.5, 0.7 | 89; 1.7, 0.8 | 92; 1.4, 0.6 |
+| zstd 6, 64 KiB | 313; 14, 0.7 | 90; 9.8, 0.8 | 91; 8.4, 0.5 |
+| Byte columns with deltas, zstd 1 | 316; 2.5, 0.7 | 104; 1.9, 0.9 | 85; 1.0, 0.6 |
+
+- A columnar layout gains too little to give up copying a put's cells verbatim.
+- LZ4's acceleration 4 saves 0.4 µs but stored 22% more bytes on one data set.
+- A merged block also ends at 256 entries, so that a cold counter does not decode 64 KiB. Ending every block there took four times the reads for a
+  dense batch of counters, so it applies only from 16 KiB.
+- zstd-jni has no Java fallback. A server loads it at its start, from the data directory if the temporary directory does not allow that.
+
+## Copying blocks
+
+With keys of a device and a time, a second merge mostly concatenates whole blocks. A merge still decodes them, for the Bloom filter and the footer,
+and passes each entry through the usual path. If an output block then equals an input block byte for byte, it writes the stored bytes. The
+alternative, deciding beforehand that nothing in a block has expired or is out of bounds, would repeat the merge's rules to save one comparison.
+
+Rewriting a run of 155,000 JSON rows of 1 KB on one thread, with files in memory, on a busy machine:
+
+| | Bytes per row | µs per row |
+|---|---|---|
+| LZ4 to LZ4, as before | 178 | 1.1-1.4 |
+| LZ4 to zstd | 115 | 1.9-2.7 |
+| zstd to zstd, compressing again | 115 | 3.0-3.2 |
+| zstd to zstd, copying | 115 | 0.8-1.4 |

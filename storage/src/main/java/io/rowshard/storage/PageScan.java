@@ -168,13 +168,20 @@ final class PageScan {
   private void addRuns(List<KeyIntervals> intervalsByRun) {
     // Each run is expected to supply the same fraction of its data, plus a margin.
     double fraction = Math.min(1, 1.25 * pageBytes / estimateRawBytes(state, runs));
+    long overlapCount =
+        intervalsByRun.stream().filter(intervals -> intervals.contains(Slice.of(start))).count();
     for (int index = 0; index < runs.size(); index++) {
-      Slice lowerBound = intervalsByRun.get(index).findLowerBound(Slice.of(start));
+      KeyIntervals intervals = intervalsByRun.get(index);
+      Slice lowerBound = intervals.findLowerBound(Slice.of(start));
       if (lowerBound == null || lowerBound.compare(end) >= 0) {
         continue;
       }
       Run run = runs.get(index);
-      int shareBytes = (int) (fraction * state.getStoredBytes(run));
+      int shareBytes =
+          (int)
+              Math.max(
+                  fraction * state.getStoredBytes(run),
+                  estimateIntervalBytes(run, intervals, overlapCount));
       EntrySource source =
           run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND);
       if (lowerBound.compare(start) == 0) {
@@ -183,6 +190,20 @@ final class PageScan {
         cursor.addDeferredSource(source, Slice.of(lowerBound.toByteArray()));
       }
     }
+  }
+
+  /**
+   * Returns the file bytes that the page may take from one interval of a run with gaps between its
+   * rows, if {@code overlapCount} runs have keys at a time.
+   */
+  private double estimateIntervalBytes(Run run, KeyIntervals intervals, long overlapCount) {
+    if (intervals.getCount() <= Namespace.values().length) {
+      return 0;
+    }
+    NamespaceStatistics rows = getRowStatistics(run);
+    double pageShare =
+        (double) pageBytes / Math.max(1, overlapCount) / Math.max(1, rows.getRawBytes());
+    return rows.getStoredBytes() * Math.min(1.0 / intervals.getCount(), pageShare);
   }
 
   private void fetchBlocks() {

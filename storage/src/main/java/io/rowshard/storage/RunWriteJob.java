@@ -228,6 +228,7 @@ final class RunWriteJob {
         if (cursor.hasLargeVersion()) {
           return Step.AT_LARGE_ROW;
         }
+        builder.expectBlock(cursor.findExclusiveBlock());
         addEntry(cursor.getKey(), cursor.getVersions());
       } else if (status == Status.NEEDS_FETCH) {
         return Step.NEEDS_FETCH;

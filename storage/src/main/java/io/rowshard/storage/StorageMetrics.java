@@ -21,6 +21,7 @@ final class StorageMetrics {
   final Counter replayedRecords;
   final Counter reads;
   final Counter readBytes;
+  final Counter copiedBlocks;
   final Counter continuedPages;
 
   private final MeterRegistry registry;
@@ -42,6 +43,7 @@ final class StorageMetrics {
     replayedRecords = registerCounter("replayed.records", "Redo records repeated in recovery");
     reads = registerCounter("run.reads", "Reads of run files");
     readBytes = registerCounter("run.read.bytes", "Bytes read from run files");
+    copiedBlocks = registerCounter("copied.blocks", "Blocks that merges did not compress again");
     continuedPages = registerCounter("continued.pages", "Pages of large rows after their first");
   }
 

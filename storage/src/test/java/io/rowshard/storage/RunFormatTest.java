@@ -15,6 +15,7 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.SampledRow;
@@ -84,7 +85,10 @@ class RunFormatTest {
             .setFile(fixture.files.addFile(file))
             .setSummary(ByteString.copyFrom(summary))
             .build();
-    return fixture.open(1, "", "", List.of(run)).thenApply(store -> fixture.store = store);
+    // Only an unpacked manifest can hold a malformed summary.
+    return fixture
+        .open(1, "", "", RangeManifest.newBuilder().addUnpackedRuns(run))
+        .thenApply(store -> fixture.store = store);
   }
 
   private void assertExpectedContents() {

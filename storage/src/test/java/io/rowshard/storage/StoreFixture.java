@@ -16,6 +16,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -93,12 +94,17 @@ final class StoreFixture {
 
   CompletableFuture<RangeStore> open(
       long rangeId, String startKey, String endKey, List<RunInfo> runs) {
+    return open(rangeId, startKey, endKey, Manifests.createManifest(runs));
+  }
+
+  CompletableFuture<RangeStore> open(
+      long rangeId, String startKey, String endKey, RangeManifest.Builder manifest) {
     RangeRecord range =
         RangeRecord.newBuilder()
             .setRangeId(rangeId)
             .setStartKey(ByteString.copyFrom(toBytes(startKey)))
             .setEndKey(ByteString.copyFrom(toBytes(endKey)))
-            .setManifest(Manifests.createManifest(runs))
+            .setManifest(manifest)
             .build();
     return engine.open(range, () -> table, files, () -> {});
   }
@@ -108,7 +114,14 @@ final class StoreFixture {
     Counter counter = registry.counter("test.run.reads");
     RunContext context =
         new RunContext(
-            process, files, new RunCache(0), counter, counter, 1, new ReadQueue(process, 0));
+            process,
+            files,
+            new RunCache(0),
+            counter,
+            counter,
+            counter,
+            1,
+            new ReadQueue(process, 0));
     try {
       return Run.open(context, store.getRuns().get(index));
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package io.rowshard.storage.entry;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Entries in key order. {@link #next} does no I/O and may run on any thread, and {@link #fetch}
@@ -26,6 +27,11 @@ public interface EntrySource {
 
   /** Opens the value of the current entry, which is large. Called on the event loop. */
   CompletableFuture<FragmentSource> openFragments();
+
+  /** Returns the block that starts with the current entry, if a merge may copy it. */
+  default @Nullable StoredBlock peekBlock() {
+    return null;
+  }
 
   /** Reads more input, and returns the number of bytes read. */
   default CompletableFuture<Integer> fetch() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits each key of several sources once, with all its versions. It has the threading rules of
@@ -111,6 +112,16 @@ public final class MergingCursor {
     } while (!deferred.isEmpty() && consumed.size() < openedDeferredCount);
     openedDeferredCount += consumed.size();
     return true;
+  }
+
+  /** Returns the block that starts with the current key, if no other source has a key within it. */
+  public @Nullable StoredBlock findExclusiveBlock() {
+    StoredBlock block = consumed.size() == 1 ? consumed.get(0).source.peekBlock() : null;
+    return block == null
+            || (!ready.isEmpty() && ready.element().key.compare(block.lastKey()) <= 0)
+            || (!deferred.isEmpty() && deferred.element().lowerBound.compare(block.lastKey()) <= 0)
+        ? null
+        : block;
   }
 
   /** Returns whether the current key must be read through {@link #openFragments}. */

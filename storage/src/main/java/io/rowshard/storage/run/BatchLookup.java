@@ -95,18 +95,17 @@ public final class BatchLookup {
   /** The requests of a page that cannot be read use the runs' own filters. */
   private Read createFilterRead(CombinedFilter combined, List<CombinedFilter.Page> span) {
     return createRead(
-        CombinedFilter.getLength(span),
+        getIndexMemoryBytes(CombinedFilter.getLength(span)),
         failure -> combined.markFailed(),
         () -> {
           if (combined.hasFailed()) {
             return completedFuture(null);
           }
-          ByteBuilder bytes = context.buffers.acquire();
+          ByteBuilder bytes = new ByteBuilder();
           return combined
               .readPages(span, bytes)
               .thenCompose(
                   unused -> compute(() -> CombinedFilter.testRequests(span, bytes.getArray())))
-              .whenComplete((pageCount, failure) -> context.buffers.release(bytes))
               .thenAccept(pageCount -> {});
         });
   }
@@ -137,19 +136,28 @@ public final class BatchLookup {
     return chain;
   }
 
-  /** Returns a read of {@code length} file bytes, whose failure fails {@code requests}. */
+  /** An index arrives in a network buffer, is copied to the heap, and is decoded. */
+  private static long getIndexMemoryBytes(long length) {
+    return 4 * length;
+  }
+
+  /** Blocks arrive in a network buffer, are copied to a pooled one, and are decoded in another. */
+  private long getBlockMemoryBytes(long length) {
+    int bufferBytes = context.buffers.getBufferBytes();
+    return length + Math.max(length, bufferBytes) + bufferBytes;
+  }
+
+  /** Returns a read whose failure fails {@code requests}. */
   private Read createRead(
-      long length, List<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
+      long memoryBytes, List<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
     return createRead(
-        length, failure -> requests.forEach(request -> request.fail(failure)), action);
+        memoryBytes, failure -> requests.forEach(request -> request.fail(failure)), action);
   }
 
   private Read createRead(
-      long length, Consumer<IOException> onFailure, Supplier<CompletableFuture<Void>> action) {
-    // The bytes arrive in a network buffer, are copied to the heap, and are decoded block by block.
-    int bufferBytes = context.buffers.getBufferBytes();
+      long memoryBytes, Consumer<IOException> onFailure, Supplier<CompletableFuture<Void>> action) {
     return new Read(
-        length + Math.max(length, bufferBytes) + bufferBytes,
+        memoryBytes,
         () -> {
           CompletableFuture<Void> ended = new CompletableFuture<>();
           context.loop.observe(
@@ -214,7 +222,11 @@ public final class BatchLookup {
         return completedFuture(null);
       }
       return context.queue.runAll(
-          List.of(createRead(0, requests, () -> loader.get().thenAccept(consumer))));
+          List.of(
+              createRead(
+                  getIndexMemoryBytes(context.blockBytes),
+                  requests,
+                  () -> loader.get().thenAccept(consumer))));
     }
 
     private void searchDirectory(
@@ -235,7 +247,7 @@ public final class BatchLookup {
             }
             partitionReads.add(
                 createRead(
-                    directory.getLength(index),
+                    getIndexMemoryBytes(directory.getLength(index)),
                     group,
                     () ->
                         reader
@@ -263,7 +275,7 @@ public final class BatchLookup {
         if (block.kind() == SectionIndex.Kind.COLUMN_INDEX) {
           columnIndexReads.add(
               createRead(
-                  block.length(),
+                  getIndexMemoryBytes(block.length()),
                   block.requests(),
                   () ->
                       reader
@@ -282,7 +294,10 @@ public final class BatchLookup {
         ColumnIndex columnIndex, List<CellRequest> requests, List<LookupTarget> targets) {
       if (requests.get(0).id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
         largeReads.add(
-            createRead(0, requests, () -> readWholeVersion(columnIndex, requests.get(0))));
+            createRead(
+                getBlockMemoryBytes(0),
+                requests,
+                () -> readWholeVersion(columnIndex, requests.get(0))));
         return;
       }
       CellExtractor extractor = new CellExtractor(run, budget);
@@ -372,7 +387,8 @@ public final class BatchLookup {
       List<CellRequest> requests = new ArrayList<>();
       span.forEach(target -> requests.addAll(target.requests()));
       long length = span.get(span.size() - 1).getEndOffset() - span.get(0).offset();
-      return createRead(length, requests, () -> readSpan(span, length, requests));
+      return createRead(
+          getBlockMemoryBytes(length), requests, () -> readSpan(span, length, requests));
     }
 
     private CompletableFuture<Void> readSpan(

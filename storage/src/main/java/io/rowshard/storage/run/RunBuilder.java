@@ -16,6 +16,7 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.StoredBlock;
 import io.rowshard.storage.run.SectionIndex.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -63,6 +64,11 @@ public final class RunBuilder {
   private final ByteBuilder partitionEntries = new ByteBuilder();
   private final ByteBuilder directoryEntries = new ByteBuilder();
   private final ByteBuilder section = new ByteBuilder();
+
+  // Of the input block that the current block is expected to repeat; otherwise empty.
+  private final ByteBuilder expectedEntries = new ByteBuilder();
+  private final ByteBuilder expectedSection = new ByteBuilder();
+
   private final LongArrayList keyHashes = new LongArrayList();
 
   private final Slice lastKey = new Slice();
@@ -73,6 +79,7 @@ public final class RunBuilder {
   private long fileBytes;
   private long indexBytes;
   private int blockEntryCount;
+  private boolean wasExpectedBlockChanged;
   private Namespace namespace = Namespace.ROW;
   private long rowsEndOffset;
   private RunFooter footer = RunFooter.getDefaultInstance();
@@ -107,10 +114,29 @@ public final class RunBuilder {
     footerBuilder.addCells(version);
     footerBuilder.endEntry();
     int limitBytes = ++blockEntryCount < MANY_ENTRIES ? layout.blockBytes : layout.smallBlockBytes;
-    if (block.getLength() >= limitBytes) {
+    if (block.getLength() >= limitBytes || block.getLength() == expectedEntries.getLength()) {
       endBlock();
       endPartitionIfFull();
     }
+  }
+
+  /**
+   * Announces that the next entries come from {@code input}. If they arrive unchanged, its stored
+   * bytes are written, which saves their compression. After a block that did change, a short block
+   * is not ended for this, so a merge that drops many entries still writes full blocks.
+   */
+  public void expectBlock(@Nullable StoredBlock input) throws IOException {
+    if (input == null
+        || input.entries().getLength() < layout.smallBlockBytes
+        || ((wasExpectedBlockChanged || expectedEntries.getLength() > 0)
+            && block.getLength() > 0
+            && block.getLength() < input.entries().getLength() / 2)) {
+      return;
+    }
+    endBlock();
+    endPartitionIfFull();
+    expectedEntries.clear().append(input.entries());
+    expectedSection.clear().append(input.section());
   }
 
   /** Adds the next cells of the large entry of {@code key}. The first fragment has its header. */
@@ -168,7 +194,19 @@ public final class RunBuilder {
   private void endBlock() {
     if (block.getLength() > 0) {
       lastKey.wrap(Slice.of(lastKey.toByteArray())); // The block's array is about to be reused.
-      writeBlock(block, lastKey, Kind.REGULAR, partitionEntries);
+      boolean isCopy =
+          block.slice(0, new Slice()).compare(expectedEntries.slice(0, new Slice())) == 0;
+      if (isCopy) {
+        long offset = fileBytes;
+        int length = appendToFile(expectedSection);
+        SectionIndex.appendEntry(partitionEntries, lastKey, offset, length, Kind.REGULAR);
+        block.clear();
+        context.copiedBlocks().increment();
+      } else {
+        writeBlock(block, lastKey, Kind.REGULAR, partitionEntries);
+      }
+      wasExpectedBlockChanged = expectedEntries.getLength() > 0 ? !isCopy : wasExpectedBlockChanged;
+      expectedEntries.clear();
       blockEntryCount = 0;
     }
   }
@@ -211,12 +249,17 @@ public final class RunBuilder {
 
   private int writeSection(Slice raw) {
     Sections.encode(raw, layout.codec, section);
+    return appendToFile(section);
+  }
+
+  /** Writes and clears {@code bytes}, and returns their length. */
+  private int appendToFile(ByteBuilder bytes) {
     if (chunk == null) {
       chunk = allocator.ioBuffer(layout.chunkBytes);
     }
-    chunk.writeBytes(section.getArray(), 0, section.getLength());
-    int length = section.getLength();
-    section.clear();
+    int length = bytes.getLength();
+    chunk.writeBytes(bytes.getArray(), 0, length);
+    bytes.clear();
     fileBytes += length;
     return length;
   }

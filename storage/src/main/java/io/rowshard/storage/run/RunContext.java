@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param reads counts reads of run files
  * @param readBytes counts their bytes
+ * @param copiedBlocks counts the blocks that merges wrote without compressing them again
  * @param fragmentFetchBytes the size of one read of a large entry's fragments
  * @param unindexedReads bounds the server's reads of large entries of format version 1
  */
@@ -21,6 +22,7 @@ public record RunContext(
     RunCache cache,
     Counter reads,
     Counter readBytes,
+    Counter copiedBlocks,
     int fragmentFetchBytes,
     ReadQueue unindexedReads) {
   /** Appends a part of {@code file} to {@code target}. */

@@ -11,6 +11,7 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.StoredBlock;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class RunSource implements EntrySource {
 
   /** Whether entries of the current block must be compared with the bounds. */
   private boolean isBoundaryBlock;
+
+  /** The current block, if it came from {@link #fetched} and has the codec of merges. */
+  private @Nullable StoredBlock storedBlock;
 
   private boolean isPastStart;
   private boolean isFullyFetched;
@@ -105,6 +109,11 @@ final class RunSource implements EntrySource {
     }
   }
 
+  @Override
+  public @Nullable StoredBlock peekBlock() {
+    return entry.getKey().getOffset() == EntryCursor.HEADER_BYTES ? storedBlock : null;
+  }
+
   /** Presents the key from the index, with an empty value. */
   private void openLargeEntry(SectionIndex blocks) {
     EntryCursor.append(block.clear(), blocks.getLastKey(nextBlockIndex), Slice.of(Bytes.EMPTY));
@@ -137,11 +146,18 @@ final class RunSource implements EntrySource {
     } catch (IOException e) {
       throw reader.describeCorruption(blocks.getOffset(nextBlockIndex), e);
     }
+    Slice section = new Slice().wrap(fetched.getArray(), nextBlockOffset, length);
     nextBlockOffset += length;
     openNextBlock(blocks, block.getArray(), block.getLength());
+    if (Sections.hasCodec(section, Codec.ZSTD)) {
+      storedBlock =
+          new StoredBlock(
+              section, block.slice(0, new Slice()), blocks.getLastKey(nextBlockIndex - 1));
+    }
   }
 
   private void openNextBlock(SectionIndex blocks, byte[] array, int length) {
+    storedBlock = null;
     entry.wrap(array, 0, length);
     isBoundaryBlock = blocks.getLastKey(nextBlockIndex++).compare(endKey) >= 0;
   }

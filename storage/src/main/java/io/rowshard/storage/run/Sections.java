@@ -42,6 +42,10 @@ final class Sections {
     Bytes.setInt(section, 0, computeChecksum(section, 0, target.getLength()));
   }
 
+  static boolean hasCodec(Slice section, Codec codec) {
+    return section.getArray()[section.getOffset() + CODEC_OFFSET] == codec.id;
+  }
+
   /** Returns the unverified length of the contents of the section that starts {@code array}. */
   static int peekRawLength(byte[] array) {
     return array.length < HEADER_BYTES ? 0 : Bytes.getInt(array, RAW_LENGTH_OFFSET);

@@ -49,6 +49,7 @@ enum InjectedBug {
   TOMBSTONES_DROPPED_EARLY,
   STORE_FREED_DURING_LOAD,
   INTERVAL_EXCLUDES_LAST_KEY,
+  COMBINED_FILTER_HIDES_KEYS,
   NO_FILE_ID_FLOOR,
   COORDINATOR_REPLY_BEFORE_COMMIT,
   NO_CLUSTER_CHECK,
@@ -184,6 +185,9 @@ enum InjectedBug {
               "findNextInterval",
               "compareWithBound",
               "$_ = $proceed($$); if ($_ == 0 && $2 < 2 * getCount() - 3) $_ = 1;");
+      case COMBINED_FILTER_HIDES_KEYS ->
+          replaceBody(
+              "storage.run.FilterGroup", "findCandidateRuns", "return new java.util.BitSet();");
       case NO_CLUSTER_CHECK ->
           replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
       case TABLE_CHANGE_NOT_AWAITED ->

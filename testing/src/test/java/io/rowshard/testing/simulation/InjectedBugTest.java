@@ -145,6 +145,7 @@ final class InjectedBugTest {
           SESSIONS_NOT_REPLAYED,
           NO_EXPIRY_FLOOR,
           SESSION_RELEASED_EARLY,
+          COMBINED_FILTER_HIDES_KEYS,
           NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
       case FILE_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
@@ -197,7 +198,8 @@ final class InjectedBugTest {
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case SESSION_RELEASED_EARLY -> List.of(LATE_FRAMES, CLIENT_CLOSE);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
-      case UNSLICED_TASKS, INTERVAL_EXCLUDES_LAST_KEY -> List.of(SERVER_KILL);
+      case UNSLICED_TASKS, INTERVAL_EXCLUDES_LAST_KEY, COMBINED_FILTER_HIDES_KEYS ->
+          List.of(SERVER_KILL);
       case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
       case NO_PREFIX_RULE,
           NEW_NONCE_ON_RETRY,
