@@ -39,8 +39,19 @@ disks sustain at six writes for each, so it exceeds 1 while memtables grow.
 Overloaded at 8 MiB/s, the rate in each 5 s was 1.11, 1.20, 1.40, 1.39, 1.00, 0.71, 0, 0, 0 before, with 19 timeouts of a log. With
 the scheduler and the first window it stayed between 1.01 and 1.80, with none.
 
+On 30 separate machines under the fault schedule, failed flushes fell from about 1,500 to 40, and switches from 800 to 463.
+
+## Uneven followers
+
+In that run, servers received 8 to 54 MB/s under a steady load. The ring was ordered by a hash, and owners skip racks that they already
+use, so the busiest of 30 servers in three racks held 3.25 times the mean number of replicas. `ServerRing` spaces each rack evenly: the ratio
+is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only live servers keeps it even, but shifts some copysets at each change.
+
 ## Wrong guesses
 
+- We expected the window to cost nothing while disks are fast. With three runnable threads for each core, commits are slow with any window:
+  30 ms cost a bulk load a quarter of its rate (197,000 against 265,000 rows/s, one short run each). It is now 40 ms, and small writers
+  get eight windows instead of three. That load was not measured again.
 - Cancelling an abandoned segment first failed its running write too. The owner then never learned how long that stall had lasted, and
   switched 36 times instead of twice under stalls that all servers have. Only queued groups are dropped now.
 - The window first lowered the limit of the log's memory pool. One record of 9 MiB then blocked small writers as well.

@@ -1,7 +1,5 @@
 package io.rowshard.segment.peer;
 
-import static java.util.Comparator.comparingInt;
-
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Replicas;
@@ -9,7 +7,6 @@ import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.segment.context.SegmentContext;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
@@ -21,12 +18,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the three servers of a new file: the local one, and a pair of its successors on a ring
- * that all servers share.
+ * Chooses the three servers of a new file: the local one, and a pair of its successors on the
+ * {@link ServerRing}.
  *
- * <p>A server rotates through four such pairs. Its files thus spread over eight servers, which
- * serve a recovery in parallel; every server follows exactly eight others; and the cluster has only
- * four copysets for each server, so three random failures rarely share a file.
+ * <p>A server rotates through four such pairs. Its files thus spread over up to eight servers,
+ * which serve a recovery in parallel; servers of equal racks follow equally many files; and the
+ * cluster has only four copysets for each server, so three random failures rarely share a file.
  */
 public final class Placement {
   public static final int REPLICA_COUNT = Limits.REPLICA_COUNT;
@@ -265,18 +262,7 @@ public final class Placement {
   private View getView() {
     if (view == null) {
       List<ServerInfo> available = map.getServers().stream().filter(Topology::isAvailable).toList();
-      // The order is a hash of the IDs, because consecutive IDs often share a rack.
-      int localPosition = HashCommon.murmurHash3(localServerId);
-      List<ServerInfo> successors =
-          available.stream()
-              .filter(server -> server.getServerId() != localServerId)
-              .sorted(
-                  comparingInt(
-                      server ->
-                          HashCommon.murmurHash3(server.getServerId())
-                              - localPosition
-                              + Integer.MIN_VALUE))
-              .toList();
+      List<ServerInfo> successors = ServerRing.listSuccessors(available, localServerId);
       ServerInfo local = map.getServer(localServerId);
       view =
           new View(

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
   private final ClusterMap map = new ClusterMap();
@@ -52,6 +54,39 @@ class PlacementTest {
 
     assertThat(copysets).hasSize(4 * 300);
     assertThat(replicaCounts.entrySet()).allMatch(entry -> entry.getCount() == 60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30, 3, 0, 1.0",
+    "30, 3, 10, 1.0",
+    "30, 3, 1, 1.5",
+    "300, 10, 0, 1.0",
+    "31, 4, 0, 1.3"
+  })
+  void balancesFollowersAcrossRacks(
+      int serverCount, int rackCount, int deadCount, double maxLoadToMeanRatio) {
+    addServers(
+        serverCount,
+        server ->
+            server
+                .setRack("rack" + (server.getServerId() - 1) * rackCount / serverCount)
+                .setLive(server.getServerId() > deadCount));
+    Multiset<Integer> replicaCounts = HashMultiset.create();
+
+    for (int serverId = deadCount + 1; serverId <= serverCount; serverId++) {
+      placement.setLocalServerId(serverId);
+      for (int rotation = 0; rotation < 4; rotation++) {
+        replicaCounts.addAll(choose(rotation));
+      }
+    }
+
+    assertThat(
+            replicaCounts.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElseThrow())
+        .isLessThanOrEqualTo((int) (maxLoadToMeanRatio * 4 * Placement.REPLICA_COUNT));
   }
 
   @Test
