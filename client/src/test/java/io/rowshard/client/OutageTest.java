@@ -136,8 +136,8 @@ class OutageTest {
     assertThat(test.measureWait(write)).isLessThan(ofMillis(10));
     assertThat(server.requests).hasSize(2);
     assertThat(server.requests.get(1).isUrgent()).isTrue();
-    assertThat(server.creditRequestCount).isLessThan(25);
-    assertThat(server.mapRequestCount).isLessThanOrEqualTo(1);
+    assertThat(server.creditRequestCount).isLessThan(15);
+    assertThat(metrics.getLocationRequestCount()).isLessThanOrEqualTo(3);
   }
 
   @Test

@@ -51,7 +51,7 @@ public final class Methods {
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
 
   /** The size limit for as many ranges as a write request can have. */
-  private static final int MAX_CREDIT_REQUEST_BYTES = 16 * Limits.MAX_REQUEST_MUTATION_COUNT;
+  private static final int MAX_CREDIT_REQUEST_BYTES = 24 * Limits.MAX_REQUEST_MUTATION_COUNT;
 
   // Served on a server's client port.
 

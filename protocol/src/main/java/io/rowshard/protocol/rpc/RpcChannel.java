@@ -113,15 +113,14 @@ public final class RpcChannel {
   }
 
   /**
-   * Like {@link #call}, for a request that is costly to repeat. It fails once the peer has been
-   * silent for {@code silenceTimeoutNanos}. While the peer reads requests or answers keep-alives,
-   * it waits for up to {@code maxWaitNanos}.
+   * Like {@link #call}, for a request that is costly to repeat. From {@code firstCheckNanos} on,
+   * the peer must read requests or answer a keep-alive in each {@code intervalNanos}. If it does,
+   * the call times out only after {@code timeoutNanos}.
    */
   public <Q, R> CompletableFuture<R> callWhileResponsive(
-      Method<Q, R> method, Q request, long silenceTimeoutNanos, long maxWaitNanos) {
-    Call<R> call = startCall(method, request, silenceTimeoutNanos / 2);
-    call.extension =
-        new Extension(silenceTimeoutNanos / 2, loop.getMonotonicNanos() + maxWaitNanos);
+      Method<Q, R> method, Q request, long firstCheckNanos, long intervalNanos, long timeoutNanos) {
+    Call<R> call = startCall(method, request, firstCheckNanos);
+    call.extension = new Extension(intervalNanos, loop.getMonotonicNanos() + timeoutNanos);
     return call;
   }
 

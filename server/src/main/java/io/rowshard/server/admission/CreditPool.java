@@ -2,6 +2,7 @@ package io.rowshard.server.admission;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.runtime.EventLoop;
 import java.util.Comparator;
@@ -13,10 +14,9 @@ import java.util.function.IntConsumer;
  * Decides which clients may send their backlogs, so that those wait in the clients' buffers and
  * cross the network once. See journal/flow-control.md.
  *
- * <p>A client may always have its <em>window</em> in flight, a fair share of the limit. For more it
- * needs a <em>credit</em>, which counts against the limit from its grant until the reply to the
- * request that used it. The client with the oldest row goes first. The limit follows the latency of
- * writes.
+ * <p>A client may have its <em>window</em> in flight, a fair share of the limit. For more it needs
+ * a <em>credit</em>, which counts against the limit from its grant until the reply to the request
+ * that used it. The client with the oldest row goes first. The limit follows the latency of writes.
  */
 public final class CreditPool {
   /** Well below the scheduler's timeout, so that a request with a credit is not refused. */
@@ -28,7 +28,13 @@ public final class CreditPool {
   static final long MIN_LIMIT_BYTES = 512 << 10;
 
   /** A smaller request would cost more than its rows. */
-  static final int MIN_CREDIT_BYTES = 8 << 10;
+  static final int MIN_CREDIT_BYTES = 16 << 10;
+
+  /** The window of a server that many clients wait for, unless it is behind. */
+  static final int MIN_WINDOW_BYTES = 4 << 10;
+
+  /** With older rows waiting, small requests would take the capacity that those need. */
+  static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 
   /** A client that has not used its credit by then has paused or vanished. */
   static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -66,7 +72,16 @@ public final class CreditPool {
 
   /** Returns the bytes that a client may have in flight without a credit. */
   public int getWindowBytes() {
-    return (int) (limitBytes / (2 + waiters.size()));
+    int shareBytes = getShareBytes();
+    if (shareBytes >= MIN_WINDOW_BYTES || waiters.isEmpty()) {
+      return shareBytes;
+    }
+    boolean isBehind = loop.getMonotonicNanos() - waiters.first().oldestRowNanos() > MAX_LAG_NANOS;
+    return isBehind ? 0 : MIN_WINDOW_BYTES;
+  }
+
+  private int getShareBytes() {
+    return Ints.saturatedCast(limitBytes / (2 + waiters.size()));
   }
 
   /** Queues a client. {@code grantListener} gets the size of its credit, in a later step. */
@@ -144,7 +159,7 @@ public final class CreditPool {
       waiters.remove(waiter);
       ClientAccount client = waiter.client();
       int byteCount =
-          Math.min(waiter.requestedBytes(), Math.max(MIN_CREDIT_BYTES, getWindowBytes()));
+          Math.min(waiter.requestedBytes(), Math.max(MIN_CREDIT_BYTES, getShareBytes()));
       revokeCredit(client);
       client.credit =
           new Credit(byteCount, loop.schedule(CREDIT_TIMEOUT_NANOS, () -> revokeCredit(client)));

@@ -89,10 +89,11 @@ public final class CreditService {
     int rangeCount = request.getRangeIdsCount();
     if (request.getEpochsCount() != rangeCount
         || request.getNeedsReplayCount() != rangeCount
+        || request.getAgeMillisCount() != rangeCount
         || request.getByteCount() <= 0) {
       responder.fail(
           Code.INVALID_ARGUMENT,
-          "range_ids, epochs and needs_replay must have one length, and byte_count=%d must be positive"
+          "range_ids, epochs, needs_replay and age_millis must have one length, and byte_count=%d must be positive"
               .formatted(request.getByteCount()));
       return;
     }
@@ -185,7 +186,7 @@ public final class CreditService {
     private final Responder<CreditResponse> responder;
     private final List<RangeKey> ranges = new ArrayList<>();
     private final int requestedBytes;
-    private final long oldestRowNanos;
+    private final long[] firstRowNanos;
     private final boolean waitsForRange;
     private final EventLoop.Timer timeout;
     private boolean isWatchingRanges;
@@ -194,28 +195,32 @@ public final class CreditService {
     Call(ClientAccount client, CreditRequest request, Responder<CreditResponse> responder) {
       this.client = client;
       this.responder = responder;
-      for (int i = 0; i < request.getRangeIdsCount(); i++) {
+      long nowNanos = loop.getMonotonicNanos();
+      firstRowNanos = new long[request.getRangeIdsCount()];
+      for (int i = 0; i < firstRowNanos.length; i++) {
+        firstRowNanos[i] = nowNanos - MILLISECONDS.toNanos(request.getAgeMillis(i));
         ranges.add(
             new RangeKey(request.getRangeIds(i), request.getEpochs(i), request.getNeedsReplay(i)));
       }
       requestedBytes = request.getByteCount();
-      oldestRowNanos = loop.getMonotonicNanos() - MILLISECONDS.toNanos(request.getAgeMillis());
       waitsForRange = request.getWaitsForRange();
       int waitMillis = Ints.constrainToRange(request.getWaitMillis(), 0, MAX_WAIT_MILLIS);
       timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), () -> respond(0));
     }
 
     void advance() {
-      boolean isAnyWritable = false;
-      for (RangeKey range : ranges) {
-        RangeStatus status = getStatus(range, responder.getCaller());
+      long oldestRowNanos = Long.MAX_VALUE;
+      for (int index = 0; index < ranges.size(); index++) {
+        RangeStatus status = getStatus(ranges.get(index), responder.getCaller());
         if (status == RangeStatus.MOVED) {
           respond(0);
           return;
         }
-        isAnyWritable |= status == RangeStatus.WRITABLE;
+        if (status == RangeStatus.WRITABLE) {
+          oldestRowNanos = Math.min(oldestRowNanos, firstRowNanos[index]);
+        }
       }
-      if (isAnyWritable) {
+      if (oldestRowNanos != Long.MAX_VALUE) {
         waiter = credits.addWaiter(client, requestedBytes, oldestRowNanos, this::respond);
       } else if (waitsForRange) {
         isWatchingRanges = true;

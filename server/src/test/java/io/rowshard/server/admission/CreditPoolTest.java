@@ -6,6 +6,7 @@ import static io.rowshard.server.admission.CreditPool.TARGET_LATENCY_NANOS;
 import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ final class CreditPoolTest {
   private record Grant(ClientAccount client, long oldestRowNanos, int byteCount) {}
 
   private final Simulation simulation = new Simulation(1);
-  private final CreditPool pool =
-      new CreditPool(simulation.addMachine("server").startProcess(), MAX_LIMIT_BYTES);
+  private final SimulatedProcess process = simulation.addMachine("server").startProcess();
+  private final CreditPool pool = new CreditPool(process, MAX_LIMIT_BYTES);
   private final List<Grant> grants = new ArrayList<>();
 
   @Test
@@ -31,10 +32,19 @@ final class CreditPoolTest {
 
     assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT);
     assertThat(grants).extracting(Grant::oldestRowNanos).startsWith(1L, 2L).isSorted();
-    assertThat(pool.getWindowBytes()).as("new rows do not overtake").isLessThan(1_000);
 
     useCredit(grants.get(0), TARGET_QUEUE_NANOS, TARGET_QUEUE_NANOS);
     assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT + 1);
+  }
+
+  @Test
+  void smallRequestsNeedACreditOnlyWhileOldRowsOfManyClientsWait() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, process.getMonotonicNanos()));
+    assertThat(pool.getWindowBytes()).isEqualTo(CreditPool.MIN_WINDOW_BYTES);
+
+    simulation.runFor(Duration.ofNanos(CreditPool.MAX_LAG_NANOS).plusMillis(1));
+
+    assertThat(pool.getWindowBytes()).isZero();
   }
 
   @Test

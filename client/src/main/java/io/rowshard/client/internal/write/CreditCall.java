@@ -7,7 +7,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.CreditRequest;
 import io.rowshard.protocol.proto.CreditResponse;
 import java.util.List;
@@ -16,7 +15,7 @@ import java.util.stream.Stream;
 /** One request for permission to send the rows of some ranges. It carries no row. */
 final class CreditCall {
   /** The server holds a request for this fraction of the age of its oldest row. */
-  private static final int AGE_DIVISOR = 4;
+  private static final int AGE_DIVISOR = 2;
 
   final ServerQueue server;
 
@@ -28,6 +27,7 @@ final class CreditCall {
 
   final CreditRequest request;
 
+  final long sendNanos;
   final long oldestRowNanos;
 
   /** When the server answers at the latest. */
@@ -41,6 +41,7 @@ final class CreditCall {
       boolean waitsForRange,
       long nowNanos) {
     this.server = server;
+    sendNanos = nowNanos;
     this.ranges = ranges;
     this.waitsForRange = waitsForRange;
     oldestRowNanos = requireNonNull(ranges.get(0).getHead()).enqueueNanos;
@@ -49,21 +50,21 @@ final class CreditCall {
     long waitNanos =
         Math.min(
             Longs.max(ageNanos / AGE_DIVISOR, context.tuning().lateNanos() / 2),
-            Math.min(context.tuning().longPollNanos() / 2, context.deliveryTimeoutNanos() / 8));
+            Math.min(2 * context.tuning().longPollNanos(), context.deliveryTimeoutNanos() / 4));
     dueNanos = nowNanos + waitNanos;
     CreditRequest.Builder builder =
         CreditRequest.newBuilder()
-            .setAgeMillis(Ints.saturatedCast(NANOSECONDS.toMillis(ageNanos)))
             .setWaitMillis((int) NANOSECONDS.toMillis(waitNanos))
             .setWaitsForRange(waitsForRange);
     long sizeBytes = 0;
     for (RangeQueue range :
         ranges.subList(0, Math.min(ranges.size(), Limits.MAX_REQUEST_MUTATION_COUNT))) {
-      MutationType type = requireNonNull(range.getHead()).type;
+      PendingWrite head = requireNonNull(range.getHead());
       builder
           .addRangeIds(range.rangeId)
           .addEpochs(range.epoch)
-          .addNeedsReplay(!type.isBlindWrite());
+          .addNeedsReplay(!head.type.isBlindWrite())
+          .addAgeMillis(Ints.saturatedCast(NANOSECONDS.toMillis(nowNanos - head.enqueueNanos)));
       sizeBytes += range.getSizeBytes();
     }
     request =

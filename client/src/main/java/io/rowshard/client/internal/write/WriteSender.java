@@ -187,7 +187,7 @@ final class WriteSender {
     context.counters().sentRowCount.addAndGet(call.writes.size());
     context.counters().sentBytes.addAndGet(call.sizeBytes);
     loop.observe(
-        callServer(server, WriteCall.METHOD, call, nowNanos),
+        callServer(server, WriteCall.METHOD, call, /* waitNanos= */ 0, nowNanos),
         body -> handleResponse(call, body),
         failure -> handleFailure(call, failure));
   }
@@ -197,18 +197,17 @@ final class WriteSender {
    * adds to a slow server's work.
    */
   private <Q, R> CompletableFuture<R> callServer(
-      ServerQueue server, Method<Q, R> method, Q request, long nowNanos) {
+      ServerQueue server, Method<Q, R> method, Q request, long waitNanos, long nowNanos) {
     long timeoutNanos = server.retries.getRequestTimeoutNanos();
-    // The channel's first check is after half of the timeout.
-    long alignedNanos = 2 * (context.alignTimeout(nowNanos + timeoutNanos / 2) - nowNanos);
     return server
         .health
         .getChannel()
         .callWhileResponsive(
             method,
             request,
-            alignedNanos,
-            Math.max(alignedNanos, context.deliveryTimeoutNanos() / 3));
+            context.alignTimeout(nowNanos + waitNanos + timeoutNanos / 2) - nowNanos,
+            timeoutNanos / 2,
+            waitNanos + Math.max(timeoutNanos, context.deliveryTimeoutNanos() / 3));
   }
 
   private void requestCredit(ServerQueue server, boolean waitsForRange, long nowNanos) {
@@ -217,10 +216,15 @@ final class WriteSender {
       return;
     }
     monitor.recordRequest(call.dueNanos);
+    long waitNanos = call.dueNanos - nowNanos;
+    if (waitNanos > context.tuning().unhealthyNanos() / 2) {
+      // One poll covers the failure of any server, where keep-alives would load each busy one.
+      cluster.locator().watchEviction(call.oldestRowNanos);
+    }
     context.counters().creditRequestCount.incrementAndGet();
     context.counters().sentBytes.addAndGet(call.request.getSerializedSize());
     loop.observe(
-        callServer(server, Methods.REQUEST_CREDIT, call.request, nowNanos),
+        callServer(server, Methods.REQUEST_CREDIT, call.request, waitNanos, nowNanos),
         response -> handleCredit(call, response),
         failure -> handleCreditFailure(call, failure));
   }

@@ -47,7 +47,7 @@ class ServerQueueTest {
     fixture.addRows(range, 20);
     assertThat(server.needsCredit()).isTrue();
 
-    server.grantCredit(10_000);
+    server.grantCredit(10_000, 0);
     assertThat(fixture.startCall(server).writes).hasSize(10);
   }
 

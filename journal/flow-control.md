@@ -1,0 +1,64 @@
+# Flow control from clients to servers
+
+## Problem
+
+On 30 machines, commit 0793b80 sent 2,432 bytes for each saved row after a rack's loss, and 10,242 after a restart, against 1,100 when steady.
+A refused or timed-out request was repeated with its whole backlog, to servers that were already behind. 273,000 and 4.2 million writes failed.
+After a restart each of 4,000 clients holds about 25 KB for each server, mostly one row in each of 25 ranges.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A client window that halves after a slow reply | Failed 16 client tests. With replies of 1.2 s it shrank to 4 KiB, and a `BLOCK` load missed its deadlines. With 100 recovering ranges on each server it resent 119,963 rows in 12 s instead of at most 3,000, because each range was probed at once. |
+| That window without the halving, and with a pause after two closures (commit d635760) | Run A1 below. A client knows neither the server's capacity nor who has the oldest rows. With one row in each range, a probe of each range is the whole backlog. |
+| Credits that the server grants (chosen) | Run A2 below, and the simulation. |
+
+A credit request names ranges and carries no row. The server holds it until a range takes writes, so retry hints and pacing are gone.
+
+| 30 machines, one run each | 0793b80 | A1: window | A2: first credits |
+|---|---|---|---|
+| One server: location requests per client | 2.7 | 3.4 | 1.6 |
+| Rack: failed writes; location requests | 273,000; 48 | 0; 24 | 100; 20 |
+| Restart: failed writes; location requests | 4.2 million; over 99 | 804,000; 120 | 695,000; 37 |
+
+Recovery and the log also changed between these runs, so they do not isolate flow control. A2 precedes the corrections below.
+`BacklogSimulationTest` does isolate it: six servers, 300 clients, one seed, both on the same base, with the first correction.
+
+| Bytes per saved row relative to steady; most location requests of a client | Window | Credits |
+|---|---|---|
+| One server | 1.04; 1 | 1.03; 1 |
+| Rack | 1.07; 4 | 1.04; 4 |
+| Restart after 13 s | 1.18; 18 | 1.02; 9 |
+
+A bulk load on three local servers saved 232,000 and 282,000 rows/s with the window, and 218,000 and 285,000 with credits, alternating on a busy machine.
+Its p99 fell from about 6 s to 3 s.
+
+## Corrections
+
+- **A restarted server looks idle.** Its first answers gave every client a window of 256 KiB, so nobody queued: 1.23 times the steady bytes. Only a write's response now widens a window: 1.03.
+- **Waiting was not free.** A held request was renewed every 2 s and caused a keep-alive: by calculation 4,000 round trips a second on a server that is behind.
+  The hold is now half of the oldest row's age, and one map poll that waits for an eviction covers the death of any server.
+- **The oldest row may be unwritable.** An increment that waited for a replay kept its client at the head of the queue. Only writable ranges now count.
+- **Small requests cannot always be permitted.** Clients that have caught up would use the capacity that old rows need. The window closes only while rows older than 2 s wait,
+  so a server cannot remain in the state where every request needs a credit.
+
+The last three came from reading the code beside run A2, and were not measured apart.
+
+## Decisions by calculation
+
+- Total latency alone is a poor signal: a slow commit that load does not cause would hold the limit at its minimum. So its target is loose, and the scheduler's delay has a tight one.
+- Only requests with a credit count against the limit. Otherwise steady small requests could starve the queue.
+- A credit for the whole backlog is cheapest, but clients then take turns, and the oldest row is twice as old as with small credits. Hence 16 KiB.
+
+## Related faults
+
+- **Timeouts.** A write was repeated after 3 s although TCP had delivered it. It now waits while the server answers keep-alives.
+- **Three seconds after resets.** The probe after a lost connection was reset too, and the next waited for the closed port's backoff of up to 4 s. Other failures now back off from 50 ms.
+- **`BLOCK` missed deadlines** because one slow server collects the whole buffer. Blocking on the oldest row's age is too late: the buffer fills in milliseconds. The limit follows each server's rate instead.
+- **One stall timeout.** At 0.4 s, bulk loads with 256 KiB buffers failed in five test cases; at 2 s, a slow server blocks a steady writer. The shorter wait at the moment when the buffer fills therefore remains.
+
+## What remains
+
+The client and the server's admission have more named constants and timers than before: credits added more than the hints had needed.
+A refusal for compaction pressure is random, so a credit cannot anticipate it.
