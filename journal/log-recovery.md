@@ -3,11 +3,11 @@
 Each new owner fences the log and fetches only its own ranges' records, so no recovery waits for another.
 The risk is that a segment is read and sent once for each owner. The budget was about 300 ms for 256 MiB.
 
-## Design
+## First design
 
 All three replicas are asked at once, and only one that has answered is read, so a dead replica costs no
-timeout. All owners prefer the same holder for a segment. It reads the file once, keeps it for 3 s and
-filters it for each of them.
+timeout. All owners prefer the same holder for a segment. It read the file once, kept it decompressed for 3 s and
+filtered it for each of them. [replay-cost.md](replay-cost.md) describes what replaced the cache, the hedge and the batches below.
 
 ## Measurements
 

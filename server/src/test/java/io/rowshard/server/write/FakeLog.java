@@ -9,6 +9,7 @@ import java.util.Deque;
 final class FakeLog implements ReplicatedLog {
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
   private long groupCount;
+  long requiredFlushLsn;
 
   long getGroupCount() {
     return groupCount;
@@ -41,7 +42,7 @@ final class FakeLog implements ReplicatedLog {
 
   @Override
   public long getRequiredFlushLsn() {
-    return 0;
+    return requiredFlushLsn;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.rowshard.server.session.RangeSessions;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,40 @@ class FlusherTest {
     range.setStore(new FakeStore());
     range.finishRecovery(new RangeSessions(new byte[0], new RangeSessions.Now(1_000, 1_000)));
     return range;
+  }
+
+  @Test
+  void flushesThatOnlyReleaseADegradedSegmentRunOneAtATime() throws IOException {
+    SimulatedProcess loop = new Simulation(1).addMachine("server").startProcess();
+    ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
+    FakeLog log = new FakeLog();
+    GroupCommitter groups =
+        new GroupCommitter(
+            loop,
+            loop.getNetwork().getAllocator(),
+            new MemoryPool(1 << 20),
+            log,
+            metrics,
+            () -> {});
+    Flusher flusher =
+        new Flusher(
+            loop, MAX_LOG_BYTES, MAX_LOG_BYTES, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+    List<FakeStore> stores = List.of(new FakeStore(), new FakeStore());
+    for (FakeStore store : stores) {
+      Range range = new Range(RangeRecord.getDefaultInstance(), new ClusterMap());
+      range.setStore(store);
+      range.finishRecovery(new RangeSessions(new byte[0], new RangeSessions.Now(1_000, 1_000)));
+      range.enterState(Range.State.OPEN);
+      flusher.addRecord(range, 100, 0);
+    }
+    log.requiredFlushLsn = 1;
+    stores.get(1).flush.complete(null);
+
+    flusher.poll();
+    assertThat(metrics.flushes.count()).isZero();
+
+    stores.get(0).flush.complete(null);
+    assertThat(metrics.flushes.count()).isEqualTo(2);
   }
 
   @Test

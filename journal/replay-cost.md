@@ -1,0 +1,64 @@
+# Making a replay cheap, and pacing it
+
+## Problem
+
+On 30 servers with two cores each, reading a dead server's log took 0.9-2.0 s, and 3-9 s after a rack's loss. Holders spent a
+whole core on it, while their event loops got 3%. A restarted server read its own log over the network, in three to five passes.
+
+## Roofline
+
+A full log has 256 MiB of records in 14 segments, 115 MB on disk. Half of it is flushed already. These machines' network costs a core for each 60 MB/s.
+
+| For one log | Minimum | Before | Now |
+|---|---|---|---|
+| Read from disk | 115 MB | That for each pass | That, unless a reader comes after four other segments |
+| Decompressed | 256 MiB, 0.15 CPU s | Into fresh direct memory, at 3-5 ms of page faults for each MiB | Into one reused buffer |
+| Records visited | 250,000 | That for each owner, on the event loop | That for each scan, off the loop |
+| Sent | 58 MB; 0 for a restart | 128 MiB | LZ4 pages; 0 for a restart |
+| Flushed | About 58 MB, three times | The same | The same |
+
+Over six to eight holders, that is 0.1 s of CPU and 0.2 s of network each. After a rack's loss each survivor moves about 170 MB,
+which takes 4 s of its spare network capacity.
+
+## Design
+
+- A holder caches segments compressed, and scans one at a time for all waiting requests. Pages go through its I/O scheduler.
+- A reader first finds the length and a holder of every segment, and only then reserves memory. A blocked log used to hold memory for
+  5 s in each attempt, in a FIFO queue, and so delayed other ranges by a minute.
+- One read serves all ranges. If they exceed the reservation, the least urgent are dropped and read later, so no estimate must be right.
+- 32 replays run at a time: first ranges with waiting writes, then those with waiting reads, and the smallest first.
+- Five seconds after a death, each log with a replica there flushed all its ranges, eight at a time. One server sent 109 MB/s, and other
+  ranges stalled for 1.8 s. These flushes now run one at a time.
+
+## Measurements
+
+One run each on 30 machines, at the fleet shape. Other changes landed between the runs, so only the reads are comparable.
+
+| Reading a log, s | One power cut | A rack: the last read, after the eviction | Own log after a restart |
+|---|---|---|---|
+| 0793b80 | 0.9-2.0 | 9 | 3-5 passes of 2-7 each |
+| Shared scans | 0.9-1.2 | 12 | 0.6-5.3 |
+| Disk reads charged to the adaptive background rate | 1.3 | 23 | 3.9-7.1 |
+| The same with half the log | 1.2 | 25 | About 3.7 |
+
+On one busy machine with five servers, a restart's reads fell from three passes that ended after 4.5 s to one of 0.9-1.1 s. A SIGKILL
+gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
+
+## What failed
+
+- **Charging disk reads to the background rate.** That rate falls to its floor whenever appends are late, also for lack of CPU, and a
+  log then takes 7 s. Loads are now only serial.
+- **Opening stores before the turn,** so that a missing run could hold no turn. Servers opened 200 stores at once, and their next log reads
+  took 9 s; we suspect the shared thread pool. An open that waits for all three replicas thus holds a turn, in its first attempt.
+- **A window of eight segments** for each reader. Readers drifted apart, so we expect that holders repeated scans. Calls now time out on a
+  holder's lack of progress, which made both the window and the hedge unnecessary.
+- **Half of `max-log-size`** shortened only the read after a restart, and rows per CPU second fell from 8,603 to 7,652. That run also had a
+  newer client. The default stays.
+
+## Not built
+
+- **Compressing each range's records separately,** so that a holder only copies. A group has 1.6 records for each range, so the steady
+  load would lose the matches between rows.
+- **Flushing counter ranges more often,** so that their records lie in the last quarter of the log. They would need a scan of their own, and gets
+  reach every other range within seconds anyway. Counters thus wait for the whole read, and then go first.
+- **Reading a local replica of another server's log.** It saves 1/29 of a segment's transfer, and costs a second load and scan.
