@@ -14,8 +14,8 @@
   <description>The history checker, the cluster simulation and the real-process fault suite.</description>
 
   <properties>
-    <!-- Each concurrent simulation takes a few hundred MiB. -->
-    <test.jvmOptions>-Xmx10g</test.jvmOptions>
+    <!-- Each concurrent simulation takes a few hundred MiB, and each injected bug has its own compiled code. -->
+    <test.jvmOptions>-Xmx10g -XX:ReservedCodeCacheSize=2g</test.jvmOptions>
   </properties>
 
   <dependencies>
