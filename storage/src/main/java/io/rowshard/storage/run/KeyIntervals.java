@@ -48,14 +48,9 @@ public final class KeyIntervals implements RunCache.Index {
     return bounds.length + Integer.BYTES * boundOffsets.length;
   }
 
-  /** Returns the index of the interval that contains {@code key}, or -1. */
-  public int findInterval(Slice key) {
-    int index = findNextInterval(key);
-    return index < getCount() && compareWithBound(key, 2 * index) >= 0 ? index : -1;
-  }
-
   public boolean contains(Slice key) {
-    return findInterval(key) >= 0;
+    int index = findNextInterval(key);
+    return index < getCount() && compareWithBound(key, 2 * index) >= 0;
   }
 
   /** Returns the least key from {@code key} on that the run may have, or null if there is none. */
@@ -67,17 +62,9 @@ public final class KeyIntervals implements RunCache.Index {
     return compareWithBound(key, 2 * index) >= 0 ? key : getFirstKey(index);
   }
 
-  public Slice getFirstKey(int index) {
-    return getBound(2 * index);
-  }
-
-  public Slice getLastKey(int index) {
-    return getBound(2 * index + 1);
-  }
-
-  private Slice getBound(int boundIndex) {
-    int offset = boundOffsets[boundIndex];
-    return new Slice().wrap(bounds, offset, boundOffsets[boundIndex + 1] - offset);
+  private Slice getFirstKey(int index) {
+    int offset = boundOffsets[2 * index];
+    return new Slice().wrap(bounds, offset, boundOffsets[2 * index + 1] - offset);
   }
 
   /**

@@ -91,11 +91,6 @@ public final class Run {
     return reader.loadFooter(priority);
   }
 
-  /** Returns the key intervals, or null if they are not in memory. */
-  public @Nullable KeyIntervals peekIntervals() {
-    return reader.peekIntervals();
-  }
-
   public CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
     return reader.loadIntervals(priority);
   }
