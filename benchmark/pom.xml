@@ -19,6 +19,10 @@
       <artifactId>rowshard-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 /** {@code rowshard bench}. */
 @Command(
     name = "bench",
+    subcommands = ModelCommand.class,
     description = "Writes a load to a cluster, measures it and verifies every answer.")
 public final class BenchCommand extends AbstractBenchCommand {
   @Option(

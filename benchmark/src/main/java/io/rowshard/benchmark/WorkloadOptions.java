@@ -21,6 +21,9 @@ import picocli.CommandLine.Option;
 
 /** The options that determine the load. A null field takes its value from the shape. */
 final class WorkloadOptions {
+  static final double FLEET_GETS_PER_WRITE = 0.01;
+  static final double FLEET_SCANS_PER_WRITE = 0.0005;
+
   private static final Pattern WATCH = Pattern.compile("([^@]+)(?:@(\\d{1,9})-(\\d{1,9}))?");
   private static final Splitter COMMA = Splitter.on(',');
   private static final int SHARED_ROWS_PER_SERVER = 1_000;
@@ -277,9 +280,16 @@ final class WorkloadOptions {
         shape == Shape.SYNC,
         increments / 100,
         appends / 100,
-        requireRange("--gets-per-write", requireNonNullElse(getsPerWrite, fleet ? 0.01 : 0), 0, 1),
         requireRange(
-            "--scans-per-write", requireNonNullElse(scansPerWrite, fleet ? 0.0005 : 0), 0, 1),
+            "--gets-per-write",
+            requireNonNullElse(getsPerWrite, fleet ? FLEET_GETS_PER_WRITE : 0),
+            0,
+            1),
+        requireRange(
+            "--scans-per-write",
+            requireNonNullElse(scansPerWrite, fleet ? FLEET_SCANS_PER_WRITE : 0),
+            0,
+            1),
         requireRange(
             "--counters",
             requireNonNullElse(

@@ -186,11 +186,14 @@ final class RangeCompactor {
       }
       sortedRuns.add(sortedRun);
     }
+    Cutoffs cutoffs = state.clock.readCutoffs();
     return new RangeSummary(
         state.rangeId,
         sortedRuns,
         state.frozen != null || state.active.getMemoryBytes() > 0,
-        state.clock.readCutoffs(),
+        cutoffs.nowMillis(),
+        cutoffs.rowMillis(),
+        cutoffs.idempotencyKeyMillis(),
         state.clock.getTimeToLiveMillis(),
         scheduler.getRunBudget());
   }
@@ -220,7 +223,7 @@ final class RangeCompactor {
     if (dueMerge == null) {
       return List.of();
     }
-    boolean isLarge = state.getStoredBytes(dueMerge.inputs) > config.maxFileBytes() / 8;
+    boolean isLarge = state.getStoredBytes(dueMerge.inputs) > config.getLargeMergeBytes();
     return isLarge == (queue == Queue.LARGE_MERGE) ? dueMerge.inputs : List.of();
   }
 

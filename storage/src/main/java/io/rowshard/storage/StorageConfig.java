@@ -98,6 +98,11 @@ public record StorageConfig(
     return 4 * blockBytes;
   }
 
+  /** Returns the input size above which a merge has its own queue. */
+  public long getLargeMergeBytes() {
+    return maxFileBytes / 8;
+  }
+
   /** Returns the size of one read of a merge, whose memory is one read for each input. */
   int getMergeFetchBytes(int inputCount) {
     return (int) Math.min(ioBytes / 2, Math.max(ioBytes / 16, cacheBytes / 8 / inputCount));

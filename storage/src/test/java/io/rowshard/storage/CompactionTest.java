@@ -94,6 +94,33 @@ class CompactionTest {
   }
 
   @Test
+  void leavesFlushThatSpansSeveralWindowsToExpire() {
+    fixture.setExpiry(Duration.ofSeconds(100), ONE_DAY);
+    for (int index = 0; index < 400; index++) {
+      fixture.apply(putRow(index));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      if (index % 35 == 0) {
+        fixture.flush();
+      }
+    }
+    assertThat(fixture.getCount("expired.runs")).isPositive();
+    assertThat(fixture.getCount("compaction.runs")).isZero();
+  }
+
+  @Test
+  void freesExpiredPartOfLongRunWhenTimeToLiveIsSet() {
+    for (int index = 0; index < 1_000; index++) {
+      fixture.apply(putRow(index));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+    fixture.flush();
+    long fullBytes = fixture.store.getStoredBytes();
+    fixture.setExpiry(Duration.ofSeconds(200), ONE_DAY);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.store.getStoredBytes()).isBetween(fullBytes / 6, fullBytes / 4);
+  }
+
+  @Test
   void mergesIdempotencyKeysThatOutliveTheirRows() {
     fixture.setExpiry(Duration.ofMinutes(1), ONE_DAY);
     for (int flushCount = 0; flushCount < 200; flushCount++) {

@@ -1,5 +1,7 @@
 package io.rowshard.testing;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +40,7 @@ final class ArchitectureTest {
           .putAll("storage", "storage", "segment", "protocol", "runtime")
           .putAll("server", "server", "storage", "segment", "protocol", "runtime")
           .putAll("coordinator", "coordinator", "protocol", "runtime")
-          .putAll("benchmark", "benchmark", "client", "protocol")
+          .putAll("benchmark", "benchmark", "storage", "client", "protocol")
           .putAll("node", "node", "coordinator", "server", "protocol", "runtime")
           .putAll("cli", "cli", "benchmark", "node", "client", "protocol", "runtime")
           .build();
@@ -85,8 +87,10 @@ final class ArchitectureTest {
         .that()
         .resideOutsideOfPackage(ROOT_PACKAGE + module + "..")
         .should()
-        .dependOnClassesThat()
-        .resideInAPackage(ROOT_PACKAGE + module + ".*..")
+        .dependOnClassesThat(
+            resideInAPackage(ROOT_PACKAGE + module + ".*..")
+                // The benchmark's model runs the policy, which is a pure function.
+                .and(resideOutsideOfPackage(ROOT_PACKAGE + "storage.compaction")))
         .check(CLASSES);
   }
 

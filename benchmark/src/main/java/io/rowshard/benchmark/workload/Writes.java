@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writes {
   public static final byte[] COUNTER_COLUMN = "total".getBytes(UTF_8);
+  public static final int DEVICES_PER_SERVER = 10_000;
 
   private static final int SHARED_ROW_GROUP_SIZE = 1_000;
-  private static final int DEVICES_PER_SERVER = 10_000;
   private static final double SKEWED_PUT_FRACTION = 0.25;
   private static final int MAX_DELTA = 1_000;
 

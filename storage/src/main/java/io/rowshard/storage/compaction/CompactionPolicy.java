@@ -3,7 +3,6 @@ package io.rowshard.storage.compaction;
 import com.google.common.hash.Hashing;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.storage.compaction.Action.Kind;
-import io.rowshard.storage.entry.Cutoffs;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ public final class CompactionPolicy {
 
   private final StorageConfig config;
   private final List<SortedRun> runs;
-  private final Cutoffs cutoffs;
+  private final RangeSummary range;
   private final boolean isIdle;
   private final int minFanIn;
   private final int maxFanIn;
@@ -53,15 +52,14 @@ public final class CompactionPolicy {
   private CompactionPolicy(RangeSummary range, StorageConfig config) {
     this.config = config;
     runs = range.runs();
-    cutoffs = range.cutoffs();
+    this.range = range;
     long newestMillis = runs.stream().mapToLong(SortedRun::getNewestMillis).max().orElse(0);
-    isIdle =
-        !range.hasUnflushedWrites() && cutoffs.nowMillis() - newestMillis >= config.idleMillis();
+    isIdle = !range.hasUnflushedWrites() && range.nowMillis() - newestMillis >= config.idleMillis();
     // Ranges with equal loads would otherwise all merge at once.
     double phase = Hashing.murmur3_32_fixed().hashLong(range.rangeId()).padToLong() / 0x1p32;
     int fanInLimit = Math.min(config.maxFanIn(), range.runBudget() / 2);
     minFanIn = Math.min(config.minFanIn(), Math.max(MIN_BUDGET_FAN_IN, fanInLimit));
-    maxFanIn = Math.max(minFanIn, fanInLimit - (int) (phase * fanInLimit / 4));
+    maxFanIn = Math.max(minFanIn, fanInLimit - (int) (phase * fanInLimit / 8));
     int windowCount =
         Math.min(config.maxWindowCount(), Math.max(MIN_BUDGET_WINDOW_COUNT, range.runBudget() / 4));
     windowMillis = (range.timeToLiveMillis() + windowCount - 1) / windowCount;
@@ -69,8 +67,7 @@ public final class CompactionPolicy {
     windowStarts = findWindowStarts(offsetMillis);
     boolean isLastWindowClosed =
         isIdle
-            && getWindow(cutoffs.nowMillis() + offsetMillis)
-                > getWindow(newestMillis + offsetMillis);
+            && getWindow(range.nowMillis() + offsetMillis) > getWindow(newestMillis + offsetMillis);
     openIndex = isLastWindowClosed ? runs.size() : windowStarts[windowStarts.length - 2];
   }
 
@@ -145,8 +142,8 @@ public final class CompactionPolicy {
     for (int index = 0; index < runs.size() - 1; index++) {
       SortedRun run = runs.get(index);
       if (!run.isBusy()
-          && !run.rows().hasLiveEntries(cutoffs.rowMillis())
-          && !run.keys().hasLiveEntries(cutoffs.idempotencyKeyMillis())) {
+          && !run.rows().hasLiveEntries(range.rowCutoffMillis())
+          && !run.keys().hasLiveEntries(range.keyCutoffMillis())) {
         return new Action(Kind.DROP, index, index + 1);
       }
       if (!run.rows().isEmpty()) {
@@ -246,20 +243,20 @@ public final class CompactionPolicy {
 
   /**
    * Finds a run with expired entries that will not soon be dropped: it has the checkpoint or
-   * idempotency keys, or spans several windows because the time to live was shortened.
+   * idempotency keys, or is older than the time to live because that was shortened.
    */
   private @Nullable Action findPartlyExpiredRun() {
     for (int index = 0; index < runs.size(); index++) {
       SortedRun run = runs.get(index);
-      boolean hasLiveRows = run.rows().hasLiveEntries(cutoffs.rowMillis());
+      boolean hasLiveRows = run.rows().hasLiveEntries(range.rowCutoffMillis());
       boolean hasOnlyExpiredRows = !hasLiveRows && !run.rows().isEmpty();
       boolean hasOnlyExpiredKeys =
           !hasLiveRows
               && !run.keys().isEmpty()
-              && !run.keys().hasLiveEntries(cutoffs.idempotencyKeyMillis());
+              && !run.keys().hasLiveEntries(range.keyCutoffMillis());
       long expiredBytes =
-          run.rows().estimateExpiredBytes(cutoffs.rowMillis() - 2 * windowMillis)
-              + run.keys().estimateExpiredBytes(cutoffs.idempotencyKeyMillis());
+          run.rows().estimateExpiredBytes(range.rowCutoffMillis() - range.timeToLiveMillis() / 2)
+              + run.keys().estimateExpiredBytes(range.keyCutoffMillis());
       if (!run.isBusy()
           && (hasOnlyExpiredRows
               || hasOnlyExpiredKeys

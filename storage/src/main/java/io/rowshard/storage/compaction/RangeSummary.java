@@ -1,12 +1,13 @@
 package io.rowshard.storage.compaction;
 
-import io.rowshard.storage.entry.Cutoffs;
 import java.util.List;
 
 /**
  * Everything about a range on which its compaction depends.
  *
  * @param runs oldest first
+ * @param rowCutoffMillis older rows are expired
+ * @param keyCutoffMillis older idempotency keys are expired
  * @param timeToLiveMillis 0 for none
  * @param runBudget the mean number of runs per range for which the coordinators have memory
  */
@@ -14,6 +15,8 @@ public record RangeSummary(
     long rangeId,
     List<SortedRun> runs,
     boolean hasUnflushedWrites,
-    Cutoffs cutoffs,
+    long nowMillis,
+    long rowCutoffMillis,
+    long keyCutoffMillis,
     long timeToLiveMillis,
     int runBudget) {}

@@ -64,7 +64,7 @@ public record SortedRun(
     }
   }
 
-  long getRawBytes() {
+  public long getRawBytes() {
     return rows.rawBytes + keys.rawBytes;
   }
 
