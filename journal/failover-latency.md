@@ -61,6 +61,7 @@ Every run had 1.00 location request per client.
 
 ## Decisions
 
+- The lower thread priorities were removed later ([cold-start.md](cold-start.md#thread-priorities)).
 - Keeping untaken branches gains nothing on a machine with idle cores, and costs no measurable CPU. It stays for the busy one.
 - Half the log costs about 7% of the servers' CPU, and later more compaction. `max-log-size` offers that trade.
 - Without the optimizing compiler, failover is best of all, and the fleet shape cost 3% more CPU in its first minute. It was not

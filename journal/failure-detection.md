@@ -45,3 +45,30 @@ actions, and `HealthMonitor` carries those out. A server is in one of six named 
 
 One grace period for the whole cluster would have been simpler than a condition for each server. It was rejected on paper: a server in a
 crash loop would extend it forever, and no other failure would be acted on.
+
+## Silence in 600 ms
+
+Puts to a paused server must resume within 1 s. The timeout could not simply be lowered from 1.5 s, because heartbeats waited for the event
+loop, and behind commits on their connection.
+
+- **Heartbeats have their own thread and connections.** While the loop is blocked, that thread repeats the last status and reports the delay
+  as a stall, which keeps the limit of 1.5 s. It also asks all coordinators once the active one is late, so a new term can evict after 600 ms.
+- **Probes start on time and repeat.** Before, one failed probe stood until the eviction, even if the server had since crashed or answered.
+- **For 9 s after any server's return, the timeout is still 1.5 s,** and for 9 s after an eviction 6 s. This is one tier more than before.
+  A single longer tier of 3 s was rejected on paper: it is later than before after a start, and earlier than before during recoveries.
+
+Rejected on paper: answering pings on the client port's relay, which pauses under overload; a second thread that sends only when the loop is
+late, whose code and connection would be cold when needed; and reports from log followers, which an idle log does not produce.
+
+On 30 machines, one run each: a power cut stalled puts for 1.4 s instead of 2.0 s, and a rack was evicted 0.9 s after the new term began
+instead of 1.8 s. No healthy server was evicted. The power cut was still evicted for silence, since no probe was refused in time.
+On one machine, a SIGSTOP stalled puts for 0.6 s.
+SOAK
+
+## Evictions just before an outage
+
+A power cut reaches machines over about a second, and the coordinator evicts the first quarter of them. Seven of 30 servers restarted with no
+range, and 19 with about 275 instead of 200. An unopened range can change owners only when its owner's log closes, that is, when that owner registers.
+Giving ranges to whoever had registered by then left the earliest owners with their full excess, so those owners now wait for the evicted
+servers, in the first 1.5 s of a term. Reviving an evicted server without its registration was rejected on paper: if it is really dead,
+it is evicted again onto the few that have returned.

@@ -43,7 +43,7 @@ final class SimulatedCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private static final int CLIENT_PORT = 7400;
-  private static final int PEER_PORT = 7401;
+  static final int PEER_PORT = 7401;
   private static final int COORDINATOR_PORT = 7500;
 
   /** Overrides of the production defaults. */
