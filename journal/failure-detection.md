@@ -63,7 +63,8 @@ late, whose code and connection would be cold when needed; and reports from log 
 On 30 machines, one run each: a power cut stalled puts for 1.4 s instead of 2.0 s, and a rack was evicted 0.9 s after the new term began
 instead of 1.8 s. No healthy server was evicted. The power cut was still evicted for silence, since no probe was refused in time.
 On one machine, a SIGSTOP stalled puts for 0.6 s.
-SOAK
+Five servers, the coordinators and a generator then shared three cores with unrelated jobs for 20 minutes, 83% busy on average.
+Three SIGKILLs caused three evictions, and there was no other.
 
 ## Evictions just before an outage
 

@@ -26,3 +26,18 @@ logged. Keeping sessions in a primitive table, together with the move to relay t
 about 10.
 
 `java-options=-XX:+UseSerialGC` selects the other side. The demo and the tests use it, because their processes are short-lived.
+
+## Servers with a backlog
+
+On 30 machines, refinement took 9-13% of a core after a rack's loss or a restart, and 2% when steady. Six servers of one cluster then ran
+different options through a restart, once, on an overloaded machine. They did not reproduce that cost, so nothing changed.
+
+| Options | Refinement in 35 s, ms | Other collector threads, ms | Longest pause, ms |
+|---|---|---|---|
+| Default | 250 | 320 | 64 |
+| Refinement deferred to the pause (a fixed green zone of 1,024; JDK 17) | 0 | 360 | 101 |
+| A pause target of 100 ms | 120 | 250 | 52 |
+| A young generation of 150 MiB | 50 | 140 | 135 |
+| The parallel collector | 0 | 350 | 190 |
+
+A pause of 350 ms can now evict a server, which rules out collectors whose full collections stop the process.

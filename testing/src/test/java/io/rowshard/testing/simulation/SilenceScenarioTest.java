@@ -82,7 +82,8 @@ class SilenceScenarioTest {
             .setPeerAddress(getPeerAddress(suspect).toString())
             .setTimeoutMillis(240)
             .build();
-    return new RpcChannel(caller, ClusterNetwork.createForClient(caller.getNetwork()), getPeerAddress(witness))
+    return new RpcChannel(
+            caller, ClusterNetwork.createForClient(caller.getNetwork()), getPeerAddress(witness))
         .call(Methods.PROBE, request, SECONDS.toNanos(1));
   }
 
