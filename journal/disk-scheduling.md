@@ -54,6 +54,8 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
   get eight windows instead of three. That load was not measured again.
 - Cancelling an abandoned segment first failed its running write too. The owner then never learned how long that stall had lasted, and
   switched 36 times instead of twice under stalls that all servers have. Only queued groups are dropped now.
+- All uncommitted bytes first counted against a bulk writer. Once commits are slow, small writers fill the window by themselves, and
+  would starve it. Only bulk writers' bytes count now.
 - The window first lowered the limit of the log's memory pool. One record of 9 MiB then blocked small writers as well.
 - With 30 ms of background work in flight, repairs on a disk of 32 MiB/s delayed an append by 211 ms; with 15 ms by 102 ms, and
   without a scheduler by 1,000 ms.

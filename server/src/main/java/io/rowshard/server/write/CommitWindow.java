@@ -2,6 +2,9 @@ package io.rowshard.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * The uncommitted bytes that bulk writers may keep in the log: a minimum, plus what the log commits
  * in {@link #QUEUE_DELAY_NANOS} at its recent rate. The log commits in order, so any more would
@@ -25,16 +28,31 @@ final class CommitWindow {
   /** Holders acknowledge groups in bursts, so the rate is an average over several of them. */
   private static final double AVERAGING_NANOS = MILLISECONDS.toNanos(400);
 
+  private record Step(long startOffset, long endOffset) {}
+
   /** The sum of the committed bytes, each decayed by its age at {@link #commitNanos}. */
   private double recentBytes;
 
   private long commitNanos;
   private long usedBytes;
 
+  /** Only these count against bulk writers, so small ones cannot starve them. Oldest first. */
+  private final Deque<Step> bulkSteps = new ArrayDeque<>();
+
+  private long bulkBytes;
+
   /** Returns whether a client with {@code demandBytes} of waiting writes may add records. */
   boolean admits(long demandBytes) {
-    return usedBytes
-        <= getBytes() * (demandBytes <= MAX_SMALL_DEMAND_BYTES ? SMALL_WRITER_FACTOR : 1);
+    return usedBytes <= SMALL_WRITER_FACTOR * getBytes()
+        && (demandBytes <= MAX_SMALL_DEMAND_BYTES || bulkBytes <= getBytes());
+  }
+
+  /** Attributes the records between two log offsets to a client with {@code demandBytes}. */
+  void chargeStep(long demandBytes, long startOffset, long endOffset) {
+    if (demandBytes > MAX_SMALL_DEMAND_BYTES && endOffset > startOffset) {
+      bulkSteps.addLast(new Step(startOffset, endOffset));
+      bulkBytes += endOffset - startOffset;
+    }
   }
 
   /**
@@ -47,7 +65,15 @@ final class CommitWindow {
     return chargedBytes;
   }
 
-  void recordCommit(long chargedBytes, long nowNanos) {
+  void recordCommit(long chargedBytes, long committedOffset, long nowNanos) {
+    // A step can end in the open group, which may not be appended before its writer continues.
+    while (!bulkSteps.isEmpty() && bulkSteps.getFirst().startOffset < committedOffset) {
+      Step step = bulkSteps.removeFirst();
+      bulkBytes -= Math.min(step.endOffset, committedOffset) - step.startOffset;
+      if (step.endOffset > committedOffset) {
+        bulkSteps.addFirst(new Step(committedOffset, step.endOffset));
+      }
+    }
     usedBytes -= chargedBytes;
     recentBytes =
         chargedBytes + recentBytes * StrictMath.exp((commitNanos - nowNanos) / AVERAGING_NANOS);

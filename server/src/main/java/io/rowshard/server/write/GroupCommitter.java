@@ -80,6 +80,11 @@ public final class GroupCommitter {
     return window.admits(demandBytes) && memory.admits(demandBytes);
   }
 
+  /** Attributes the records since {@code startLogBytes} to a client with {@code demandBytes}. */
+  void chargeStep(long demandBytes, long startLogBytes) {
+    window.chargeStep(demandBytes, startLogBytes, getLogBytes());
+  }
+
   /** Returns the open group. After adding a whole record to it, call {@link #finishRecord}. */
   ByteBuf getGroup() {
     if (group == null) {
@@ -89,6 +94,10 @@ public final class GroupCommitter {
   }
 
   void finishRecord() {
+    appendIfFull();
+  }
+
+  private void appendIfFull() {
     if (getOpenBytes() >= Math.min(MAX_GROUP_BYTES, window.getBytes() / 2)) {
       appendGroup();
     }
@@ -170,7 +179,8 @@ public final class GroupCommitter {
     committedLsn++;
     committedBytes += length;
     memory.release(length);
-    window.recordCommit(chargedBytes, loop.getMonotonicNanos());
+    window.recordCommit(chargedBytes, committedBytes, loop.getMonotonicNanos());
+    appendIfFull(); // The window may have shrunk below the open group.
     appendIfDue();
     releaseOldestWaiters();
   }

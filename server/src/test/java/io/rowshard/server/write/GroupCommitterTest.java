@@ -91,14 +91,33 @@ final class GroupCommitterTest {
     assertThat(measureWindowBytes(Duration.ofMillis(500))).isLessThan(1 << 20);
   }
 
+  @Test
+  void smallWritersDoNotStarveABulkWriterButAreLimitedToo() {
+    while (memory.getUsedBytes() < 2 << 20) {
+      addRecord(/* demandBytes= */ 2 << 10);
+    }
+    assertThat(groups.admits(1 << 20)).isTrue();
+
+    while (groups.admits(2 << 10)) {
+      addRecord(/* demandBytes= */ 2 << 10);
+    }
+    assertThat(memory.getUsedBytes()).isLessThan(5 << 20);
+  }
+
+  private void addRecord(long demandBytes) {
+    long startLogBytes = groups.getLogBytes();
+    groups.getGroup().writeZero(16 << 10);
+    groups.finishRecord();
+    groups.chargeStep(demandBytes, startLogBytes);
+  }
+
   /** Keeps the window full for 30 commits of {@code latency} each, and returns its last size. */
   private long measureWindowBytes(Duration latency) {
     for (int i = 0; i < 30; i++) {
       simulation.runFor(latency);
       log.completeAll();
       while (groups.admits(1 << 20)) {
-        groups.getGroup().writeZero(16 << 10);
-        groups.finishRecord();
+        addRecord(/* demandBytes= */ 1 << 20);
       }
     }
     return memory.getUsedBytes();
