@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class CompactionScheduler {
 
   private final StorageConfig config;
   private final EventLoop loop;
+  private final SlicedExecutor maintenance;
   private final List<RangeCompactor> ranges = new ArrayList<>();
 
   /** The ranges with a job due or running. Usually there is none. */
@@ -37,6 +39,7 @@ final class CompactionScheduler {
   CompactionScheduler(StorageConfig config, EventLoop loop) {
     this.config = config;
     this.loop = loop;
+    maintenance = new SlicedExecutor(loop);
   }
 
   void add(RangeCompactor range) {
@@ -72,10 +75,13 @@ final class CompactionScheduler {
   }
 
   private void maintainRanges() {
-    timer = null;
-    List.copyOf(ranges).forEach(RangeCompactor::maintainRuns); // A callback may close a range.
-    startDueJobs();
-    scheduleMaintenance();
+    ranges.forEach(range -> maintenance.execute(range::maintainRuns));
+    maintenance.execute(
+        () -> {
+          timer = null;
+          startDueJobs();
+          scheduleMaintenance();
+        });
   }
 
   void startDueJobs() {

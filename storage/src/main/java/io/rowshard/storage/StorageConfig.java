@@ -94,7 +94,7 @@ public record StorageConfig(
     return 16 * blockBytes;
   }
 
-  int getMergedBlockBytes() {
+  public int getMergedBlockBytes() {
     return 4 * blockBytes;
   }
 

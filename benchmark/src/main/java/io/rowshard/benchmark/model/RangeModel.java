@@ -1,5 +1,6 @@
 package io.rowshard.benchmark.model;
 
+import com.google.common.collect.Sets;
 import io.rowshard.protocol.Limits;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.storage.compaction.Action;
@@ -9,6 +10,7 @@ import io.rowshard.storage.compaction.SortedRun;
 import io.rowshard.storage.compaction.SortedRun.Entries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Applies the compaction policy to the sizes of one range's runs. Merges take no time. */
 final class RangeModel {
@@ -30,22 +32,25 @@ final class RangeModel {
    * Rates and means of one range.
    *
    * @param mergedBytesPerSecond of the merges' outputs, before compression
+   * @param copiedBytesPerSecond the part of those that is in blocks which need no compression
    * @param visitedRunCount how many runs a get of a missing row cannot exclude by key interval
    * @param largeFileBytes the part of {@code fileBytes} that large merges wrote
    */
   record Usage(
       double filesPerSecond,
       double mergedBytesPerSecond,
+      double copiedBytesPerSecond,
       double fileCount,
       double visitedRunCount,
       double fileBytes,
       double largeFileBytes) {
-    static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0);
+    static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0, 0);
 
     Usage add(Usage other, double weight) {
       return new Usage(
           filesPerSecond + weight * other.filesPerSecond,
           mergedBytesPerSecond + weight * other.mergedBytesPerSecond,
+          copiedBytesPerSecond + weight * other.copiedBytesPerSecond,
           fileCount + weight * other.fileCount,
           visitedRunCount + weight * other.visitedRunCount,
           fileBytes + weight * other.fileBytes,
@@ -62,6 +67,7 @@ final class RangeModel {
   private final Load load;
   private final StorageConfig config;
   private final List<SortedRun> runs = new ArrayList<>();
+  private final Set<SortedRun> mergedRuns = Sets.newIdentityHashSet();
   private long nowMillis = START_MILLIS;
 
   RangeModel(long rangeId, Load load, StorageConfig config) {
@@ -102,11 +108,16 @@ final class RangeModel {
             load.runBudget);
     double writtenFileCount = 1;
     double mergedBytes = 0;
+    double copiedBytes = 0;
     for (Action action = CompactionPolicy.chooseAction(range, config);
         action != null;
         action = CompactionPolicy.chooseAction(range, config)) {
       List<SortedRun> inputs = runs.subList(action.startIndex(), action.endIndex());
       SortedRun total = inputs.stream().reduce(SortedRun::add).orElseThrow();
+      double copyableBytes = 0;
+      for (SortedRun input : inputs) {
+        copyableBytes += mergedRuns.remove(input) ? estimateCopyableBytes(input) : 0;
+      }
       inputs.clear();
       if (action.kind() != Action.Kind.DROP) {
         SortedRun output =
@@ -115,14 +126,21 @@ final class RangeModel {
                 removeExpired(total.keys(), range.keyCutoffMillis()),
                 UnitCosts.MERGE_COMPRESSION);
         inputs.add(output);
+        mergedRuns.add(output);
+        copiedBytes += copyableBytes;
         writtenFileCount += countFiles(output);
         mergedBytes += output.getRawBytes();
       }
     }
-    return describeUsage(writtenFileCount, mergedBytes);
+    return describeUsage(writtenFileCount, mergedBytes, copiedBytes);
   }
 
-  private Usage describeUsage(double writtenFileCount, double mergedBytes) {
+  /** Each device has one block that it shares with the next, which a merge must split. */
+  private double estimateCopyableBytes(SortedRun run) {
+    return Math.max(0, run.rows().rawBytes() - load.devicesPerRange * config.getMergedBlockBytes());
+  }
+
+  private Usage describeUsage(double writtenFileCount, double mergedBytes, double copiedBytes) {
     double fileCount = 0;
     double visitedRunCount = 0;
     double fileBytes = 0;
@@ -136,6 +154,7 @@ final class RangeModel {
     return new Usage(
         writtenFileCount / load.flushSeconds,
         mergedBytes / load.flushSeconds,
+        copiedBytes / load.flushSeconds,
         fileCount,
         Math.max(1, visitedRunCount),
         fileBytes,

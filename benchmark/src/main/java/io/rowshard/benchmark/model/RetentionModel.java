@@ -122,10 +122,11 @@ public record RetentionModel(
     double scale = 1e6 / newClusterRate / UnitCosts.NEW_CLUSTER_MICROS;
     double scrubbedBytes = computeDiskBytes(server) / SCRUB_PERIOD.toSeconds() / rowsPerSecond;
     double mergedRows = server.mergedBytesPerSecond() / UnitCosts.ROW_BYTES / rowsPerSecond;
+    double copiedRows = server.copiedBytesPerSecond() / UnitCosts.ROW_BYTES / rowsPerSecond;
     return new Micros(
         scale * (UnitCosts.NEW_CLUSTER_MICROS - NEW_CLUSTER_FILES_PER_ROW * UnitCosts.FILE_MICROS),
         scale * server.filesPerSecond() / rowsPerSecond * UnitCosts.FILE_MICROS,
-        scale * mergedRows * UnitCosts.MERGE_MICROS,
+        scale * (mergedRows * UnitCosts.MERGE_MICROS - copiedRows * UnitCosts.COMPRESSION_MICROS),
         scale * readsPerRow * UnitCosts.RUN_READ_MICROS,
         scale * scrubbedBytes * UnitCosts.SCRUB_MICROS_PER_BYTE);
   }

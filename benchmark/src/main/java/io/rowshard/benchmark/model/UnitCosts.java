@@ -23,6 +23,9 @@ final class UnitCosts {
   /** Reading and merging {@link #ROW_BYTES}, and writing them to three machines. */
   static final double MERGE_MICROS = 7;
 
+  /** The part of {@link #MERGE_MICROS} that copying a compressed block saves. */
+  static final double COMPRESSION_MICROS = 2;
+
   static final double RUN_READ_MICROS = 350;
   static final double SCRUB_MICROS_PER_BYTE = 0.6 / 1_024;
 
