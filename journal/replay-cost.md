@@ -32,14 +32,19 @@ which takes 4 s of its spare network capacity.
 
 ## Measurements
 
-One run each on 30 machines, at the fleet shape. Other changes landed between the runs, so only the reads are comparable.
+One run each on 30 machines, at the fleet shape; medians and maxima over the readers. Other changes landed between the runs, so only the reads are comparable.
 
-| Reading a log, s | One power cut | A rack: the last read, after the eviction | Own log after a restart |
+| Reading a log, s | One power cut | A rack, from the eviction | Own log after a restart |
 |---|---|---|---|
-| 0793b80 | 0.9-2.0 | 9 | 3-5 passes of 2-7 each |
-| Shared scans | 0.9-1.2 | 12 | 0.6-5.3 |
-| Disk reads charged to the adaptive background rate | 1.3 | 23 | 3.9-7.1 |
-| The same with half the log | 1.2 | 25 | About 3.7 |
+| 0793b80 | 1.6, 2.0 | 6.4, 12.6 | Several passes of 2-7 each |
+| Shared scans | 1.0, 1.2 | 6.5, 12.6 | 2.5, 5.3 |
+| Disk reads charged to the adaptive background rate | 1.3, 1.7 | 9.5, 24.3 | 4.1, 8.2 |
+| The same with half the log | 1.1, 2.3 | 5.2, 26.0 | 2.0, 3.8 |
+| Chosen: disk reads uncharged, no window, paced flushes | 1.1, 1.5 | 7.1, 12.7 | 1.3, 3.1 |
+
+The last run still missed its targets. Counters stalled for 3.3 s after the power cut, 21 s after the rack's loss and over 30 s after the
+restart, and other ranges for 1.8 and 17 s. Replays and their flushes ended about 0.5 s after the reads in the first case, and up to 9 and 30 s after them in the others.
+The machines were saturated, and we suspect that the background rate stays at its floor; no run has recorded it.
 
 On one busy machine with five servers, a restart's reads fell from three passes that ended after 4.5 s to one of 0.9-1.1 s. A SIGKILL
 gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
@@ -52,7 +57,7 @@ gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
   took 9 s; we suspect the shared thread pool. An open that waits for all three replicas thus holds a turn, in its first attempt.
 - **A window of eight segments** for each reader. Readers drifted apart, so we expect that holders repeated scans. Calls now time out on a
   holder's lack of progress, which made both the window and the hedge unnecessary.
-- **Half of `max-log-size`** shortened only the read after a restart, and rows per CPU second fell from 8,603 to 7,652. That run also had a
+- **Half of `max-log-size`** shortened the median reads but no stall, and rows per CPU second fell from 8,603 to 7,652. That run also had a
   newer client. The default stays.
 
 ## Not built
