@@ -31,6 +31,8 @@ Recovery and the log also changed between these runs, so they do not isolate flo
 | Rack | 1.07; 4 | 1.04; 4 |
 | Restart after 13 s | 1.18; 18 | 1.02; 9 |
 
+Without either, the simulated restart sends 9,908 bytes for each saved row, ten times the steady value as on real machines, and fails 7,966 writes.
+
 A bulk load on three local servers saved 232,000 and 282,000 rows/s with the window, and 218,000 and 285,000 with credits, alternating on a busy machine.
 Its p99 fell from about 6 s to 3 s.
 
