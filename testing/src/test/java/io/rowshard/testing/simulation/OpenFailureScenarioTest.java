@@ -60,7 +60,7 @@ class OpenFailureScenarioTest {
   }
 
   @Test
-  void retriesSlowDownWhileManyRangesRecover() {
+  void rowsOfRecoveringRangesAreRefusedAtMostOnce() {
     List<byte[]> keys =
         IntStream.range(1000, 2200).mapToObj(index -> Scenario.toBytes("key" + index)).toList();
     scenario.simulation.await(scenario.getAdmin().createTable("wide", keys));
@@ -75,8 +75,9 @@ class OpenFailureScenarioTest {
             .toList();
     scenario.simulation.runFor(Duration.ofSeconds(3));
 
-    // Each of the 5 new owners has 40 ranges, whose rows are retried at most every 300 ms.
-    assertThat(scenario.getCount("server.write.refusals") - initialCount).isBetween(200L, 2200L);
+    // Each of the 5 new owners has 40 ranges, with one row each.
+    assertThat(scenario.getCount("server.write.refusals") - initialCount).isLessThanOrEqualTo(200);
+    assertThat(writes).filteredOn(write -> !write.isDone()).hasSize(200);
     failFences(machine -> false);
     writes.forEach(scenario.simulation::await);
   }
