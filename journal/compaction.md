@@ -2,12 +2,14 @@
 
 ## Problem
 
-A range flushes about 500 KB every 35 seconds. Each later rewrite of a row costs about 2.8 µs of CPU and three more copies on disk,
-while each extra run costs a Bloom filter probe for every new counter and a read for every scan. Writes outnumber scans 2,000 to 1.
+A range flushes about 500 KB every 35 seconds. Each rewrite of a row costs 6 to 11 µs of CPU, and each run that a read must visit 0.35 ms.
+The first policy merged any ten runs of similar size. With a time to live of 30 days it would have rewritten a row 4.5 times, in 12 times
+the ranges, with a sixth of the stored data expired. Ten overwrites took 8.1 times the live size, deletes freed nothing, and one late replica
+restarted a whole merge.
 
 ## Fan-in
 
-`TieringPolicy` alone, on flushes of 450 to 550 KB. Each cell is rewrites per byte, then the mean and the highest run count.
+With overlapping keys, on flushes of 450 to 550 KB. Each cell is rewrites per byte, then the mean and the highest run count.
 
 | Fan-in | 50 flushes (half an hour) | 2,500 flushes (a day) |
 |---|---|---|
@@ -16,8 +18,53 @@ while each extra run costs a Bloom filter probe for every new counter and a read
 | **10** | 1.00; 6.6, 13 | 2.75; 12.4, 24 |
 | 16 | 0.96; 8.4, 17 | 2.87; 18.1, 30 |
 
-Ten saves 2.6 rewrites against four, about 7 µs per row. Its five extra runs cost a short scan about 140 µs (250 µs for nine runs, without
-the file reads), which is under 0.1 µs per row written. Sixteen reaches the limit of 30 runs, and the forced merges cancel its gain.
+Ten saves 2.6 rewrites against four. Runs with disjoint key intervals cost a read nothing, so the fan-in rises to 64 as the measured overlap falls.
+A window of 36 hours has 3,700 flushes, which then take two passes and leave 80 files per range. Levels follow from sizes and are not stored, so
+splits and uneven flushes need no rule.
+
+Those 80 runs were 18 KB of coordinator heap per range as protobuf messages, and are 5 KB packed. Ranges are admitted at that size. In case
+manifests grow further, each heartbeat's response has a budget of runs per range, from which the window count and the fan-in follow. It
+depends on the number of ranges and not on their runs, so it does not oscillate.
+
+## Garbage
+
+Each run samples the 128 rows with the least key hashes, so two samples show how much of the older run the newer one hides. A merge is due at a
+quarter, in bytes before compression. A third would allow 2.2 times the live size for JSON, because the newer copies are LZ4 and the live ones zstd.
+Ten random overwrites of 5,000 rows took at most 1.40 times the live size, for 2.4 rewrites (`CompactionTest`).
+
+A matching first column alone would take each change of a wide row for an overwrite of all of it, and rewrite the row at every flush. The
+estimate is therefore scaled by the versions' cell counts.
+
+## The model
+
+| Unit cost, where a new cluster takes 57 µs per row | Source |
+|---|---|
+| A merge pass, 7 µs per row | Measured at 5.8 on separate machines, and at 9 to 11 on a busy one |
+| Copying a block saves 2 µs per row | [Measured](run-compression.md#copying-blocks) |
+| A file, 1.75 ms | Estimated from a profile; 1.65 ms by the threads' CPU time in the first run below |
+| A run read, 0.35 ms | Measured |
+| Scrubbing, 0.6 µs per KiB | Estimated |
+
+Two runs of the equilibrium shape on three servers, with `max-log-size` at 1.5 MiB, each beside a run of the fleet shape. Other jobs
+overloaded the machine (load 100 to 140 on 32 cores), so only the ratios count. The first run set the cost of a file, and the second tested it.
+Each cell is predicted, then measured.
+
+| Time to live; ranges per server | Rewrites per row | Stored bytes per live row | Rows per CPU second | Fleet shape |
+|---|---|---|---|---|
+| 100 s; 10 | 1.82; 1.79 | 981; 1,127 | 4,813; 5,176 | 6,934 |
+| 120 s; 5 | 1.78; 1.70 | 980; 1,013 | 7,385; 6,696 | 9,682 |
+
+In the second, merges fell behind once the machine was overloaded: ranges had 38 files instead of 26, and one write of six million timed
+out. Neither run has indexes beyond the cache, so the model's reads and scrubbing are untested.
+
+## What the tests and the model found
+
+- **A third pass.** With fan-ins staggered from 48 to 64, the low ones finished a second level before half of the window had passed: 2.23 rewrites.
+  They now vary from 56 to 64.
+- **Idempotency keys outlive rows.** With a short time to live, each closed window left a run of keys that nothing merged. Such runs now form levels.
+- **Flushes that span windows.** Rows expired for two windows counted as garbage, so a time to live of 100 s rewrote every flush, 20 times a second.
+  They now count after half of the time to live.
+- **A sample compared with itself** showed an idle run as all garbage.
 
 ## Keeping counters in memory
 
