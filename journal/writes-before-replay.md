@@ -25,3 +25,6 @@ frames is not enough, and `DELAYED_FENCE` also delays the followers' assignments
 seeds with these faults add clients without increments. Of 25 such seeds, 19 find a lost pending log, but only 0 to 3 find
 a missing fence or mark check. The floor and the timestamps also need a step back of all clocks. So `InjectedBugTest` runs a scripted scenario
 with nine of the twelve bugs.
+
+**Found by reading.** An assignment list above 16 MiB omitted its last ranges, and a new coordinator orders them differently. An owner drops
+an unlisted range, which had been harmless before the open, and now discarded acknowledged puts. Such a list now omits only their records.

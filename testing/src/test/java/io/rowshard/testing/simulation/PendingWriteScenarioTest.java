@@ -14,7 +14,10 @@ import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -32,9 +35,13 @@ class PendingWriteScenarioTest {
   private final Scenario scenario;
   private final Simulation simulation;
 
+  /** The scenario's first put may precede the table's first open. */
+  private final long initialPendingCount;
+
   PendingWriteScenarioTest(long seed) {
     scenario = new Scenario(seed, Collections.nCopies(8, ""));
     simulation = scenario.simulation;
+    initialPendingCount = scenario.getCount("server.write.pending");
   }
 
   @Test
@@ -51,7 +58,7 @@ class PendingWriteScenarioTest {
     CompletableFuture<?> read = scenario.observer.get(TABLE, KEY);
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(List.of(increment, laterPut, read)).noneMatch(CompletableFuture::isDone);
-    assertThat(scenario.getCount("server.write.pending")).isEqualTo(2);
+    assertThat(countPendingWrites()).isEqualTo(2);
 
     releaseFrames();
     assertThat(simulation.await(increment).getLong("count")).isEqualTo(2);
@@ -95,7 +102,7 @@ class PendingWriteScenarioTest {
 
     scenario.dropRepliesAndHeal();
     simulation.await(put);
-    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    assertThat(countPendingWrites()).isEqualTo(1);
 
     releaseFrames();
     assertThat(scenario.readText("value")).as("the value").isEqualTo("newer");
@@ -142,7 +149,7 @@ class PendingWriteScenarioTest {
     killOwner();
     scenario.save(createPut("newer"));
     releaseFrames();
-    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    assertThat(countPendingWrites()).isEqualTo(1);
     scenario.flushTable(); // Reads skip a run whose rows have all expired.
 
     String value = "newer";
@@ -239,7 +246,7 @@ class PendingWriteScenarioTest {
     killOwner();
     scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(1));
     scenario.save(createPut("pending").add("padding", new byte[320_000]));
-    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    assertThat(countPendingWrites()).isEqualTo(1);
     scenario.cluster.getStore().setExtraLatency(Duration.ZERO);
     simulation.runFor(Duration.ofSeconds(5));
 
@@ -285,12 +292,174 @@ class PendingWriteScenarioTest {
                 ? Verdict.DISCARD_REST
                 : Verdict.DELIVER);
     scenario.save(createPut("pending"));
-    assertThat(scenario.getCount("server.write.pending")).isEqualTo(1);
+    assertThat(countPendingWrites()).isEqualTo(1);
 
     scenario.awaitOwnerOtherThan(failingOwner);
 
     assertThat(scenario.readText("value")).as("the value").isEqualTo("pending");
     assertThat(scenario.getCount("server.log.closures")).isPositive();
+  }
+
+  /** The pending record is in a sealed segment, which no other range needs after its flush. */
+  @Test
+  void logKeepsPendingRecordsWhileOtherRangesFlush() {
+    scenario.save(createAppend("a"));
+    holdFrames(SegmentMethods.READ_SEGMENT.id());
+    killOwner();
+    Node owner = scenario.getOwner();
+    scenario.save(createPut("pending"));
+    simulation.await(scenario.getAdmin().createTable("other", List.of()));
+    simulation.await(
+        scenario.getAdmin().moveRange("other", KEY, SimulatedCluster.getClientAddress(owner)));
+    for (int index = 0; index < 50; index++) {
+      scenario.save(new Put("other", KEY).add("value", toBytes("filler")));
+    }
+    simulation.await(scenario.getAdmin().flushTable("other"));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange())).isFalse();
+
+    killOwner();
+    releaseFrames();
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  @Test
+  void halfOfASplitKeepsItsPendingRecordsThroughACrash() {
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> put = scenario.client.write(createPut("older"));
+    simulation.runFor(Duration.ofMillis(50));
+    simulation.await(scenario.observer.write(createPut("newer")));
+    CompletableFuture<Void> split = scenario.startSplit();
+    simulation.runUntil(() -> scenario.cluster.getMetadata().getRanges().size() == 2);
+    scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(2));
+    scenario.dropRepliesAndHeal();
+    simulation.await(put);
+    scenario.save(new Put(TABLE, KEY).add("other", toBytes("pending")));
+    assertThat(countPendingWrites()).isEqualTo(2);
+    scenario.cluster.getStore().setExtraLatency(Duration.ZERO);
+
+    scenario.crashOwner();
+
+    simulation.await(split);
+    assertThat(scenario.readText("value")).isEqualTo("newer");
+    assertThat(scenario.readText("other")).isEqualTo("pending");
+  }
+
+  @Test
+  void acceptedLossOfARunKeepsThePendingRecords() {
+    scenario.flushTable();
+    scenario.save(createAppend("a"));
+    deleteRuns();
+    holdFrames(SegmentMethods.READ_RUN.id());
+    killOwner();
+    scenario.save(createPut("pending"));
+    assertThat(countPendingWrites()).isEqualTo(1);
+    releaseFrames();
+    simulation.runFor(Duration.ofSeconds(35));
+
+    acceptLoss();
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  @Test
+  void acceptedLossOfAnEarlierLogKeepsThePendingRecords() {
+    scenario.save(createAppend("lost"));
+    simulation.runFor(Duration.ofSeconds(2));
+    int logId = scenario.getRange().getOwnerLogId();
+    holdFrames(SegmentMethods.READ_SEGMENT.id());
+    for (Node server : scenario.cluster.getServers()) {
+      SimulatedMachine machine = server.getMachine();
+      ReplicaFiles.listFileNames(machine).stream()
+          .filter(ReplicaFiles::isLogReplica)
+          .filter(
+              name -> FileIds.getLogId(ReplicaFiles.parseReplica(machine, name).fileId()) == logId)
+          .forEach(machine.getDisk()::deleteFile);
+    }
+    killOwner();
+    scenario.save(createPut("pending"));
+    assertThat(countPendingWrites()).isEqualTo(1);
+    releaseFrames();
+    simulation.runFor(Duration.ofSeconds(35));
+    simulation.await(
+        scenario
+            .getAdmin()
+            .declareReplicasLost(
+                scenario.cluster.getMetadata().listNeededReplicas().stream()
+                    .filter(replica -> FileIds.getLogId(replica.fileId()) == logId)
+                    .map(replica -> scenario.cluster.findNode(replica.host()))
+                    .map(SimulatedCluster::getClientAddress)
+                    .distinct()
+                    .toArray(String[]::new)));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    acceptLoss();
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.readText("list")).isEmpty();
+  }
+
+  @Test
+  void cleanStopKeepsPendingRecordsWithoutTheirOwner() {
+    scenario.save(createAppend("a"));
+    holdFlushes();
+    killOwner();
+    scenario.save(createPut("pending"));
+    assertThat(countPendingWrites()).isEqualTo(1);
+    Node owner = scenario.getOwner();
+    simulation.runFor(Duration.ofSeconds(1));
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.cluster.getServers().forEach(each -> scenario.cluster.stopServer(each, Duration.ZERO));
+    simulation.runFor(Duration.ofSeconds(1));
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    releaseFrames();
+
+    scenario.cluster.getNodes().stream().filter(node -> node != owner).forEach(Node::start);
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  @Test
+  void dropOfATableWithPendingRecordsClosesNoLog() {
+    holdFlushes();
+    killOwner();
+    scenario.save(createPut("pending"));
+    assertThat(countPendingWrites()).isEqualTo(1);
+
+    simulation.await(scenario.getAdmin().dropTable(TABLE));
+    releaseFrames();
+    simulation.await(scenario.getAdmin().createTable(TABLE, List.of()));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+    assertThat(scenario.getCount("server.log.closures")).isZero();
+  }
+
+  private long countPendingWrites() {
+    return scenario.getCount("server.write.pending") - initialPendingCount;
+  }
+
+  private void deleteRuns() {
+    for (Node server : scenario.cluster.getServers()) {
+      SimulatedDisk disk = server.getMachine().getDisk();
+      disk.listFiles().stream().filter(name -> name.endsWith(".run")).forEach(disk::deleteFile);
+    }
+  }
+
+  private void acceptLoss() {
+    LossReport report = simulation.await(scenario.getAdmin().findDataLoss());
+    assertThat(report.getRangeCount()).isEqualTo(1);
+    simulation.await(scenario.getAdmin().acceptDataLoss(report));
+  }
+
+  private void holdFrames(int methodId) {
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            Scenario.getMethodId(content) == methodId ? Verdict.HOLD : Verdict.DELIVER);
   }
 
   /** Returns once the range has its next owner, which does not know it yet. */
