@@ -45,11 +45,14 @@ Its p99 fell from about 6 s to 3 s.
 - **Small requests cannot always be permitted.** Clients that have caught up would use the capacity that old rows need. The window closes only while rows older than 2 s wait,
   so a server cannot remain in the state where every request needs a credit.
 
-The last three came from reading the code beside run A2, and were not measured apart.
+- **The limit stayed at its minimum.** In two later runs, busy servers took about 512 KiB for each round trip, and backlogs waited 15 to 25 s while gets took under 2 s.
+  Slow small requests could lower the limit but never raise it, one cold counter made its whole request slow, and a target for total latency reacted to commits that a smaller limit
+  does not shorten. The signal is now the mean wait of a large request's batches, and the minimum is 2 MiB.
+
+The last four came from reading the code beside the runs, and were not measured apart.
 
 ## Decisions by calculation
 
-- Total latency alone is a poor signal: a slow commit that load does not cause would hold the limit at its minimum. So its target is loose, and the scheduler's delay has a tight one.
 - Only requests with a credit count against the limit. Otherwise steady small requests could starve the queue.
 - A credit for the whole backlog is cheapest, but clients then take turns, and the oldest row is twice as old as with small credits. Hence 16 KiB.
 

@@ -16,16 +16,13 @@ import java.util.function.IntConsumer;
  *
  * <p>A client may have its <em>window</em> in flight, a fair share of the limit. For more it needs
  * a <em>credit</em>, which counts against the limit from its grant until the reply to the request
- * that used it. The client with the oldest row goes first. The limit follows the latency of writes.
+ * that used it. The client with the oldest row goes first. The limit follows the delay of writes.
  */
 public final class CreditPool {
   /** Well below the scheduler's timeout, so that a request with a credit is not refused. */
   static final long TARGET_QUEUE_NANOS = Admission.WRITE_TIMEOUT_NANOS / 4;
 
-  /** Covers the queues that the scheduler does not see, in the network and on the disks. */
-  static final long TARGET_LATENCY_NANOS = Admission.WRITE_TIMEOUT_NANOS;
-
-  static final long MIN_LIMIT_BYTES = 512 << 10;
+  static final long MIN_LIMIT_BYTES = 2 << 20;
 
   /** A smaller request would cost more than its rows. */
   static final int MIN_CREDIT_BYTES = 16 << 10;
@@ -121,17 +118,17 @@ public final class CreditPool {
   }
 
   /**
-   * Moves the limit by the request's size times its distance from the nearer target. In one round
+   * Moves the limit by the request's size times its distance from the target delay. In one round
    * trip the limit therefore at most doubles or halves.
+   *
+   * @param queueNanos the mean wait of the request's batches. The log admits only what it commits
+   *     soon, so this includes any backlog of the log.
    */
-  public void finishRequest(
-      int requestBytes, boolean usesCredit, long queueNanos, long latencyNanos) {
-    double load =
-        Math.max(
-            (double) queueNanos / TARGET_QUEUE_NANOS, (double) latencyNanos / TARGET_LATENCY_NANOS);
-    double gain = Math.max(-0.5, 1 - load);
-    // A request within its window does not show that a higher limit is needed.
-    if (usesCredit || gain < 0) {
+  public void finishRequest(int requestBytes, boolean usesCredit, long queueNanos) {
+    double gain = Math.max(-0.5, 1 - (double) queueNanos / TARGET_QUEUE_NANOS);
+    // A request within its window shows no need for a higher limit. A small one does not lower it
+    // either, or the few slow ones among thousands would hold it at its minimum.
+    if (usesCredit || (gain < 0 && requestBytes > MIN_CREDIT_BYTES)) {
       limitBytes =
           Longs.constrainToRange(
               limitBytes + (long) (gain * requestBytes), minLimitBytes, maxLimitBytes);

@@ -61,6 +61,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private int appliedRowCount;
   private boolean revealsState;
   private long holdStartNanos;
+  private int batchCount;
+  private long totalQueueNanos;
 
   /** The unfinished batches, plus one until the request's frame has been read. */
   private int unfinishedPartCount = 1;
@@ -73,7 +75,6 @@ public final class WriteCall implements GroupCommitter.Waiter {
     requestBytes = request.readableBytes();
     usesCredit = factory.admission.getCredits().startRequest(client, requestBytes);
     startNanos = factory.loop.getMonotonicNanos();
-    holdStartNanos = startNanos;
     groupDelayNanos =
         DelayBudget.getGroupNanos(factory.groupIntervalNanos, request.readUnsignedShort());
     sessionId = SessionId.read(request);
@@ -143,6 +144,13 @@ public final class WriteCall implements GroupCommitter.Waiter {
 
   void addPart() {
     unfinishedPartCount++;
+    batchCount++;
+  }
+
+  /** Like {@link #finishPart}, for a part that {@link #addPart} has added. */
+  void finishBatch(GroupCommitter groups) {
+    totalQueueNanos += factory.loop.getMonotonicNanos() - startNanos;
+    finishPart(groups);
   }
 
   /** After the last part, sends the response as soon as what it reveals is committed. */
@@ -150,8 +158,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
     if (--unfinishedPartCount > 0) {
       return;
     }
-    holdStartNanos = factory.loop.getMonotonicNanos();
     if (revealsState) {
+      holdStartNanos = factory.loop.getMonotonicNanos();
       factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
       groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     } else {
@@ -180,11 +188,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   }
 
   private void finishRequest() {
-    long latencyNanos = factory.loop.getMonotonicNanos() - startNanos;
-    factory
-        .admission
-        .getCredits()
-        .finishRequest(requestBytes, usesCredit, holdStartNanos - startNanos, latencyNanos);
+    long queueNanos = totalQueueNanos / Math.max(1, batchCount);
+    factory.admission.getCredits().finishRequest(requestBytes, usesCredit, queueNanos);
   }
 
   private void sendResponse() {

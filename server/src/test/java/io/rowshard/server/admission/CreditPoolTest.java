@@ -2,7 +2,6 @@ package io.rowshard.server.admission;
 
 import static io.rowshard.server.admission.CreditPool.MIN_CREDIT_BYTES;
 import static io.rowshard.server.admission.CreditPool.MIN_LIMIT_BYTES;
-import static io.rowshard.server.admission.CreditPool.TARGET_LATENCY_NANOS;
 import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +32,7 @@ final class CreditPoolTest {
     assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT);
     assertThat(grants).extracting(Grant::oldestRowNanos).startsWith(1L, 2L).isSorted();
 
-    useCredit(grants.get(0), TARGET_QUEUE_NANOS, TARGET_QUEUE_NANOS);
+    useCredit(grants.get(0), TARGET_QUEUE_NANOS);
     assertThat(grants).hasSize(GRANTS_AT_MIN_LIMIT + 1);
   }
 
@@ -64,22 +63,22 @@ final class CreditPoolTest {
   }
 
   @Test
-  void limitRisesWhileWritesAreFastAndFallsWithEitherDelay() {
-    sendRequests(0, 0);
+  void limitFollowsTheDelayOfLargeRequests() {
+    sendRequests(TARGET_QUEUE_NANOS / 2);
     assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
-    sendRequests(2 * TARGET_QUEUE_NANOS, 2 * TARGET_QUEUE_NANOS);
-    assertThat(pool.getWindowBytes()).isEqualTo(MIN_LIMIT_BYTES / 2);
-    sendRequests(0, TARGET_LATENCY_NANOS / 2);
+    for (int i = 0; i < 100_000; i++) {
+      pool.finishRequest(1_000, /* usesCredit= */ false, 2 * TARGET_QUEUE_NANOS);
+    }
     assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
-    sendRequests(0, 2 * TARGET_LATENCY_NANOS);
+    sendRequests(2 * TARGET_QUEUE_NANOS);
     assertThat(pool.getWindowBytes()).isEqualTo(MIN_LIMIT_BYTES / 2);
   }
 
-  private void sendRequests(long queueNanos, long latencyNanos) {
+  private void sendRequests(long queueNanos) {
     for (int i = 0; i < 30; i++) {
       addWaiter(4 << 20, 0);
       runSteps();
-      useCredit(grants.remove(0), queueNanos, latencyNanos);
+      useCredit(grants.remove(0), queueNanos);
     }
   }
 
@@ -92,9 +91,9 @@ final class CreditPoolTest {
         byteCount -> grants.add(new Grant(client, oldestRowNanos, byteCount)));
   }
 
-  private void useCredit(Grant grant, long queueNanos, long latencyNanos) {
+  private void useCredit(Grant grant, long queueNanos) {
     assertThat(pool.startRequest(grant.client(), grant.byteCount())).isTrue();
-    pool.finishRequest(grant.byteCount(), /* usesCredit= */ true, queueNanos, latencyNanos);
+    pool.finishRequest(grant.byteCount(), /* usesCredit= */ true, queueNanos);
     runSteps();
   }
 
