@@ -74,12 +74,12 @@ public final class ServerChannels {
   }
 
   /**
-   * Returns the server that answered a write last, unless it is avoided. After a rack's loss, it is
-   * more likely to be alive than a random one.
+   * Returns the server that answered last, unless it has been avoided since. After a rack's loss,
+   * it is more likely to be alive than a random one.
    */
   RpcChannel chooseLastResponder(@Nullable Address excluded) {
     RpcChannel channel = lastResponder;
-    return channel != null && chooseResponsive(List.of(channel.getAddress()), excluded) != null
+    return channel != null && chooseResponsive(List.of(channel.getAddress()), null) != null
         ? channel
         : chooseChannel(excluded);
   }
