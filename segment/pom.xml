@@ -23,6 +23,10 @@
       <artifactId>lz4-java</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.ozone</groupId>
+      <artifactId>hdds-erasurecode</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.rowshard</groupId>
       <artifactId>rowshard-simulator</artifactId>
       <scope>test</scope>

@@ -53,10 +53,10 @@ final class ModelCommand implements Runnable {
   private int runBudget = 128;
 
   @Option(
-      names = "--large-file-redundancy",
+      names = "--cold-redundancy",
       paramLabel = "FACTOR",
-      description = "Bytes on all disks for each byte that a large merge writes.")
-  private double largeFileRedundancy = 3;
+      description = "Bytes on all disks for each byte of a cold run; 3 without erasure coding.")
+  private double coldRedundancy = 1.5;
 
   @Option(
       names = "--new-cluster-rate",
@@ -114,7 +114,7 @@ final class ModelCommand implements Runnable {
         Math.min(maxLogBytes, memoryBytes / 6),
         memoryBytes / 10,
         requireRange("--run-budget", runBudget, 1, Integer.MAX_VALUE),
-        requireRange("--large-file-redundancy", largeFileRedundancy, 1, 3),
+        requireRange("--cold-redundancy", coldRedundancy, 1, 3),
         requireRange("--new-cluster-rate", newClusterRate, 1, 1_000_000));
   }
 }

@@ -18,7 +18,7 @@ final class ModelCommandTest {
     Prediction prediction = predictUsage();
     assertThat(prediction.rewritesPerRow()).isBetween(1.9, 2.05);
     assertThat(prediction.filesPerRange()).isBetween(60.0, 90.0);
-    assertThat(prediction.storedBytesPerLiveRow()).isBetween(3 * 318.0, 3 * 318 * 1.04);
+    assertThat(prediction.storedBytesPerLiveRow()).isBetween(1.5 * 318, 550.0);
   }
 
   @Test

@@ -127,11 +127,11 @@ public final class LocalNode {
    * @return whether a process was started
    */
   public boolean start() throws IOException {
-    return start(Map.of());
+    return start(Map.of(), List.of());
   }
 
-  /** Like {@link #start()}, and adds {@code environment} to the process's environment variables. */
-  public boolean start(Map<String, String> environment) throws IOException {
+  /** Like {@link #start()}, with further environment variables and command-line flags. */
+  public boolean start(Map<String, String> environment, List<String> flags) throws IOException {
     Files.createDirectories(getLogFile().getParent());
     Files.createDirectories(getPidFile().getParent());
     synchronized (LocalNode.class) { // A file lock excludes only other processes.
@@ -142,6 +142,7 @@ public final class LocalNode {
           return false;
         }
         ProcessBuilder builder = new ProcessBuilder(createCommand());
+        builder.command().addAll(flags);
         builder.environment().putAll(environment);
         Process process =
             builder

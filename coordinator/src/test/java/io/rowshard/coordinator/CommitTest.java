@@ -30,6 +30,7 @@ import io.rowshard.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CommitTest {
@@ -223,13 +224,8 @@ class CommitTest {
 
   @Test
   void shardIsGarbageOnlyWhenNoFileListsIt() {
-    long firstId = owner.allocateFileIds(3);
-    FileInfo original =
-        FileInfo.newBuilder()
-            .setFileId(firstId)
-            .addAllShardIds(List.of(firstId, firstId + 1, firstId + 2))
-            .addAllServerIds(List.of(1, 2, 3))
-            .build();
+    long firstId = owner.allocateFileIds(9);
+    FileInfo original = createCodedFile(firstId);
     owner.setRuns(rangeId, List.of(RunInfo.newBuilder().setFile(original).build()));
     cluster.runForSeconds(1);
     long newId = owner.allocateFileIds(1);
@@ -242,6 +238,32 @@ class CommitTest {
         .containsExactly(firstId + 1);
     assertThat(cluster.servers.stream().flatMap(server -> server.hintedGarbage.stream()))
         .containsExactly(firstId + 1);
+  }
+
+  @Test
+  void codedFileWithTwoShardsOnAMachineIsMisplacedUntilItIsReplaced() {
+    long firstId = owner.allocateFileIds(9);
+    owner.setRuns(rangeId, List.of(RunInfo.newBuilder().setFile(createCodedFile(firstId)).build()));
+    cluster.runForSeconds(2);
+    int misplacedCount = cluster.getStatus().getReplicas().getMisplacedFileCount();
+
+    cluster.getActiveCoordinator().kill();
+    cluster.runForSeconds(5);
+    assertThat(cluster.getStatus().getReplicas().getMisplacedFileCount()).isEqualTo(misplacedCount);
+
+    owner.clearRuns(rangeId);
+    cluster.runForSeconds(2);
+    assertThat(cluster.getStatus().getReplicas().getMisplacedFileCount())
+        .isEqualTo(misplacedCount - 1);
+  }
+
+  private static FileInfo createCodedFile(long firstId) {
+    return FileInfo.newBuilder()
+        .setFileId(firstId)
+        .addAllShardIds(LongStream.range(firstId, firstId + 9).boxed().toList())
+        .addAllServerIds(List.of(1, 2, 3, 4, 5, 1, 2, 3, 4))
+        .setCellBytes(1)
+        .build();
   }
 
   /** A deposed coordinator has missed commits, and would take their files for garbage. */

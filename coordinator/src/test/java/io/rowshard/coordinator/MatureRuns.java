@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import static io.rowshard.protocol.Limits.SHARD_COUNT;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Gives a {@link ModelServer}'s ranges the runs of a table that has reached its time to live. */
 final class MatureRuns {
@@ -25,8 +27,8 @@ final class MatureRuns {
   private static final Tier WINDOWS = new Tier(20, HOURS.toMillis(36), 1_700_000_000, true);
   private static final Tier MERGES = new Tier(28, SECONDS.toMillis(2100), 26_000_000, false);
   private static final Tier FLUSHES = new Tier(32, SECONDS.toMillis(33), 600_000, false);
+  private static final List<Tier> TIERS = List.of(WINDOWS, MERGES, FLUSHES);
   private static final long TIME_TO_LIVE_MILLIS = DAYS.toMillis(30);
-  private static final int SHARD_COUNT = 9;
 
   private final ModelServer server;
   private final int serverCount;
@@ -42,7 +44,7 @@ final class MatureRuns {
   /** The file IDs have the gaps that the flushes of the whole period would have left. */
   void fillRanges() {
     Map<Long, List<RunInfo>> runsByRangeId = new HashMap<>();
-    for (Tier tier : List.of(WINDOWS, MERGES, FLUSHES)) {
+    for (Tier tier : TIERS) {
       for (int index = 0; index < tier.runCount; index++) {
         nowMillis += tier.intervalMillis;
         for (RangeRecord range : server.getRanges()) {
@@ -59,6 +61,10 @@ final class MatureRuns {
   void flushRange(long rangeId) {
     nowMillis += FLUSHES.intervalMillis / server.getRanges().size();
     List<RunInfo> runs = new ArrayList<>(server.listRuns(rangeId));
+    // A range that moved during the fill gains its runs here.
+    for (Tier tier : runs.isEmpty() ? TIERS : List.<Tier>of()) {
+      Stream.generate(() -> createRun(rangeId, tier)).limit(tier.runCount).forEach(runs::add);
+    }
     runs.remove(runs.size() - FLUSHES.runCount);
     runs.add(createRun(rangeId, FLUSHES));
     server.setRuns(rangeId, runs);

@@ -46,7 +46,7 @@ class MetadataLoaderTest {
     assertThat(
             loadMetadata(cluster.store.entries)
                 .snapshotManifests()
-                .listFileIds(List.of(1))
+                .listFileIds(List.of(1), coded -> {})
                 .get(1)
                 .toLongArray())
         .contains(fileId);

@@ -5,6 +5,12 @@ public final class Limits {
   /** Every file has a replica on this many machines, so writes need as many. */
   public static final int REPLICA_COUNT = 3;
 
+  /** A coded file has this many shards, each on another machine. */
+  public static final int SHARD_COUNT = 9;
+
+  /** Any this many shards of a coded file determine the others. */
+  public static final int DATA_SHARD_COUNT = 6;
+
   public static final int MAX_ROW_KEY_BYTES = 4 << 10;
   public static final int MAX_COLUMN_NAME_BYTES = 1 << 10;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 1 << 10;

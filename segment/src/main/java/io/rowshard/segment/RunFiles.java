@@ -3,10 +3,11 @@ package io.rowshard.segment;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable files of opaque bytes with three replicas. Confined to the event loop, where every
- * future completes in bounded time. Failures are {@link java.io.IOException}s.
+ * Immutable files of opaque bytes with three replicas or nine shards. Confined to the event loop,
+ * where every future completes in bounded time. Failures are {@link java.io.IOException}s.
  */
 public interface RunFiles {
   /** Writes one new file. After a failure, close it and start another, which avoids the cause. */
@@ -17,13 +18,22 @@ public interface RunFiles {
      */
     CompletableFuture<Void> append(ByteBuf chunk);
 
-    /** Appends the last chunk, and completes when the file is durable on three machines. */
+    /** Appends the last chunk, and completes when the file is durable on all its holders. */
     CompletableFuture<FileInfo> finish(ByteBuf lastChunk);
 
     /**
      * Ends the file's protection from garbage collection. Call it once the file is in the manifest
      * that the range's store reports, or is abandoned.
      */
+    void close();
+  }
+
+  /** Replaces some shards of a coded file. */
+  interface ShardRepair {
+    /** Returns a new file with the same content, which shares the other shards. */
+    CompletableFuture<FileInfo> start();
+
+    /** As {@link Writer#close}. It makes an unfinished repair fail. */
     void close();
   }
 
@@ -39,6 +49,10 @@ public interface RunFiles {
     /** The only class that fails because a replica is late. */
     FLUSH,
     MERGE,
+    /**
+     * A merge whose output is rarely read. It is stored as shards if {@link #canCode} would hold.
+     */
+    CODED,
     /** The copy of a file that {@link #isDamaged}. */
     REPAIR
   }
@@ -46,16 +60,16 @@ public interface RunFiles {
   Writer createWriter(WriteClass writeClass);
 
   /**
-   * Reads verified bytes from any intact replica. The caller releases the buffer. It may read the
-   * buffer from any thread.
+   * Reads verified bytes from any intact replica, or from enough shards. The caller releases the
+   * buffer. It may read the buffer from any thread.
    */
   CompletableFuture<ByteBuf> read(FileInfo file, long offset, int length, Priority priority);
 
   /**
-   * Returns whether {@code file} should be copied to a new file: a replica is missing or corrupt,
-   * or its server has been down too long or is being decommissioned, or a copy would span more
-   * racks. This does no I/O itself, but may start checks that a later call reflects. Call it for
-   * each run every few seconds.
+   * Returns whether {@code file} should be replaced by a new file: a replica or shard is missing or
+   * corrupt, or its server has been down too long or is being decommissioned, or a copy would span
+   * more racks. This does no I/O itself, but may start checks that a later call reflects. Call it
+   * for each run every few seconds.
    */
   boolean needsRepair(FileInfo file);
 
@@ -64,6 +78,17 @@ public interface RunFiles {
    * that {@link #needsRepair} only spans too few racks, and can wait.
    */
   boolean isDamaged(FileInfo file);
+
+  /**
+   * Returns the repair of a file that {@link #needsRepair}, or null if it must be copied instead:
+   * it is replicated, or no server may take its shards.
+   */
+  @Nullable ShardRepair createShardRepair(FileInfo file);
+
+  /**
+   * Returns whether {@code file} is replicated, but large enough for shards, which have holders.
+   */
+  boolean canCode(FileInfo file);
 
   /** Returns whether full disks leave too few machines or racks for a new run. */
   boolean isClusterFull();

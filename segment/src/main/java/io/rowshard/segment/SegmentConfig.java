@@ -2,10 +2,12 @@ package io.rowshard.segment;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
 import io.rowshard.runtime.Disk;
+import io.rowshard.segment.format.RunFormat;
 
 /**
  * The sizes and timeouts of replicated files. Every value is positive.
@@ -16,15 +18,18 @@ import io.rowshard.runtime.Disk;
  * @param minSpareCount the spares that an idle log keeps; a busy log keeps more
  * @param maxSealedCount the unreleased segments above which the log asks for a flush
  * @param runChunkBytes the unit in which runs are sent, written and scrubbed; a multiple of 4 KiB
+ * @param cellBytes the consecutive bytes of a coded run that one shard holds
  * @param lateLogNanos the least that a log replica may lag its peers before the log leaves it
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
  * @param rpcTimeoutNanos how long a holder may make no progress before the calls to it fail
  * @param avoidNanos how long a late or failed server is avoided
  * @param reprotectDelayNanos the time from the loss of a log replica to the request for a flush
  * @param repairDelayNanos how long a server may be down before its runs are copied
+ * @param shardRepairDelayNanos likewise, before a shard is replaced whose file lacks no other
  * @param checkIntervalNanos the interval between checks of a file's replicas, and between scrub
  *     passes
- * @param scrubBytesPerSecond the read rate of the scrub of runs, and of that of logs
+ * @param scrubBytesPerSecond the read rate of the scrub of runs, and of that of logs, unless a pass
+ *     would then take too long
  * @param reserveBytes the free space, at most a tenth of the disk, below which the disk is full
  * @param recoveryCacheBytes the memory for segments that other servers are recovering
  */
@@ -34,12 +39,14 @@ public record SegmentConfig(
     int minSpareCount,
     int maxSealedCount,
     int runChunkBytes,
+    int cellBytes,
     long lateLogNanos,
     long hedgeNanos,
     long rpcTimeoutNanos,
     long avoidNanos,
     long reprotectDelayNanos,
     long repairDelayNanos,
+    long shardRepairDelayNanos,
     long checkIntervalNanos,
     long scrubBytesPerSecond,
     long reserveBytes,
@@ -48,6 +55,8 @@ public record SegmentConfig(
   public SegmentConfig {
     checkBlockMultiple("segmentBytes", segmentBytes, 256 << 20);
     checkBlockMultiple("runChunkBytes", runChunkBytes, 4 << 20);
+    checkArgument(
+        cellBytes > 0 && cellBytes <= 16 << 20, "cellBytes=%s must be from 1 to 16 MiB", cellBytes);
     checkPositive("minCompressedBytes", minCompressedBytes);
     checkPositive("minSpareCount", minSpareCount);
     checkPositive("maxSealedCount", maxSealedCount);
@@ -58,6 +67,7 @@ public record SegmentConfig(
 
     checkPositive("reprotectDelayNanos", reprotectDelayNanos);
     checkPositive("repairDelayNanos", repairDelayNanos);
+    checkPositive("shardRepairDelayNanos", shardRepairDelayNanos);
     checkPositive("checkIntervalNanos", checkIntervalNanos);
     checkPositive("scrubBytesPerSecond", scrubBytesPerSecond);
     checkPositive("reserveBytes", reserveBytes);
@@ -76,16 +86,23 @@ public record SegmentConfig(
         .minSpareCount(3)
         .maxSealedCount(64)
         .runChunkBytes(512 << 10)
+        .cellBytes(256 * RunFormat.CONTENT_BYTES)
         .lateLogNanos(MILLISECONDS.toNanos(30))
         .hedgeNanos(MILLISECONDS.toNanos(20))
         .rpcTimeoutNanos(SECONDS.toNanos(5))
         .avoidNanos(SECONDS.toNanos(10))
         .reprotectDelayNanos(SECONDS.toNanos(5))
         .repairDelayNanos(SECONDS.toNanos(60))
+        .shardRepairDelayNanos(MINUTES.toNanos(15))
         .checkIntervalNanos(SECONDS.toNanos(30))
         .scrubBytesPerSecond(2 << 20)
         .reserveBytes(2L << 30)
         .recoveryCacheBytes(32 << 20);
+  }
+
+  /** Returns the size below which a run is replicated, because most reads would span shards. */
+  public int getMinCodedBytes() {
+    return cellBytes / 4 + 1;
   }
 
   public Builder toBuilder() {
@@ -119,6 +136,8 @@ public record SegmentConfig(
 
     Builder runChunkBytes(int value);
 
+    Builder cellBytes(int value);
+
     Builder lateLogNanos(long value);
 
     Builder hedgeNanos(long value);
@@ -130,6 +149,8 @@ public record SegmentConfig(
     Builder reprotectDelayNanos(long value);
 
     Builder repairDelayNanos(long value);
+
+    Builder shardRepairDelayNanos(long value);
 
     Builder checkIntervalNanos(long value);
 

@@ -20,7 +20,9 @@ final class CompactionScheduler {
     REPAIR,
     SMALL_MERGE,
     LARGE_MERGE,
-    /** The copy of an intact run whose replicas span too few racks. It waits for all repairs. */
+    /**
+     * The move of an intact run that is misplaced, or cold but not coded. It waits for all repairs.
+     */
     RELOCATION
   }
 

@@ -1,10 +1,14 @@
 package io.rowshard.storage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Doubles;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.storage.CompactionScheduler.Queue;
 import io.rowshard.storage.compaction.Action;
 import io.rowshard.storage.compaction.CompactionPolicy;
@@ -27,14 +31,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the {@link CompactionPolicy} for one range, and keeps its runs fully replicated. The
- * {@link CompactionScheduler} decides when a job starts. A repair is a compaction of one run, which
- * also verifies it and trims it to the range's bounds.
+ * {@link CompactionScheduler} decides when a job starts. A repair replaces single shards if it can.
+ * Otherwise it is a compaction of one run, which also trims it to the range's bounds.
  */
 final class RangeCompactor {
   /** The failed jobs that had one run as an input. */
@@ -50,7 +56,7 @@ final class RangeCompactor {
   private final CompactionScheduler scheduler;
   private final Runnable onRunsChanged;
   private final RunEstimator estimator;
-  private final List<Compaction> running = new ArrayList<>();
+  private final List<Job> running = new ArrayList<>();
 
   /** The inputs of the running jobs. Not iterated. */
   private final Set<Run> inputRuns = new HashSet<>();
@@ -62,6 +68,9 @@ final class RangeCompactor {
 
   /** Intact runs whose replicas span too few racks. */
   private final List<Run> misplacedRuns = new ArrayList<>();
+
+  /** Cold runs that were replicated for want of holders, or that no merge has rewritten. */
+  private final List<Run> uncodedRuns = new ArrayList<>();
 
   private @Nullable Merge dueMerge;
   private int overdueRunCount;
@@ -93,7 +102,25 @@ final class RangeCompactor {
     measureInheritedRuns();
     // One at a time, so that a failover does not read the footers of all its ranges at once.
     estimator.loadEstimates(1);
+    findUncodedRun();
     updateDueMerge();
+  }
+
+  /** Finds at most one, and none while a merge may be about to replace it. */
+  private void findUncodedRun() {
+    uncodedRuns.clear();
+    if (dueMerge != null || !running.isEmpty()) {
+      return;
+    }
+    int closedCount = CompactionPolicy.countClosedRuns(summarizeRange(this::isBusy), config);
+    List<List<Run>> sortedRuns = state.getSortedRuns();
+    IntStream.range(0, sortedRuns.size())
+        .filter(index -> index < closedCount || isLarge(sortedRuns.get(index)))
+        .boxed()
+        .flatMap(index -> sortedRuns.get(index).stream())
+        .filter(run -> !isBusy(run) && state.runContext.files().canCode(run.getInfo().getFile()))
+        .findFirst()
+        .ifPresent(uncodedRuns::add);
   }
 
   void handleFlush(Run run) {
@@ -146,7 +173,8 @@ final class RangeCompactor {
             : CompactionPolicy.countOverdueRuns(
                 summarizeRange(run -> inputRuns.contains(run) || failures.containsKey(run)),
                 config);
-    boolean hasWork = merge != null || !running.isEmpty() || getRepairBacklogRunCount() > 0;
+    boolean hasWork =
+        merge != null || !running.isEmpty() || getRepairBacklogRunCount() + uncodedRuns.size() > 0;
     scheduler.setActive(this, hasWork && !isClosed);
     if (state.getRuns().size() < runCount) {
       onRunsChanged.run();
@@ -201,10 +229,15 @@ final class RangeCompactor {
   private void replaceRuns(List<Run> inputs, List<Run> outputs) {
     state.replaceRuns(inputs, outputs);
     estimator.removeEstimates(inputs);
-    inputs.forEach(failures::remove);
-    damagedRuns.removeAll(inputs);
-    misplacedRuns.removeAll(inputs);
+    clearDueRepairs(inputs);
     dueMerge = null;
+  }
+
+  private void clearDueRepairs(List<Run> runs) {
+    runs.forEach(failures::remove);
+    damagedRuns.removeAll(runs);
+    misplacedRuns.removeAll(runs);
+    uncodedRuns.removeAll(runs);
   }
 
   /** Returns whether a job is rewriting {@code run}, or will try again later. */
@@ -217,14 +250,21 @@ final class RangeCompactor {
   /** Returns the inputs of this range's next job in {@code queue}, or none. */
   private List<Run> findDueInputs(Queue queue) {
     if (queue == Queue.REPAIR || queue == Queue.RELOCATION) {
-      List<Run> runs = queue == Queue.REPAIR ? damagedRuns : misplacedRuns;
-      return runs.stream().filter(run -> !isBusy(run)).limit(1).toList();
+      Stream<Run> runs =
+          queue == Queue.REPAIR
+              ? damagedRuns.stream()
+              : Stream.concat(
+                  misplacedRuns.stream(), uncodedRuns.stream().filter(run -> dueMerge == null));
+      return runs.filter(run -> !isBusy(run)).limit(1).toList();
     }
     if (dueMerge == null) {
       return List.of();
     }
-    boolean isLarge = state.getStoredBytes(dueMerge.inputs) > config.getLargeMergeBytes();
-    return isLarge == (queue == Queue.LARGE_MERGE) ? dueMerge.inputs : List.of();
+    return isLarge(dueMerge.inputs) == (queue == Queue.LARGE_MERGE) ? dueMerge.inputs : List.of();
+  }
+
+  private boolean isLarge(List<Run> runs) {
+    return state.getStoredBytes(runs) > config.getLargeMergeBytes();
   }
 
   boolean hasDueJob(Queue queue) {
@@ -248,8 +288,8 @@ final class RangeCompactor {
 
   long getBacklogBytes() {
     long byteCount = dueMerge == null ? 0 : state.getStoredBytes(dueMerge.inputs);
-    for (Compaction compaction : running) {
-      byteCount += state.getStoredBytes(compaction.inputs);
+    for (Job job : running) {
+      byteCount += state.getStoredBytes(job.inputs);
     }
     return byteCount;
   }
@@ -257,26 +297,47 @@ final class RangeCompactor {
   /** Starts the job for which {@link #hasDueJob} holds. */
   void startJob(Queue queue, Runnable onEnd) {
     List<Run> inputs = findDueInputs(queue);
-    StorageMetrics metrics = state.engine.metrics();
-    boolean isMerge = queue == Queue.SMALL_MERGE || queue == Queue.LARGE_MERGE;
-    if (isMerge && dueMerge != null) {
-      metrics.countMerge(dueMerge.kind);
+    Job job =
+        queue == Queue.SMALL_MERGE || queue == Queue.LARGE_MERGE
+            ? createMerge(requireNonNull(dueMerge), onEnd)
+            : createRepair(inputs.get(0), queue, onEnd);
+    if (job == null) {
+      clearDueRepairs(inputs);
+      onEnd.run();
+      return;
     }
-    Compaction compaction =
-        new Compaction(
-            inputs,
-            queue == Queue.REPAIR ? RunFiles.WriteClass.REPAIR : RunFiles.WriteClass.MERGE,
-            isMerge ? metrics.compaction : metrics.repair,
-            onEnd);
-    running.add(compaction);
+    running.add(job);
     inputRuns.addAll(inputs);
-    Run newestInput = inputs.get(inputs.size() - 1);
-    boolean hasCheckpoint = newestInput.equals(state.getRuns().reverse().get(0));
-    updateDueMerge();
-    compaction.job.start(
-        hasCheckpoint
-            ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
-            : completedFuture(Bytes.EMPTY));
+    job.start();
+  }
+
+  private Job createMerge(Merge merge, Runnable onEnd) {
+    StorageMetrics metrics = state.engine.metrics();
+    metrics.countMerge(merge.kind);
+    boolean isCold =
+        merge.kind == Action.Kind.WINDOW
+            || isLarge(merge.inputs)
+            || merge.inputs.stream().anyMatch(run -> Replicas.isCoded(run.getInfo().getFile()));
+    return new Compaction(
+        merge.inputs, isCold ? WriteClass.CODED : WriteClass.MERGE, metrics.compaction, onEnd);
+  }
+
+  /** Returns null if the cause has ended since the last maintenance. */
+  private @Nullable Job createRepair(Run run, Queue queue, Runnable onEnd) {
+    RunFiles files = state.runContext.files();
+    FileInfo file = run.getInfo().getFile();
+    StorageMetrics metrics = state.engine.metrics();
+    if (queue == Queue.RELOCATION && uncodedRuns.contains(run) && files.canCode(file)) {
+      return new Compaction(List.of(run), WriteClass.CODED, metrics.compaction, onEnd);
+    }
+    if (!files.needsRepair(file)) {
+      return null;
+    }
+    RunFiles.ShardRepair repair = files.createShardRepair(file);
+    WriteClass writeClass = queue == Queue.REPAIR ? WriteClass.REPAIR : WriteClass.MERGE;
+    return repair != null
+        ? new ShardRepairJob(run, repair, onEnd)
+        : new Compaction(List.of(run), writeClass, metrics.repair, onEnd);
   }
 
   private void recordFailure(Run run) {
@@ -303,7 +364,7 @@ final class RangeCompactor {
 
   void close() {
     isClosed = true;
-    running.forEach(compaction -> compaction.job.cancel());
+    running.forEach(Job::cancel);
     updateDueMerge();
   }
 
@@ -312,19 +373,87 @@ final class RangeCompactor {
     return inputs.get(0).equals(state.getRuns().get(0));
   }
 
-  /** One job that replaces consecutive runs. */
-  private final class Compaction implements RunWriteJob.Plan {
-    private final List<Run> inputs;
+  /** Work on consecutive runs, which no other job may use meanwhile. */
+  private abstract class Job {
+    final List<Run> inputs;
     private final Runnable onEnd;
+
+    Job(List<Run> inputs, Runnable onEnd) {
+      this.inputs = inputs;
+      this.onEnd = onEnd;
+    }
+
+    abstract void start();
+
+    /** Makes the job fail soon. */
+    abstract void cancel();
+
+    void handleFailure(IOException failure) {
+      if (!isClosed) {
+        LOG.info("Rewriting runs of range {} failed: {}", state.rangeId, failure.toString());
+        inputs.forEach(RangeCompactor.this::recordFailure);
+      }
+      finishJob();
+    }
+
+    void finishJob() {
+      running.remove(this);
+      inputs.forEach(inputRuns::remove);
+      updateDueMerge();
+      onEnd.run();
+    }
+  }
+
+  /** Replaces some shards of one run, which keeps its cached content. */
+  private final class ShardRepairJob extends Job {
+    private final RunFiles.ShardRepair repair;
+
+    ShardRepairJob(Run run, RunFiles.ShardRepair repair, Runnable onEnd) {
+      super(List.of(run), onEnd);
+      this.repair = repair;
+    }
+
+    @Override
+    void start() {
+      updateDueMerge();
+      state
+          .engine
+          .loop()
+          .observe(
+              repair.start(),
+              this::installFile,
+              failure -> {
+                repair.close();
+                handleFailure(failure);
+              });
+    }
+
+    @Override
+    void cancel() {
+      repair.close();
+    }
+
+    private void installFile(FileInfo file) {
+      if (!isClosed) {
+        inputs.get(0).replaceFile(file);
+        clearDueRepairs(inputs);
+        onRunsChanged.run();
+      }
+      repair.close();
+      finishJob();
+    }
+  }
+
+  /** Replaces consecutive runs with new ones. */
+  private final class Compaction extends Job implements RunWriteJob.Plan {
     private final RunWriteJob job;
 
     Compaction(
         List<Run> inputs,
-        RunFiles.WriteClass writeClass,
+        WriteClass writeClass,
         StorageMetrics.JobCounters counters,
         Runnable onEnd) {
-      this.inputs = inputs;
-      this.onEnd = onEnd;
+      super(inputs, onEnd);
       job =
           new RunWriteJob(
               state,
@@ -336,26 +465,27 @@ final class RangeCompactor {
               this::handleFailure);
     }
 
+    @Override
+    void start() {
+      Run newestInput = inputs.get(inputs.size() - 1);
+      boolean hasCheckpoint = newestInput.equals(state.getRuns().reverse().get(0));
+      updateDueMerge();
+      job.start(
+          hasCheckpoint
+              ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
+              : completedFuture(Bytes.EMPTY));
+    }
+
+    @Override
+    void cancel() {
+      job.cancel();
+    }
+
     private void installOutputs(List<Run> outputs) {
       replaceRuns(inputs, outputs);
       outputs.forEach(estimator::loadEstimate);
       onRunsChanged.run();
-      finishCompaction();
-    }
-
-    private void handleFailure(IOException failure) {
-      if (!isClosed) {
-        LOG.info("Rewriting runs of range {} failed: {}", state.rangeId, failure.toString());
-        inputs.forEach(RangeCompactor.this::recordFailure);
-      }
-      finishCompaction();
-    }
-
-    private void finishCompaction() {
-      running.remove(this);
-      inputs.forEach(inputRuns::remove);
-      updateDueMerge();
-      onEnd.run();
+      finishJob();
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Run files in a map, with random latency and optional failures. */
 final class InMemoryRunFiles implements RunFiles {
@@ -121,6 +122,16 @@ final class InMemoryRunFiles implements RunFiles {
   @Override
   public boolean needsRepair(FileInfo file) {
     return isDamaged(file) || misplacedFileIds.contains(file.getFileId());
+  }
+
+  @Override
+  public @Nullable ShardRepair createShardRepair(FileInfo file) {
+    return null;
+  }
+
+  @Override
+  public boolean canCode(FileInfo file) {
+    return false;
   }
 
   @Override

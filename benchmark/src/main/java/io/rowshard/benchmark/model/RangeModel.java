@@ -34,7 +34,7 @@ final class RangeModel {
    * @param mergedBytesPerSecond of the merges' outputs, before compression
    * @param copiedBytesPerSecond the part of those that is in blocks which need no compression
    * @param visitedRunCount how many runs a get of a missing row cannot exclude by key interval
-   * @param largeFileBytes the part of {@code fileBytes} that large merges wrote
+   * @param coldFileBytes the part of {@code fileBytes} in closed windows and large runs
    */
   record Usage(
       double filesPerSecond,
@@ -43,7 +43,7 @@ final class RangeModel {
       double fileCount,
       double visitedRunCount,
       double fileBytes,
-      double largeFileBytes) {
+      double coldFileBytes) {
     static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0, 0);
 
     Usage add(Usage other, double weight) {
@@ -54,7 +54,7 @@ final class RangeModel {
           fileCount + weight * other.fileCount,
           visitedRunCount + weight * other.visitedRunCount,
           fileBytes + weight * other.fileBytes,
-          largeFileBytes + weight * other.largeFileBytes);
+          coldFileBytes + weight * other.coldFileBytes);
     }
   }
 
@@ -132,7 +132,11 @@ final class RangeModel {
         mergedBytes += output.getRawBytes();
       }
     }
-    return describeUsage(writtenFileCount, mergedBytes, copiedBytes);
+    return describeUsage(
+        writtenFileCount,
+        mergedBytes,
+        copiedBytes,
+        CompactionPolicy.countClosedRuns(range, config));
   }
 
   /** Each device has one block that it shares with the next, which a merge must split. */
@@ -140,16 +144,21 @@ final class RangeModel {
     return Math.max(0, run.rows().rawBytes() - load.devicesPerRange * config.getMergedBlockBytes());
   }
 
-  private Usage describeUsage(double writtenFileCount, double mergedBytes, double copiedBytes) {
+  private Usage describeUsage(
+      double writtenFileCount, double mergedBytes, double copiedBytes, int closedRunCount) {
     double fileCount = 0;
     double visitedRunCount = 0;
     double fileBytes = 0;
-    double largeFileBytes = 0;
-    for (SortedRun run : runs) {
+    double coldFileBytes = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      SortedRun run = runs.get(index);
       fileCount += countFiles(run);
       visitedRunCount += run.overlap();
       fileBytes += run.fileBytes();
-      largeFileBytes += run.fileBytes() > config.getLargeMergeBytes() ? run.fileBytes() : 0;
+      coldFileBytes +=
+          index < closedRunCount || run.fileBytes() > config.getLargeMergeBytes()
+              ? run.fileBytes()
+              : 0;
     }
     return new Usage(
         writtenFileCount / load.flushSeconds,
@@ -158,7 +167,7 @@ final class RangeModel {
         fileCount,
         Math.max(1, visitedRunCount),
         fileBytes,
-        largeFileBytes);
+        coldFileBytes);
   }
 
   private Entries createEntries(double bytesPerSecond, long flushMillis) {

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
  * @param newClusterRate the rows per CPU second of the fleet shape in a new cluster with default
  *     settings; all unit costs scale with it
  * @param oldReadShare the share of reads that ask for a row of any age instead of a recent one
- * @param largeFileRedundancy the bytes on all disks for each byte of a large merge's output
+ * @param coldRedundancy the bytes on all disks for each byte of a cold run
  */
 public record RetentionModel(
     Tables tables,
@@ -28,7 +28,7 @@ public record RetentionModel(
     long maxLogBytes,
     long cacheBytes,
     int runBudget,
-    double largeFileRedundancy,
+    double coldRedundancy,
     double newClusterRate) {
   /** The CPU time for each written row. */
   public record Micros(double base, double files, double merges, double reads, double scrubbing) {
@@ -114,8 +114,8 @@ public record RetentionModel(
   }
 
   private double computeDiskBytes(Usage usage) {
-    return REPLICA_COUNT * (usage.fileBytes() - usage.largeFileBytes())
-        + largeFileRedundancy * usage.largeFileBytes();
+    return REPLICA_COUNT * (usage.fileBytes() - usage.coldFileBytes())
+        + coldRedundancy * usage.coldFileBytes();
   }
 
   private Micros computeMicros(Usage server, double readsPerRow) {

@@ -3,6 +3,7 @@ package io.rowshard.coordinator.metadata;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeManifest;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class FileReferences {
   /** Learns when a replica gains its first reference other than a pin, and loses its last. */
   public interface Listener {
-    /** Receives the new replicas of one file, and that file's {@code incarnation_hash}. */
-    void onReferenced(List<ReplicaId> replicas, int incarnationHash);
+    /** Receives a file that a manifest has gained, and those of its replicas that are new. */
+    void onReferenced(FileInfo file, List<ReplicaId> replicas);
 
     void onUnreferenced(ReplicaId replica);
   }
@@ -120,7 +121,7 @@ public final class FileReferences {
       }
     }
     if (listener != null) {
-      listener.onReferenced(replicas, file.getIncarnationHash());
+      listener.onReferenced(file, replicas);
     }
     return isFirst;
   }
@@ -153,7 +154,11 @@ public final class FileReferences {
     this.listener = listener;
   }
 
-  /** Returns the number of files on fewer racks than are available. Their owners repair them. */
+  public Topology getTopology() {
+    return misplacedFiles.getTopology();
+  }
+
+  /** Returns the number of replicated files on fewer racks than are available. */
   public int countMisplacedFiles() {
     return misplacedFiles.countFiles();
   }

@@ -27,8 +27,12 @@ public final class ManifestSnapshot {
     this.encodedRanges = ranges.stream().map(Range::getEncodedRecord).toList();
   }
 
-  /** Returns the IDs that each server must hold. A file that ranges share appears once for each. */
-  public Int2ObjectMap<LongList> listFileIds(Collection<Integer> serverIds) {
+  /**
+   * Finds the IDs that each of {@code serverIds} must hold, and passes each coded file to {@code
+   * codedFileAction}. A file that ranges share appears once for each.
+   */
+  public Int2ObjectMap<LongList> listFileIds(
+      Collection<Integer> serverIds, Consumer<FileInfo> codedFileAction) {
     Int2ObjectMap<LongList> fileIdsByServer = new Int2ObjectOpenHashMap<>();
     serverIds.forEach(serverId -> fileIdsByServer.put((int) serverId, new LongArrayList()));
     Consumer<FileInfo> collector =
@@ -38,6 +42,9 @@ public final class ManifestSnapshot {
             if (fileIds != null) {
               fileIds.add(Replicas.getStoredId(file, index));
             }
+          }
+          if (Replicas.isCoded(file)) {
+            codedFileAction.accept(file);
           }
         };
     logs.forEach(log -> FileReferences.listFiles(log).forEach(collector));

@@ -1,37 +1,25 @@
 package io.rowshard.coordinator.metadata;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.SegmentInfo;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the referenced files on fewer racks than are available. It groups files by copyset, of
+ * Counts the replicated files on fewer racks than are available. It groups files by copyset, of
  * which each server has few, so a recount takes time in proportion to the servers, not the files.
  */
 final class MisplacedFiles {
-  private record Copyset(List<Integer> serverIds, boolean holdsData) {
-    static Copyset create(SegmentInfo segment) {
-      return new Copyset(
-          Replicas.listServerIds(segment.getReplicasList()),
-          segment.getUsed() || segment.getSealed());
-    }
-
-    /** A spare that excludes one of three racks is intended. */
-    boolean isMisplaced(Topology topology) {
-      return topology.countRacks(serverIds)
-          < (holdsData ? topology.getTargetRackCount() : topology.getMinRackCount());
-    }
-  }
-
   private final ClusterMap map;
-  private final Multiset<Copyset> files = HashMultiset.create();
+  private final Object2IntOpenHashMap<List<Integer>> dataFileCounts = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenHashMap<List<Integer>> spareCounts = new Object2IntOpenHashMap<>();
 
   /** The topology for which {@link #misplacedCount} is current, or null after a server's change. */
   private @Nullable Topology topology;
@@ -47,32 +35,64 @@ final class MisplacedFiles {
   }
 
   void addRun(FileInfo file) {
-    addFiles(new Copyset(file.getServerIdsList(), true), 1);
+    addFiles(file.getServerIdsList(), true, 1);
   }
 
   void removeRun(FileInfo file) {
-    addFiles(new Copyset(file.getServerIdsList(), true), -1);
+    addFiles(file.getServerIdsList(), true, -1);
   }
 
   void replaceManifest(LogManifest oldManifest, LogManifest newManifest) {
-    newManifest.getSegmentsList().forEach(segment -> addFiles(Copyset.create(segment), 1));
-    oldManifest.getSegmentsList().forEach(segment -> addFiles(Copyset.create(segment), -1));
+    newManifest.getSegmentsList().forEach(segment -> addSegment(segment, 1));
+    oldManifest.getSegmentsList().forEach(segment -> addSegment(segment, -1));
   }
 
   int countFiles() {
-    if (topology == null) {
-      Topology current = new Topology(map.getServers());
-      topology = current;
-      misplacedCount = 0;
-      files.forEachEntry(
-          (copyset, count) -> misplacedCount += copyset.isMisplaced(current) ? count : 0);
-    }
+    getTopology();
     return misplacedCount;
   }
 
-  private void addFiles(Copyset copyset, int delta) {
-    files.setCount(copyset, files.count(copyset) + delta);
-    if (topology != null && copyset.isMisplaced(topology)) {
+  /** Also brings the count up to date. */
+  @CanIgnoreReturnValue
+  Topology getTopology() {
+    if (topology == null) {
+      Topology current = new Topology(map.getServers());
+      topology = current;
+      misplacedCount =
+          countMisplaced(dataFileCounts, true, current)
+              + countMisplaced(spareCounts, false, current);
+    }
+    return topology;
+  }
+
+  private static int countMisplaced(
+      Object2IntMap<List<Integer>> counts, boolean holdsData, Topology topology) {
+    return counts.object2IntEntrySet().stream()
+        .filter(entry -> isMisplaced(entry.getKey(), holdsData, topology))
+        .mapToInt(Object2IntMap.Entry::getIntValue)
+        .sum();
+  }
+
+  /** A spare that excludes one of three racks is intended. */
+  private static boolean isMisplaced(
+      List<Integer> serverIds, boolean holdsData, Topology topology) {
+    return topology.countRacks(serverIds)
+        < (holdsData ? topology.getTargetRackCount() : topology.getMinRackCount());
+  }
+
+  private void addSegment(SegmentInfo segment, int delta) {
+    addFiles(
+        Replicas.listServerIds(segment.getReplicasList()),
+        segment.getUsed() || segment.getSealed(),
+        delta);
+  }
+
+  private void addFiles(List<Integer> serverIds, boolean holdsData, int delta) {
+    Object2IntOpenHashMap<List<Integer>> counts = holdsData ? dataFileCounts : spareCounts;
+    if (counts.addTo(serverIds, delta) + delta == 0) {
+      counts.removeInt(serverIds);
+    }
+    if (topology != null && isMisplaced(serverIds, holdsData, topology)) {
       misplacedCount += delta;
     }
   }

@@ -12,6 +12,7 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.replica.ReplicaDefects.Defect;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.cluster.ShardHolders;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.FileInfo;
@@ -39,12 +40,18 @@ import org.jspecify.annotations.Nullable;
  * sends heartbeats and they report no new damage, so a healthy cluster needs no further check. A
  * file that metadata references later counts as verified if the current processes of its holders
  * wrote it.
+ *
+ * <p>The scan that lists those IDs also takes a {@link CodedFileCensus}. A server's labels change
+ * only with its process, so a file that they misplace is counted before that server is verified.
  */
 final class ReplicaAuditor implements FileReferences.Listener {
   private static final int MAX_CONCURRENT_CHECK_COUNT = 64;
   private static final int PAGE_FILE_COUNT = 65_536;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Scans that only repeat the census use at most a fifth of a core. */
+  private static final int CENSUS_IDLE_FACTOR = 4;
 
   /** How far a declared loss of a server is recorded. Unless NONE, a new replica is missing. */
   private enum Loss {
@@ -82,6 +89,9 @@ final class ReplicaAuditor implements FileReferences.Listener {
   private long lastSequence;
   private int runningCheckCount;
   private boolean scanning;
+  private int misplacedCodedCount;
+  private int unreadableCodedCount;
+  private long nextCensusNanos;
 
   ReplicaAuditor(EventLoop loop, Metadata metadata, Function<Address, RpcChannel> channelFactory) {
     this.loop = loop;
@@ -129,13 +139,15 @@ final class ReplicaAuditor implements FileReferences.Listener {
   }
 
   @Override
-  public void onReferenced(List<ReplicaId> replicas, int incarnationHash) {
+  public void onReferenced(FileInfo file, List<ReplicaId> replicas) {
     int currentHash =
         Replicas.hashIncarnations(
             replicas.stream().mapToLong(replica -> getHolder(replica).info.getIncarnation()));
+    boolean needsCensus =
+        Replicas.isCoded(file) && ShardHolders.isMisplaced(file, metadata.getFiles().getTopology());
     for (ReplicaId replica : replicas) {
       Server holder = getHolder(replica);
-      if (incarnationHash != currentHash) {
+      if (file.getIncarnationHash() != currentHash || needsCensus) {
         invalidateEvidence(holder);
       }
       if (getAudit(holder).loss != Loss.NONE) {
@@ -164,9 +176,14 @@ final class ReplicaAuditor implements FileReferences.Listener {
         .build();
   }
 
-  /** Returns the number of files whose replicas were all last seen missing or corrupt. */
+  /** Returns the number of files that would not survive the loss of a rack, but could. */
+  int countMisplacedFiles() {
+    return metadata.getFiles().countMisplacedFiles() + misplacedCodedCount;
+  }
+
+  /** Returns the number of files with too few replicas or shards that were last seen intact. */
   int getUnreadableFileCount() {
-    return defects.getUnreadableFileCount();
+    return defects.getUnreadableFileCount() + unreadableCodedCount;
   }
 
   /** Returns how many of the unreadable files are runs. */
@@ -229,12 +246,16 @@ final class ReplicaAuditor implements FileReferences.Listener {
     return hasEvidence(holder) || holder.info.getDeclaredLost();
   }
 
-  boolean areAllReplicasGone(FileInfo file) {
-    return Replicas.listReplicas(file).stream().allMatch(this::isGone);
+  /** Returns whether too few replicas or shards are left to read {@code file}. */
+  boolean isLost(FileInfo file) {
+    return Replicas.listReplicas(file).stream().filter(replica -> !isGone(replica)).count()
+        < Replicas.getRequiredCount(file);
   }
 
-  boolean hasVerifiedReplica(FileInfo file) {
-    return Replicas.listReplicas(file).stream().anyMatch(this::isVerified);
+  /** Returns whether enough replicas or shards are verified to read {@code file}. */
+  boolean isVerifiedReadable(FileInfo file) {
+    return Replicas.listReplicas(file).stream().filter(this::isVerified).count()
+        >= Replicas.getRequiredCount(file);
   }
 
   private boolean isVerified(ReplicaId replica) {
@@ -261,21 +282,38 @@ final class ReplicaAuditor implements FileReferences.Listener {
     while (!scanning && runningCheckCount < MAX_CONCURRENT_CHECK_COUNT && !dueServers.isEmpty()) {
       checks.add(new Check(dueServers.remove()));
     }
-    if (checks.isEmpty()) {
+    if (checks.isEmpty() && !isCensusDue()) {
       return;
     }
     scanning = true;
+    long startNanos = loop.getMonotonicNanos();
+    CodedFileCensus census =
+        new CodedFileCensus(
+            metadata.getFiles().getTopology(),
+            defects.canAffectTooManyShards() ? defects.copyDamagedFileIds() : LongSet.of());
     ManifestSnapshot snapshot = metadata.snapshotManifests();
     List<Integer> serverIds = checks.stream().map(check -> check.server.id).toList();
     loop.observe(
-        loop.submit(EventLoop.Pool.READ, () -> snapshot.listFileIds(serverIds)),
+        loop.submit(
+            EventLoop.Pool.READ, () -> snapshot.listFileIds(serverIds, census::examineFile)),
         fileIdsByServer -> {
           scanning = false;
+          misplacedCodedCount = census.getMisplacedCount();
+          unreadableCodedCount = census.getUnreadableCount();
+          long nowNanos = loop.getMonotonicNanos();
+          nextCensusNanos =
+              nowNanos + RETRY_DELAY_NANOS + CENSUS_IDLE_FACTOR * (nowNanos - startNanos);
           // Each check is a step of its own, because it encodes thousands of file IDs.
           for (Check check : checks) {
             loop.execute(() -> check.start(fileIdsByServer.get(check.server.id)));
           }
         });
+  }
+
+  private boolean isCensusDue() {
+    return !scanning
+        && loop.getMonotonicNanos() >= nextCensusNanos
+        && (misplacedCodedCount + unreadableCodedCount > 0 || defects.canAffectTooManyShards());
   }
 
   /** One check of all replicas that a server should hold. A lost server is not asked. */

@@ -78,7 +78,22 @@ final class ReplicaDefects {
     return getFileIds(serverId).getOrDefault(defect, LongSet.of()).size();
   }
 
-  /** Returns the number of files whose replicas are all missing or corrupt. */
+  /** Returns whether enough servers have damage for a coded file to be unreadable. */
+  boolean canAffectTooManyShards() {
+    return fileIdsByServer.keySet().intStream().filter(this::hasDamage).count()
+        > Limits.SHARD_COUNT - Limits.DATA_SHARD_COUNT;
+  }
+
+  private boolean hasDamage(int serverId) {
+    return countReplicas(serverId, Defect.MISSING) + countReplicas(serverId, Defect.CORRUPT) > 0;
+  }
+
+  /** Returns a copy of the IDs of which some replica is missing or corrupt. */
+  LongSet copyDamagedFileIds() {
+    return damagedCountsByFile.clone().keySet();
+  }
+
+  /** Returns the number of replicated files whose replicas are all missing or corrupt. */
   int getUnreadableFileCount() {
     return unreadableFileCount;
   }

@@ -101,7 +101,7 @@ public final class ReplicaService {
         .setCounts(sum)
         .setUnreadableFileCount(auditor.getUnreadableFileCount())
         .setUnreadableRunCount(auditor.countUnreadableRuns())
-        .setMisplacedFileCount(metadata.getFiles().countMisplacedFiles())
+        .setMisplacedFileCount(auditor.countMisplacedFiles())
         .addAllBlockedRecoveries(blockedRecoveries.listRecoveries())
         .build();
   }
@@ -154,7 +154,7 @@ public final class ReplicaService {
         return "server " + server + " has " + Replicas.describeCounts(counts);
       }
     }
-    int misplacedFileCount = metadata.getFiles().countMisplacedFiles();
+    int misplacedFileCount = auditor.countMisplacedFiles();
     if (misplacedFileCount > 0) {
       return "the cluster has " + Replicas.describeMisplacedFiles(misplacedFileCount);
     }
@@ -205,7 +205,7 @@ public final class ReplicaService {
     Predicate<FileInfo> isAtRisk =
         file ->
             Replicas.listReplicas(file).stream().anyMatch(isDeclared)
-                && !auditor.hasVerifiedReplica(file);
+                && !auditor.isVerifiedReadable(file);
     List<Log> logs =
         metadata.getLogs().stream()
             .filter(
@@ -242,8 +242,7 @@ public final class ReplicaService {
             .filter(recovery -> recovery.getMissingReplicasCount() == 0)
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
-    LossSurvey survey =
-        new LossSurvey(metadata, logs, auditor::areAllReplicasGone, this::findLostWindows);
+    LossSurvey survey = new LossSurvey(metadata, logs, auditor::isLost, this::findLostWindows);
     return new LossOperation.Plan(
         survey,
         () -> {
@@ -262,12 +261,11 @@ public final class ReplicaService {
   }
 
   private Stream<TimeWindow> findLostWindows(RangeRecord range, List<LogChain.Entry> logs) {
-    Predicate<FileInfo> isAtRisk = file -> !auditor.hasVerifiedReplica(file);
+    Predicate<FileInfo> isAtRisk = file -> !auditor.isVerifiedReadable(file);
     Stream<TimeWindow> logWindows =
         logs.stream()
             .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk));
-    return Stream.concat(
-        LossWindows.findInRuns(range.getManifest(), auditor::areAllReplicasGone), logWindows);
+    return Stream.concat(LossWindows.findInRuns(range.getManifest(), auditor::isLost), logWindows);
   }
 
   private LogManifest getManifest(LogChain.Entry log) {

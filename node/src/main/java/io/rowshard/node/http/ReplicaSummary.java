@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * The state of all referenced replicas, as a part of {@link StatusReport}.
  *
- * @param unreadableFileCount the files whose replicas are all missing or corrupt
+ * @param unreadableFileCount the files with too few intact replicas or shards
  * @param actions what an operator must do, because the cluster cannot repair it
  */
 public record ReplicaSummary(

@@ -1,5 +1,6 @@
 package io.rowshard.protocol.cluster;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.ReplicaId;
@@ -31,6 +32,11 @@ public final class Replicas {
 
   public static boolean isCoded(FileInfo file) {
     return file.getShardIdsCount() > 0;
+  }
+
+  /** Returns the number of intact replicas or shards that it takes to read {@code file}. */
+  public static int getRequiredCount(FileInfo file) {
+    return isCoded(file) ? Limits.DATA_SHARD_COUNT : 1;
   }
 
   /** Returns the ID under which the holder at {@code index} stores its replica or shard. */

@@ -4,13 +4,14 @@ import static io.rowshard.protocol.Limits.REPLICA_COUNT;
 
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The machines and racks of one version of the cluster map, and what they require of a file's
@@ -25,7 +26,10 @@ public final class Topology {
     }
   }
 
-  private final Map<Integer, Rack> racksByServerId = new HashMap<>();
+  // The ID of a machine or rack is that of its first server.
+  private final Int2IntMap machineIdsByServerId = new Int2IntOpenHashMap();
+  private final Int2IntMap rackIdsByServerId = new Int2IntOpenHashMap();
+
   private final int minRackCount;
   private final int targetRackCount;
   private final boolean hasEnoughMachines;
@@ -42,10 +46,14 @@ public final class Topology {
           Rack.create(server),
           (first, second) -> first.label.compareTo(second.label) <= 0 ? first : second);
     }
+    Map<String, Integer> machineIds = new HashMap<>();
+    Map<Rack, Integer> rackIds = new HashMap<>();
     for (ServerInfo server : servers) {
-      racksByServerId.put(
-          server.getServerId(),
-          racksByMachine.getOrDefault(server.getMachine(), Rack.create(server)));
+      int serverId = server.getServerId();
+      Rack rack = racksByMachine.getOrDefault(server.getMachine(), Rack.create(server));
+      machineIdsByServerId.put(
+          serverId, (int) machineIds.computeIfAbsent(server.getMachine(), unused -> serverId));
+      rackIdsByServerId.put(serverId, (int) rackIds.computeIfAbsent(rack, unused -> serverId));
     }
     List<ServerInfo> withSpace = available.stream().filter(each -> !each.getDiskFull()).toList();
     minRackCount = Math.min(2, countServerRacks(available));
@@ -87,14 +95,23 @@ public final class Topology {
   }
 
   public int countRacks(List<Integer> serverIds) {
-    Set<@Nullable Rack> racks = new HashSet<>();
-    serverIds.forEach(serverId -> racks.add(racksByServerId.get(serverId)));
-    return racks.size();
+    IntSet rackIds = new IntOpenHashSet();
+    serverIds.forEach(serverId -> rackIds.add(getRackId(serverId)));
+    return rackIds.size();
   }
 
   public boolean areInSameRack(int firstServerId, int secondServerId) {
-    Rack rack = racksByServerId.get(firstServerId);
-    return rack != null && rack.equals(racksByServerId.get(secondServerId));
+    return getRackId(firstServerId) != 0 && getRackId(firstServerId) == getRackId(secondServerId);
+  }
+
+  /** Returns 0 for an unknown server. */
+  int getMachineId(int serverId) {
+    return machineIdsByServerId.get(serverId);
+  }
+
+  /** Returns 0 for an unknown server. */
+  int getRackId(int serverId) {
+    return rackIdsByServerId.get(serverId);
   }
 
   public boolean hasDiskSpaceForRun() {

@@ -20,6 +20,9 @@ public final class SegmentMetrics {
   public final Counter failedRunWrites;
   public final Counter hedgedReads;
   public final Counter failedReads;
+  public final Counter codedWrites;
+  public final Counter reconstructedReads;
+  public final Counter repairedShards;
   public final Counter corruptReplicas;
   public final Counter scrubbedBytes;
 
@@ -51,6 +54,9 @@ public final class SegmentMetrics {
         registerCounter("run.writes.failed", "Runs abandoned for a late or failed replica");
     hedgedReads = registerCounter("reads.hedged", "Reads that asked another replica after a delay");
     failedReads = registerCounter("reads.failed", "Reads that one replica failed");
+    codedWrites = registerCounter("run.writes.coded", "Runs started as shards");
+    reconstructedReads = registerCounter("reads.reconstructed", "Reads computed from six shards");
+    repairedShards = registerCounter("shards.repaired", "Shards written by repairs");
     corruptReplicas = registerCounter("corrupt.replicas", "Local replicas found corrupt");
     scrubbedBytes = registerCounter("scrub.bytes", "Bytes of local replicas verified by the scrub");
   }

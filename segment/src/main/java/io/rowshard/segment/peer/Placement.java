@@ -193,10 +193,10 @@ public final class Placement {
   }
 
   /**
-   * Returns whether a server is being decommissioned, is declared lost, or has been down for the
-   * repair delay.
+   * Returns whether a server is being decommissioned, is declared lost, or has been down for {@code
+   * delayNanos}.
    */
-  public boolean needsEvacuation(int serverId) {
+  public boolean needsEvacuation(int serverId, long delayNanos) {
     ServerInfo server = map.getServer(serverId);
     if (server != null && (Topology.isLeaving(server) || server.getDeclaredLost())) {
       return true;
@@ -206,7 +206,7 @@ public final class Placement {
     }
     long nowNanos = context.getNowNanos();
     downSinceNanos.putIfAbsent(serverId, nowNanos);
-    return nowNanos - downSinceNanos.get(serverId) >= context.config().repairDelayNanos();
+    return nowNanos - downSinceNanos.get(serverId) >= delayNanos;
   }
 
   public boolean hasDiskSpaceForRun() {
@@ -255,7 +255,17 @@ public final class Placement {
     return (active ? 0 : INACTIVE_PENALTY) + (suspect ? SUSPECT_PENALTY : 0);
   }
 
-  private Topology getTopology() {
+  /** Returns a new list of the servers that can receive a replica. */
+  List<ServerInfo> listAvailableServers() {
+    View current = getView();
+    List<ServerInfo> servers = new ArrayList<>(current.successors);
+    if (current.local != null) {
+      servers.add(current.local);
+    }
+    return servers;
+  }
+
+  Topology getTopology() {
     return getView().topology;
   }
 
@@ -291,7 +301,7 @@ public final class Placement {
     return true;
   }
 
-  private static SegmentReplica toReplica(ServerInfo server) {
+  static SegmentReplica toReplica(ServerInfo server) {
     return SegmentReplica.newBuilder()
         .setServerId(server.getServerId())
         .setIncarnation(server.getIncarnation())

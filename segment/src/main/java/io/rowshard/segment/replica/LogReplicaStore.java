@@ -137,6 +137,11 @@ public final class LogReplicaStore implements Scrubber.Store {
     return replicas.values().stream().map(Replica::name).toList();
   }
 
+  @Override
+  public long getFileBytes(ReplicaName name) {
+    return context.config().segmentBytes();
+  }
+
   /**
    * Verifies, in one part, that a replica still holds every group that it acknowledged. Replicas of
    * earlier processes are skipped: they count as unverified until their logs have released them.

@@ -73,6 +73,11 @@ public final class RunReplicaStore implements Scrubber.Store {
     return List.copyOf(runs.values());
   }
 
+  @Override
+  public long getFileBytes(ReplicaName name) {
+    return name.tag() * BLOCK_BYTES;
+  }
+
   boolean hasRun(long fileId) {
     return runs.containsKey(fileId);
   }
@@ -121,7 +126,7 @@ public final class RunReplicaStore implements Scrubber.Store {
 
   @Override
   public CompletableFuture<Long> verifyPart(ReplicaName name, long offset) {
-    long byteCount = Math.min(name.tag() * BLOCK_BYTES - offset, context.config().runChunkBytes());
+    long byteCount = Math.min(getFileBytes(name) - offset, context.config().runChunkBytes());
     if (byteCount == 0 || !hasRun(name.fileId())) {
       return CompletableFuture.completedFuture(0L);
     }

@@ -64,7 +64,7 @@ final class RunUpload {
     IoClass ioClass =
         switch (request.writeClass()) {
           case FLUSH -> IoClass.FLUSH;
-          case MERGE -> IoClass.MERGE;
+          case MERGE, CODED -> IoClass.MERGE;
           case REPAIR -> IoClass.REPAIR;
         };
     lastOperation =

@@ -63,7 +63,9 @@ final class ReplicaHealthMonitor {
     for (int i = 0; i < file.getServerIdsCount(); i++) {
       int serverId = file.getServerIds(i);
       requestCheck(file.getFileId(), serverId);
-      damaged |= placement.needsEvacuation(serverId) || isDamaged(file.getFileId(), serverId);
+      damaged |=
+          placement.needsEvacuation(serverId, context.config().repairDelayNanos())
+              || isDamaged(file.getFileId(), serverId);
     }
     return damaged;
   }
@@ -125,7 +127,8 @@ final class ReplicaHealthMonitor {
     return holder;
   }
 
-  private void requestCheck(long fileId, int serverId) {
+  /** Starts the check of one replica or shard, if it is due. */
+  void requestCheck(long fileId, int serverId) {
     if (!placement.isLive(serverId)) {
       return;
     }

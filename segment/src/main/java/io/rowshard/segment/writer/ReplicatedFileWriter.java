@@ -1,16 +1,21 @@
 package io.rowshard.segment.writer;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.ShardPlacement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One log, and the runs that its server writes while the log is open. */
 public final class ReplicatedFileWriter implements SegmentService.Writer {
@@ -18,6 +23,8 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final WriterContext writer;
   private final RunReader runReader;
   private final ReplicaHealthMonitor healthMonitor;
+  private final ShardPlacement shardPlacement;
+  private final ShardRepairPolicy shardRepairPolicy;
   private final LogWriter log;
   private final RunFiles runFiles = new ReplicatedRunFiles();
   private final LatenessPolicy latenessPolicy;
@@ -32,6 +39,9 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
+    this.shardPlacement = new ShardPlacement(writer.placement(), context.loop().getRandom());
+    this.shardRepairPolicy =
+        new ShardRepairPolicy(context.config(), writer.placement(), shardPlacement, healthMonitor);
     this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
   }
 
@@ -77,6 +87,12 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final class ReplicatedRunFiles implements RunFiles {
     @Override
     public RunFiles.Writer createWriter(WriteClass writeClass) {
+      return writeClass == WriteClass.CODED
+          ? new CodedWriter(context, shardPlacement, () -> createRunWriter(WriteClass.MERGE))
+          : createRunWriter(writeClass);
+    }
+
+    private RunWriter createRunWriter(WriteClass writeClass) {
       RunWriter runWriter =
           new RunWriter(
               context, writer, writeClass, latenessPolicy, runCount++, runWriters::remove);
@@ -95,12 +111,39 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
 
     @Override
     public boolean needsRepair(FileInfo file) {
-      return healthMonitor.needsRepair(file);
+      return Replicas.isCoded(file)
+          ? shardRepairPolicy.needsRepair(file)
+          : healthMonitor.needsRepair(file);
     }
 
     @Override
     public boolean isDamaged(FileInfo file) {
-      return healthMonitor.isDamaged(file);
+      return Replicas.isCoded(file)
+          ? shardRepairPolicy.isDamaged(file)
+          : healthMonitor.isDamaged(file);
+    }
+
+    @Override
+    public @Nullable ShardRepair createShardRepair(FileInfo file) {
+      if (!Replicas.isCoded(file)) {
+        return null;
+      }
+      SortedMap<Integer, SegmentReplica> holders = shardRepairPolicy.planRepair(file);
+      return holders.isEmpty()
+          ? null
+          : new ShardRepairer(
+              context,
+              runReader.getShardReader(),
+              file,
+              holders,
+              () -> createRunWriter(WriteClass.REPAIR));
+    }
+
+    @Override
+    public boolean canCode(FileInfo file) {
+      return !Replicas.isCoded(file)
+          && file.getLength() >= context.config().getMinCodedBytes()
+          && !shardPlacement.chooseHolders().isEmpty();
     }
 
     @Override

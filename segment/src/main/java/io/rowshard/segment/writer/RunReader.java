@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingInt;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.ReadRunRequest;
 import io.rowshard.protocol.rpc.RpcException;
@@ -14,6 +15,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
+import io.rowshard.segment.format.StripeLayout;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.Placement;
@@ -33,11 +35,16 @@ final class RunReader {
   /** The transfer time allowed before a read counts as late: 100 MB/s. */
   private static final int NANOS_PER_BYTE = 10;
 
+  // The highest results of rankReplica for a healthy server, and for one that is only slow.
+  static final int HEALTHY_RANK = 1;
+  static final int SLOW_RANK = 3;
+
   private final SegmentContext context;
   private final Peers peers;
   private final Placement placement;
   private final ReplicaHealthMonitor healthMonitor;
   private final Suspects slowServers;
+  private final ShardReader shardReader;
 
   RunReader(
       SegmentContext context,
@@ -49,6 +56,11 @@ final class RunReader {
     this.placement = placement;
     this.healthMonitor = healthMonitor;
     this.slowServers = new Suspects(context);
+    this.shardReader = new ShardReader(context, this);
+  }
+
+  ShardReader getShardReader() {
+    return shardReader;
   }
 
   CompletableFuture<ByteBuf> read(FileInfo file, long offset, int length, Priority priority) {
@@ -61,8 +73,8 @@ final class RunReader {
     if (length == 0) {
       return CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
     }
-    if (length <= MAX_READ_BYTES) {
-      return new HedgedRead(file, offset, length, priority).start();
+    if (length <= getMaxPartBytes(file, offset)) {
+      return readPart(file, offset, length, priority);
     }
     ByteBuf content = context.allocator().ioBuffer(length);
     return readParts(file, offset, length, priority, content)
@@ -80,7 +92,8 @@ final class RunReader {
     if (readBytes == length) {
       return CompletableFuture.completedFuture(content);
     }
-    return read(file, offset + readBytes, Math.min(MAX_READ_BYTES, length - readBytes), priority)
+    int partBytes = Math.min(getMaxPartBytes(file, offset + readBytes), length - readBytes);
+    return readPart(file, offset + readBytes, partBytes, priority)
         .thenCompose(
             part -> {
               content.writeBytes(part);
@@ -89,8 +102,33 @@ final class RunReader {
             });
   }
 
+  /** Returns how many bytes from {@code offset} on one holder can send at once. */
+  private static int getMaxPartBytes(FileInfo file, long offset) {
+    return Replicas.isCoded(file) ? findExtent(file, offset).length() : MAX_READ_BYTES;
+  }
+
+  private static StripeLayout.Extent findExtent(FileInfo file, long offset) {
+    return new StripeLayout(file.getLength(), file.getCellBytes()).findExtent(offset);
+  }
+
+  private CompletableFuture<ByteBuf> readPart(
+      FileInfo file, long offset, int length, Priority priority) {
+    if (!Replicas.isCoded(file)) {
+      return new HedgedRead(file, offset, length, priority).start();
+    }
+    StripeLayout.Extent extent = findExtent(file, offset);
+    return shardReader
+        .readShards(file, List.of(extent.shardIndex()), extent.shardOffset(), length, priority)
+        .thenApply(contents -> contents.get(0));
+  }
+
+  /** Returns how long a foreground read of {@code length} bytes may take before it is late. */
+  long getHedgeNanos(int length) {
+    return context.config().hedgeNanos() + (long) length * NANOS_PER_BYTE;
+  }
+
   /** Lower is better. */
-  private int rankReplica(long fileId, int serverId) {
+  int rankReplica(long fileId, int serverId) {
     return (healthMonitor.isDamaged(fileId, serverId) ? 8 : 0)
         + (placement.isLive(serverId) && !placement.getSilentRacks().containsServer(serverId)
             ? 0
@@ -140,7 +178,7 @@ final class RunReader {
             context
                 .loop()
                 .schedule(
-                    context.config().hedgeNanos() + (long) request.getLength() * NANOS_PER_BYTE,
+                    getHedgeNanos(request.getLength()),
                     () -> {
                       context.metrics().hedgedReads.increment();
                       askNextReplica();

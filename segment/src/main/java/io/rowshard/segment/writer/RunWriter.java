@@ -92,6 +92,15 @@ final class RunWriter implements RunFiles.Writer {
     this.requestContentBytes = context.config().runChunkBytes() / BLOCK_BYTES * CONTENT_BYTES;
   }
 
+  long getFileId() {
+    return fileId;
+  }
+
+  /** Makes the file a shard, whose only replica is on {@code holder}. Call it before any append. */
+  void setHolder(SegmentReplica holder) {
+    replicas = List.of(holder);
+  }
+
   @Override
   public CompletableFuture<Void> append(ByteBuf chunk) {
     addChunk(chunk, false);

@@ -86,6 +86,11 @@ public final class CompactionPolicy {
     return action != null ? action : policy.findPartlyExpiredRun();
   }
 
+  /** Returns how many of the oldest sorted runs precede the open window. */
+  public static int countClosedRuns(RangeSummary range, StorageConfig config) {
+    return new CompactionPolicy(range, config).openIndex;
+  }
+
   /** Returns how many sorted runs were added to merges that were already due. */
   public static int countOverdueRuns(RangeSummary range, StorageConfig config) {
     CompactionPolicy policy = new CompactionPolicy(range, config);

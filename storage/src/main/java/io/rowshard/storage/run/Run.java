@@ -3,6 +3,7 @@ package io.rowshard.storage.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.RunSample;
@@ -50,11 +51,11 @@ public final class Run {
   /** With fewer partitions than this in an interval, their blocks are sampled instead. */
   private static final int MIN_SAMPLED_PARTITIONS = 32;
 
-  private final RunInfo info;
   private final RunSummary summary;
   private final RunCache cache;
   private final long runId;
   private final RunReader reader;
+  private RunInfo info;
   private long keyPartitionReadCount;
 
   Run(RunContext context, RunInfo info, long runId, @Nullable RunFooter footer) throws IOException {
@@ -72,6 +73,12 @@ public final class Run {
 
   public RunInfo getInfo() {
     return info;
+  }
+
+  /** Continues on a file with the same content. */
+  public void replaceFile(FileInfo file) {
+    info = info.toBuilder().setFile(file).build();
+    reader.replaceFile(file);
   }
 
   public RunSummary getSummary() {

@@ -38,7 +38,7 @@ final class RunReader {
   private static final int MAX_INLINE_DECODE_BYTES = 128 << 10;
 
   private final RunContext context;
-  private final FileInfo file;
+  private volatile FileInfo file;
   private final RunSummary summary;
   private final long runId;
 
@@ -62,6 +62,10 @@ final class RunReader {
     this.summary = summary;
     this.runId = runId;
     this.footer = footer == null ? summary.derivedFooter() : footer;
+  }
+
+  void replaceFile(FileInfo replacement) {
+    file = replacement;
   }
 
   RunContext getContext() {

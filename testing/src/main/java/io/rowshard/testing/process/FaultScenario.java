@@ -36,6 +36,7 @@ enum FaultScenario {
   OLD_DISKS_WITHOUT_COORDINATORS(run -> new ReplicaFaults(run).loseWritesThatMetadataLacks()),
   EMPTY_EACH_DISK_WHEN_HEALTHY(run -> new ReplicaFaults(run).emptyEachDiskWhenHealthy()),
   TWO_CORRUPT_RUNNING_REPLICAS(run -> new ReplicaFaults(run).corruptTwoRunningReplicas()),
+  LOST_SHARDS_AND_RACK(run -> new ShardFaults(run).loseShardsAndRack()),
 
   SLOW_LINKS(PROXIED, NetworkFaults::delayServer),
   DROP_REPLIES(PROXIED, NetworkFaults::dropReplies),

@@ -48,6 +48,7 @@ public final class TestCluster implements AutoCloseable {
   private final @Nullable FaultProxy proxy;
   private final Map<LocalNode, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final Map<LocalNode, Map<String, String>> environments = new HashMap<>();
+  private final Map<LocalNode, List<String>> flagsByNode = new HashMap<>();
   private final Thread shutdownHook = new Thread(this::killAllProcesses);
 
   private TestCluster(LocalCluster cluster, Routing routing) {
@@ -125,10 +126,21 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public LocalNode addServer() {
-    LocalNode server = callUnchecked(cluster::addServer);
-    forwardPorts(server);
+    LocalNode server = defineServer();
     start(server);
     return server;
+  }
+
+  /** Adds a server without starting it. */
+  LocalNode defineServer() {
+    LocalNode server = callUnchecked(cluster::addServer);
+    forwardPorts(server);
+    return server;
+  }
+
+  /** Adds command-line flags to each later process of {@code node}. */
+  void setFlags(LocalNode node, List<String> flags) {
+    flagsByNode.put(node, flags);
   }
 
   public void start(LocalNode node) {
@@ -150,7 +162,11 @@ public final class TestCluster implements AutoCloseable {
   public void launch(List<LocalNode> nodes) {
     for (LocalNode node : nodes) {
       checkState(
-          callUnchecked(() -> node.start(environments.getOrDefault(node, Map.of()))),
+          callUnchecked(
+              () ->
+                  node.start(
+                      environments.getOrDefault(node, Map.of()),
+                      flagsByNode.getOrDefault(node, List.of()))),
           "%s is already running",
           node);
       processes.put(node, callUnchecked(node::findProcess).orElseThrow());

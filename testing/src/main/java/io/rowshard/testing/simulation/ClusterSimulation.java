@@ -120,11 +120,18 @@ public final class ClusterSimulation {
     if (choices.isChosen(0.3)) {
       verifyLivenessDuringLastingFault();
     }
-    if (choices.isChosen(0.3)) {
+    // The power loss empties all caches, so the final scan reads what is left of the shards.
+    boolean losesShards =
+        !cluster.getMetadata().listCodedFiles().isEmpty() && choices.isChosen(0.7);
+    if (losesShards) {
+      cluster.getCounts().increment("check.final_shard_loss");
+      faults.getDiskFaults().deleteShards(server -> server.getMachine().cutPower());
+    }
+    if (losesShards || choices.isChosen(0.3)) {
       restartAfterPowerLoss();
     }
     resolveUnknownWrites();
-    if (choices.isChosen(0.3)) {
+    if (choices.isChosen(losesShards ? 0.6 : 0.3)) {
       cluster.getCounts().increment("check.file_maintenance");
       cluster.waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
       cluster.waitUntilAbsent(this::findLeak, RECOVERY_TIMEOUT);
@@ -148,8 +155,13 @@ public final class ClusterSimulation {
         .getNetwork()
         .setLatency(minLatency, minLatency.multipliedBy(choices.chooseInt(2, 8)));
     simulation.getNetwork().setSocketBufferBytes(choices.chooseInt(4 << 10, 256 << 10));
-    int rackCount = choices.chooseCount(0, 4);
-    int serverCount = choices.chooseCount(5, 8);
+    // Runs are coded from nine servers on, unless there are only one or two racks.
+    int serverCount =
+        choices.isChosen(0.3) ? choices.chooseCount(9, 13) : choices.chooseCount(5, 8);
+    int rackCount =
+        serverCount >= 9 && choices.isChosen(0.7)
+            ? choices.chooseElement(List.of(0, 3, 4))
+            : choices.chooseCount(0, 4);
     List<Node> sharedMachines =
         choices.isChosen(0.6) ? choices.chooseSubset(cluster.getCoordinators(), 0.9) : List.of();
     boolean sharesNames = choices.isChosen(0.3);

@@ -2,6 +2,8 @@ package io.rowshard.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.testing.history.Violation.Kind;
@@ -13,13 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Destroys and hides the synced data of servers. Any number of directories may be hidden at once.
  * Destruction is allowed whenever every file that is or may become referenced keeps one intact
- * replica, hidden or not, so each repair makes room for further losses.
+ * replica or six intact shards, hidden or not, so each repair makes room for further losses.
  */
 final class DiskFaults {
   private static final Logger LOG = LoggerFactory.getLogger(DiskFaults.class);
@@ -118,6 +121,27 @@ final class DiskFaults {
     }
   }
 
+  /** Deletes every shard that can be spared on three servers, each during a power loss. */
+  void deleteShards(Consumer<Node> powerLoss) {
+    for (int count = 0; count < 3; count++) {
+      Node server = choices.chooseElement(cluster.getServers());
+      if (hiddenDirectories.containsKey(server)) {
+        continue;
+      }
+      powerLoss.accept(server);
+      Set<Long> shardIds = new HashSet<>();
+      cluster
+          .getMetadata()
+          .listCodedFiles()
+          .forEach(file -> shardIds.addAll(file.getShardIdsList()));
+      listLastCopies(server)
+          .forEach(
+              name ->
+                  shardIds.remove(ReplicaFiles.parseReplica(server.getMachine(), name).fileId()));
+      ReplicaFiles.deleteReplicas(server.getMachine(), shardIds);
+    }
+  }
+
   /** Runs {@code server} on an empty directory for {@code duration}, as after a failed mount. */
   void mountEmptyDirectory(Node server, Duration duration) {
     if (tryHideDirectory(FaultType.UNMOUNTED_DISK, server, duration)) {
@@ -185,7 +209,9 @@ final class DiskFaults {
         && listLastCopies(server).isEmpty();
   }
 
-  /** Returns the names of the needed files on {@code server} that are intact nowhere else. */
+  /**
+   * Returns the names of the needed files on {@code server} that the other servers cannot replace.
+   */
   private List<String> listLastCopies(Node server) {
     Set<Long> safeFileIds = new HashSet<>();
     for (Node other : cluster.getServers()) {
@@ -193,6 +219,15 @@ final class DiskFaults {
         findIntactReplicas(other).forEach(replica -> safeFileIds.add(replica.fileId()));
       }
     }
+    // A shard of a file that is not committed yet is never redundant, because its file is unknown.
+    Set<Long> redundantShardIds = new HashSet<>();
+    Set<Long> requiredShardIds = new HashSet<>();
+    for (FileInfo file : cluster.getMetadata().listCodedFiles()) {
+      long safeCount = file.getShardIdsList().stream().filter(safeFileIds::contains).count();
+      (safeCount >= 6 ? redundantShardIds : requiredShardIds).addAll(file.getShardIdsList());
+      cluster.getCounts().add("check.coded_file.at_last_six_shards", safeCount == 6 ? 1 : 0);
+    }
+    safeFileIds.addAll(Sets.difference(redundantShardIds, requiredShardIds));
     return ReplicaFiles.listFileNames(server.getMachine()).stream()
         .filter(
             name -> {

@@ -189,6 +189,7 @@ final class FaultInjector {
       case EMPTY_DISK -> diskFaults.eraseDisk(server);
       case OLD_DISK -> schedule.scheduleRepair(duration, diskFaults.prepareRollback(server));
       case BIT_FLIPS -> diskFaults.flipBits(server);
+      case SHARD_LOSS -> diskFaults.deleteShards(schedule::cutPower);
       case UNMOUNTED_DISK -> diskFaults.mountEmptyDirectory(server, duration);
       case FOREIGN_DISK -> {
         // After a restart no replica is authoritative, so a foreign one's length would count.

@@ -22,6 +22,8 @@ public enum FaultType {
   EMPTY_DISK,
   OLD_DISK,
   BIT_FLIPS,
+  /** Up to three servers lose their shards of coded runs. */
+  SHARD_LOSS,
   /** A server runs on an empty directory, and later gets its own back. */
   UNMOUNTED_DISK,
   /** A server runs on a directory of another cluster, and later gets its own back. */

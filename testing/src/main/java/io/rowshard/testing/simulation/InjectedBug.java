@@ -57,6 +57,11 @@ enum InjectedBug {
   CLOCK_VOTE_AMONG_RESPONDERS,
   CLOCK_VOTE_BY_NAME,
   LOCAL_CLOCK_TIMESTAMPS,
+  WRONG_PARITY,
+  SHARDS_IN_ONE_RACK,
+  SHARD_NOT_PROTECTED,
+  SHARDS_NOT_REPAIRED,
+  REPAIRED_SHARD_NOT_LISTED,
   MISSING_REPLICA_IS_EVIDENCE,
   MISSING_REPLICAS_NOT_REPORTED;
 
@@ -205,6 +210,20 @@ enum InjectedBug {
               "getMillis",
               "offsetMillis",
               "$_ = Math.max($proceed(), loop.getWallClockMillis() - getMonotonicMillis());");
+      case WRONG_PARITY ->
+          replaceUses("segment.format.ReedSolomon", "computeCoefficients", "gfInvertMatrix", "");
+      case SHARDS_IN_ONE_RACK ->
+          replaceUses("protocol.cluster.ShardHolders", "tryAdd", "getRackId", "$_ = $1;");
+      case SHARD_NOT_PROTECTED ->
+          replaceBody(
+              "segment.writer.RunWriter",
+              "setHolder",
+              "{ replicas = java.util.Collections.singletonList($1); writer.fileIds().release(fileId); }");
+      case SHARDS_NOT_REPAIRED ->
+          replaceBody("segment.writer.ShardRepairPolicy", "needsRepair", "return false;");
+      case REPAIRED_SHARD_NOT_LISTED ->
+          replaceUses(
+              "segment.writer.ShardRepairer", "buildRepairedFile", "setShardIds", "$_ = $0;");
       case MISSING_REPLICA_IS_EVIDENCE ->
           replaceBody("segment.recovery.SegmentEvidence", "hasEvidence", "return $1.hasOutcome();");
       case MISSING_REPLICAS_NOT_REPORTED ->

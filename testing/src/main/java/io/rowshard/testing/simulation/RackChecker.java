@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
 import io.rowshard.testing.history.Violation.Kind;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,18 @@ final class RackChecker {
         Long.toHexString(fileId),
         racks,
         availableRacks);
+  }
+
+  /** Requires that a coded file keeps six shards without any one rack. */
+  void verifyShards(long fileId, List<Integer> serverIds) {
+    List<String> racks =
+        serverIds.stream().map(id -> getRack(requireNonNull(servers.get(id)))).toList();
+    checkInvariant(
+        racks.stream().allMatch(rack -> Collections.frequency(racks, rack) <= 3),
+        Kind.TOO_FEW_RACKS,
+        "the shards of file %s lie in the racks %s",
+        Long.toHexString(fileId),
+        racks);
   }
 
   /** Returns whether every new file needs the server at {@code address} as its second rack. */

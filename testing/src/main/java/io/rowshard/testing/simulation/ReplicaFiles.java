@@ -4,6 +4,7 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 
 /** Recognizes complete log and run replicas by their file names. */
 final class ReplicaFiles {
@@ -26,6 +27,13 @@ final class ReplicaFiles {
 
   static List<String> listFileNames(SimulatedMachine machine) {
     return machine.getDisk().listFiles().stream().filter(ReplicaFiles::isReplica).toList();
+  }
+
+  /** Deletes the machine's replicas of {@code fileIds}, as another program might. */
+  static void deleteReplicas(SimulatedMachine machine, Set<Long> fileIds) {
+    listFileNames(machine).stream()
+        .filter(name -> fileIds.contains(parseReplica(machine, name).fileId()))
+        .forEach(machine.getDisk()::deleteFile);
   }
 
   static List<Replica> listReplicas(SimulatedMachine machine) {

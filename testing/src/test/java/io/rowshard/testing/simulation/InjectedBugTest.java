@@ -20,6 +20,7 @@ import static io.rowshard.testing.simulation.FaultType.MIXED_DISK_FAULTS;
 import static io.rowshard.testing.simulation.FaultType.RACK_PARTITION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_ISOLATION;
 import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
+import static io.rowshard.testing.simulation.FaultType.SHARD_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
@@ -148,7 +149,7 @@ final class InjectedBugTest {
           COMBINED_FILTER_HIDES_KEYS,
           NEW_NONCE_ON_RETRY ->
           Set.of(Kind.DUPLICATE_EFFECT);
-      case FILE_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
+      case FILE_IN_ONE_RACK, SHARDS_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
@@ -165,8 +166,10 @@ final class InjectedBugTest {
 
       case NO_RUN_SYNC, NO_DIRECTORY_SYNC, FLUSHED_RECORDS_REPLAYED -> Set.of(Kind.NO_RECOVERY);
       // A flipped bit mostly breaks the decoding of a block, so that its rows stay unreadable.
-      case NO_RUN_CHECKSUM -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
-      case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
+      case NO_RUN_CHECKSUM, WRONG_PARITY -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
+      case SHARDS_NOT_REPAIRED -> Set.of(Kind.NO_RECOVERY);
+      case REPAIRED_SHARD_NOT_LISTED -> Set.of(Kind.NO_RECOVERY, Kind.FALSE_HEALTH);
+      case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT, SHARD_NOT_PROTECTED ->
           Set.of(Kind.LIVE_FILE_DELETED, Kind.INVALID_METADATA);
       default -> throw new IllegalArgumentException("bug=" + bug + " needs a case or a scenario");
     };
@@ -184,6 +187,8 @@ final class InjectedBugTest {
           List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
+      case WRONG_PARITY, SHARDS_NOT_REPAIRED, REPAIRED_SHARD_NOT_LISTED -> List.of(SHARD_LOSS);
+      case SHARDS_IN_ONE_RACK, SHARD_NOT_PROTECTED -> List.of(SLOW_DISK);
       case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> List.of(DELAYED_REPLAY);

@@ -25,6 +25,7 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
+import io.rowshard.server.ServerConfig;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -39,6 +40,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Five simulated servers and a table of one range, with the steps that scripted tests share. */
@@ -74,6 +76,11 @@ final class Scenario {
   }
 
   Scenario(long seed, List<String> racks, long memoryBytes) {
+    this(seed, racks, server -> server.memoryBytes(memoryBytes));
+  }
+
+  /** {@code overrides} changes the settings of every server. */
+  Scenario(long seed, List<String> racks, Consumer<ServerConfig.Builder> overrides) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     network = simulation.getNetwork();
     cluster =
@@ -82,13 +89,14 @@ final class Scenario {
             new SimulatedCluster.Settings(
                 coordinator -> coordinator.balancingEnabled(false),
                 server ->
-                    server
-                        .memoryBytes(memoryBytes)
-                        .segment(
-                            SegmentConfig.builder()
-                                .segmentBytes(64 << 10)
-                                .runChunkBytes(16 << 10)
-                                .build())));
+                    overrides.accept(
+                        server
+                            .memoryBytes(8 << 20)
+                            .segment(
+                                SegmentConfig.builder()
+                                    .segmentBytes(64 << 10)
+                                    .runChunkBytes(16 << 10)
+                                    .build()))));
     clientMachine = simulation.addMachine("client");
     observerProcess = simulation.addMachine("observer").startProcess();
     racks.forEach(cluster::addServer);

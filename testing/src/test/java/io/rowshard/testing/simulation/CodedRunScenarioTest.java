@@ -1,0 +1,200 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.Put;
+import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.StorageConfig;
+import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The operator's view of a table whose only run is coded. */
+final class CodedRunScenarioTest {
+  private static final String SEEDS = "io.rowshard.testing.simulation.Scenario#getSeeds";
+
+  private final byte[] value = new byte[50_000];
+  private Scenario scenario;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+
+  private void start(long seed, int serverCount) {
+    scenario =
+        new Scenario(
+            seed,
+            Collections.nCopies(serverCount, ""),
+            server ->
+                server
+                    .garbageScanIntervalNanos(SECONDS.toNanos(5))
+                    .segment(
+                        SegmentConfig.builder()
+                            .segmentBytes(128 << 10)
+                            .cellBytes(4000)
+                            .checkIntervalNanos(SECONDS.toNanos(5))
+                            .build())
+                    .storage(StorageConfig.builder(1 << 20).maxFileBytes(256 << 10).build()));
+    simulation = scenario.simulation;
+    cluster = scenario.cluster;
+    new Random(seed).nextBytes(value);
+    scenario.save(new Put(TABLE, KEY).add("value", value));
+    scenario.flushTable();
+    simulation.runUntil(() -> Replicas.isCoded(getFile()));
+    waitUntilReplicated();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void threeLostShardsAreNoLossAndAreRepaired(long seed) {
+    start(seed, 10);
+    FileInfo file = getFile();
+
+    deleteShards(file, 0, 3, 8);
+
+    assertThat(simulation.await(scenario.getAdmin().findDataLoss()).getRangeCount()).isZero();
+    waitUntilReplicated();
+    assertThat(getFile().getShardIdsList()).filteredOn(file.getShardIdsList()::contains).hasSize(6);
+    verifyValueAndGarbage();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void fourLostShardsAreReportedAndCanBeAccepted(long seed) {
+    start(seed, 10);
+    FileInfo file = getFile();
+
+    deleteShards(file, 0, 3, 7, 8);
+
+    LossReport report = simulation.await(scenario.getAdmin().findDataLoss());
+    assertThat(report.getTableNamesList()).containsExactly(TABLE);
+    simulation.runFor(ofSeconds(2));
+    assertThat(getStatus().getReplicas().getUnreadableRunCount()).isOne();
+    assertThat(getStatus().getReplicas().getCounts().getMissingCount()).isEqualTo(4);
+    assertThatThrownBy(() -> simulation.await(scenario.getAdmin().waitUntilReplicated()))
+        .hasMessageContaining("1 missing");
+
+    simulation.await(scenario.getAdmin().acceptDataLoss(report));
+    waitUntilReplicated();
+    simulation.runFor(ofSeconds(2));
+    assertThat(StatusReport.create(getStatus()).problems()).isEmpty();
+    assertThat(getStatus().getReplicas().getUnreadableFileCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void declarationWarnsOnlyAboutTheFourthHolder(long seed) {
+    start(seed, 13);
+    List<Node> holders =
+        listHolders(getFile()).stream().filter(holder -> holder != scenario.getOwner()).toList();
+    for (int count = 1; count <= 4; count++) {
+      holders.get(count - 1).kill();
+      simulation.runFor(ofSeconds(5));
+      String[] addresses =
+          holders.stream()
+              .limit(count)
+              .map(SimulatedCluster::getClientAddress)
+              .toArray(String[]::new);
+
+      LossReport report = simulation.await(scenario.getAdmin().previewReplicaLoss(addresses));
+
+      assertThat(report.getRangesList().stream().mapToInt(range -> range.getRunCount()).sum())
+          .isEqualTo(count == 4 ? 1 : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void decommissionMovesOneShardAndThenReplicatesBelowNineMachines(long seed) {
+    start(seed, 10);
+    FileInfo file = getFile();
+
+    decommissionServer(listHolders(file).get(2));
+    assertThat(getFile().getShardIdsList()).filteredOn(file.getShardIdsList()::contains).hasSize(8);
+    decommissionServer(listHolders(file).get(6));
+    assertThat(getFile().getServerIdsList()).hasSize(3);
+    verifyValueAndGarbage();
+
+    cluster.addServer("");
+    simulation.runUntil(() -> Replicas.isCoded(getFile()));
+    verifyValueAndGarbage();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void halvesOfASplitRepairTheirSharedFileIndependently(long seed) {
+    start(seed, 11);
+    FileInfo file = getFile();
+    simulation.await(scenario.startSplit());
+
+    deleteShards(file, 0, 1, 2);
+    waitUntilReplicated();
+    deleteShards(getFile(), 3, 4, 5);
+    waitUntilReplicated();
+
+    verifyValueAndGarbage();
+  }
+
+  private FileInfo getFile() {
+    List<FileInfo> files = Manifests.listRunFiles(scenario.getRange().getManifest());
+    assertThat(files).hasSize(1);
+    return files.get(0);
+  }
+
+  private List<Node> listHolders(FileInfo file) {
+    return file.getServerIdsList().stream()
+        .map(serverId -> cluster.findNode(cluster.getMetadata().getHost(serverId)))
+        .toList();
+  }
+
+  private void deleteShards(FileInfo file, int... indexes) {
+    IntStream.of(indexes)
+        .forEach(
+            index ->
+                ReplicaFiles.deleteReplicas(
+                    listHolders(file).get(index).getMachine(), Set.of(file.getShardIds(index))));
+  }
+
+  private void decommissionServer(Node server) {
+    simulation.await(
+        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(server)));
+    server.retire();
+  }
+
+  private ClusterStatus getStatus() {
+    return simulation.await(scenario.getAdmin().getClusterStatus());
+  }
+
+  private void waitUntilReplicated() {
+    simulation.await(scenario.getAdmin().waitUntilReplicated());
+  }
+
+  /** The read follows a failover, so no cache serves it. */
+  private void verifyValueAndGarbage() {
+    scenario.crashOwner();
+    assertThat(scenario.readRow().getValue("value")).isEqualTo(value);
+    simulation.runFor(ofSeconds(12));
+    List<Replica> storedReplicas =
+        cluster.getServers().stream()
+            .flatMap(server -> ReplicaFiles.listReplicas(server.getMachine()).stream())
+            .toList();
+    assertThat(storedReplicas)
+        .containsAll(cluster.getMetadata().listRunReplicas())
+        .isSubsetOf(cluster.getMetadata().getReferencedReplicas());
+  }
+}
