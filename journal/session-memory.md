@@ -21,7 +21,7 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | What if it does not fit? | The range waits for evictions. One restore may exceed the pool, so new sessions cannot starve it. | A waiting restore that blocks new sessions locks out the whole server. |
 | Which outcomes are evicted? | The largest product of size and age, after 5 s. | Oldest first takes the few outcomes that a live client keeps to resolve. Largest first takes a bulk client in a failover. |
 | What records an eviction? | A floor of that session. The range's floor rises when it expires, or if the session was small anyway. | With only the range's floor, one client with a 1 h timeout makes every `NOT_APPLIED` resolve `UNKNOWN` for an hour. |
-| When is a client idle? | After 2 s without an increment or append to any server. | A timer for each server: a fleet client sends an increment to each of 300 servers every 12 s, so it would add 7% to its requests. |
+| When is a client idle? | After 2 s without a write to any server. | Counting only increments and appends made a fleet client acknowledge most of them separately ([server-cpu.md](server-cpu.md)). A timer for each server: a fleet client sends an increment to each of 300 servers every 12 s, so it would add 7% to its requests. |
 
 Marks are never evicted: that raises the expiry floor into the future, which refuses clients with shorter timeouts. A closed client
 releases its marks only if no attempt was ever unanswered. Without that condition the simulation finds doubled increments.

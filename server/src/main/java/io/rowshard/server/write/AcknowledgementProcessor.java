@@ -31,6 +31,7 @@ public final class AcknowledgementProcessor {
   private final RangeTable ranges;
   private final GroupCommitter groups;
   private final Flusher flusher;
+  private final long groupIntervalNanos;
 
   /** Stands for the range of each task, since an acknowledgement has none. */
   private final Flow flow = new Flow();
@@ -40,12 +41,14 @@ public final class AcknowledgementProcessor {
       Admission admission,
       RangeTable ranges,
       GroupCommitter groups,
-      Flusher flusher) {
+      Flusher flusher,
+      long groupIntervalNanos) {
     this.loop = loop;
     this.admission = admission;
     this.ranges = ranges;
     this.groups = groups;
     this.flusher = flusher;
+    this.groupIntervalNanos = groupIntervalNanos;
   }
 
   public void handleRequest(AcknowledgeRequest request, Responder<Empty> responder) {
@@ -88,7 +91,8 @@ public final class AcknowledgementProcessor {
           return Status.RUNNABLE;
         }
       }
-      groups.appendGroup();
+      // Nothing waits for these records, so they share a group with the next writes.
+      groups.scheduleAppend(loop.getMonotonicNanos() + groupIntervalNanos);
       responder.respond(Empty.getDefaultInstance());
       return Status.DONE;
     }
@@ -98,8 +102,7 @@ public final class AcknowledgementProcessor {
         return;
       }
       RangeSessions sessions = range.getSessions();
-      long highestSequence = sessions.getHighestSequence(sessionId);
-      if (releasesSession && highestSequence > 0 && highestSequence < acknowledgedBelow) {
+      if (releasesSession && hasOnlyAcknowledgedWrites(sessions)) {
         appendRecord(range, MutationRecord.RELEASED);
         sessions.releaseSession(sessionId);
         groups.finishRecord();
@@ -111,6 +114,11 @@ public final class AcknowledgementProcessor {
                 : Math.min(acknowledgedBelow, unknownSequences[0]));
         groups.finishRecord();
       }
+    }
+
+    private boolean hasOnlyAcknowledgedWrites(RangeSessions sessions) {
+      long highestSequence = sessions.getHighestSequence(sessionId);
+      return highestSequence > 0 && highestSequence < acknowledgedBelow;
     }
 
     private void appendRecord(Range range, long loggedBelow) {

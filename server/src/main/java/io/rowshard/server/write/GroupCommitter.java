@@ -113,9 +113,14 @@ public final class GroupCommitter {
       return;
     }
     groupWaiters.add(waiter);
-    if (replyDueNanos < dueNanos) {
+    scheduleAppend(replyDueNanos);
+  }
+
+  /** Makes the open group due by {@code latestDueNanos}, unless it is empty. */
+  void scheduleAppend(long latestDueNanos) {
+    if (latestDueNanos < dueNanos && getOpenBytes() > 0) {
       cancelDueTimer();
-      dueNanos = replyDueNanos;
+      dueNanos = latestDueNanos;
       long delayNanos = dueNanos - loop.getMonotonicNanos();
       if (delayNanos > 0) {
         dueTimer = loop.schedule(delayNanos, this::markDue);

@@ -11,10 +11,13 @@ import io.rowshard.client.Put;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,40 @@ class RetainedOutcomeScenarioTest {
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.SAVED);
     scenario.simulation.runFor(Duration.ofSeconds(1));
     assertThat(repeatRequest(request)).containsExactly(WriteOutcome.UNKNOWN);
+  }
+
+  @Test
+  void clientThatWritesPutsBetweenItsIncrementsSendsNoAcknowledgementUntilItIsIdle() {
+    AtomicInteger acknowledgementCount = new AtomicInteger();
+    scenario.network.setFrameFilter(
+        (source, target, content) -> {
+          if (source == scenario.clientMachine
+              && Scenario.getMethodId(content) == Methods.ACKNOWLEDGE.id()) {
+            acknowledgementCount.incrementAndGet();
+          }
+          return Verdict.DELIVER;
+        });
+    for (int second = 0; second < 20; second++) {
+      scenario.save(second % 5 == 0 ? createIncrement(1) : createPut("busy"));
+      scenario.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(acknowledgementCount).hasValue(0);
+
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(acknowledgementCount).hasValue(1);
+  }
+
+  @Test
+  void acknowledgementSharesTheGroupOfTheNextWrite() {
+    scenario.simulation.await(scenario.observer.write(createPut("opens a connection")));
+    scenario.save(createIncrement(5));
+    long groupCount = scenario.getCount("server.log.groups");
+
+    scenario.simulation.await(scenario.client.close(Scenario.DELIVERY_TIMEOUT));
+    scenario.simulation.runFor(Duration.ofMillis(20));
+    scenario.simulation.await(scenario.observer.write(createPut("next")));
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(scenario.getCount("server.log.groups")).isEqualTo(groupCount + 1);
   }
 
   @Test

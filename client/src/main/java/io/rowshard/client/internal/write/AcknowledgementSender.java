@@ -23,7 +23,10 @@ final class AcknowledgementSender {
   /** An estimate of a server's memory for an outcome, apart from its values. */
   private static final int OUTCOME_OVERHEAD_BYTES = 96;
 
-  /** Applies to the whole client: a busy one often pauses longer for each of many servers. */
+  /**
+   * Applies to all writes of the client. A busy one often pauses longer between its increments, or
+   * for each of many servers, and would then acknowledge most increments separately.
+   */
   private static final long IDLE_NANOS = SECONDS.toNanos(2);
 
   private final ClientContext context;
@@ -36,7 +39,7 @@ final class AcknowledgementSender {
   /** Of the writes that have been sent. */
   private long highestSequence;
 
-  /** When the client counts as idle, unless it sends another increment or append. */
+  /** When the client counts as idle, unless it sends another write. */
   private long idleStartNanos;
 
   /** {@code servers} is a live view. */
@@ -58,12 +61,12 @@ final class AcknowledgementSender {
   void recordCall(WriteCall call) {
     ServerQueue server = call.server;
     server.hasSentWrites = true;
+    idleStartNanos = call.sendNanos + IDLE_NANOS;
     for (PendingWrite write : call.writes) {
       highestSequence = Math.max(highestSequence, write.sequence);
       if (write.type.isReadModifyWrite()) {
         server.unacknowledgedBytes +=
             OUTCOME_OVERHEAD_BYTES + write.getKeyLength() + (long) Long.BYTES * write.columnCount;
-        idleStartNanos = call.sendNanos + IDLE_NANOS;
         idleTimer.runBy(idleStartNanos);
       }
     }
