@@ -115,7 +115,7 @@ public final class Assigner {
         .filter(range -> !range.isOpen())
         .map(range -> findLastOwner(range.decodeRecord()))
         .filter(owner -> owner != null && owner.log == null)
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /** Returns the server that last opened the range, unless it has released it. */

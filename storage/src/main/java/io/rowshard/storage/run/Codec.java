@@ -91,9 +91,10 @@ public enum Codec {
     int maxLength = Math.toIntExact(Zstd.compressBound(raw.getLength()));
     int offset = target.extend(maxLength);
     ZstdCompressCtx context =
-        Objects.requireNonNullElseGet(
-            IDLE_COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
     try {
+      // Not in a lambda of the pool: the simulation's work count would depend on earlier seeds.
+      context.setLevel(ZSTD_LEVEL);
       int length =
           context.compressByteArray(
               target.getArray(),
