@@ -105,6 +105,40 @@ final class SlowHolderTest {
         .isGreaterThan(0.9 * 32 * MIB);
   }
 
+  @Test
+  void sparesArePrewrittenWhileTheCurrentSegmentIsAlwaysBusy() {
+    SegmentConfig config = SegmentConfig.defaults();
+
+    TestLog busyLog = startBusyLog(new TestCluster(1, 3, config));
+
+    assertThat(busyLog.owner.getDisk().getUsedBytes())
+        .isGreaterThanOrEqualTo((long) config.minSpareCount() * config.segmentBytes());
+  }
+
+  @Test
+  void prewritingDoesNotPollAStalledAppend() {
+    TestCluster stalled = new TestCluster(1, 3, SegmentConfig.defaults());
+    TestLog busyLog = startBusyLog(stalled);
+    stalled.servers.forEach(server -> server.getDisk().setExtraLatency(ofSeconds(60)));
+    busyLog.append(100);
+    long startEventCount = stalled.simulation.getEventCount();
+
+    stalled.simulation.runFor(ofSeconds(2));
+
+    assertThat(stalled.simulation.getEventCount() - startEventCount).isLessThan(1_000);
+  }
+
+  /** Appends faster than the disks sync, from before the first segment is pre-written. */
+  private static TestLog startBusyLog(TestCluster newCluster) {
+    newCluster.servers.forEach(server -> server.getDisk().setExtraLatency(ofMillis(10)));
+    TestLog busyLog = newCluster.openLog(newCluster.getServer(1));
+    for (int i = 0; i < 300; i++) {
+      busyLog.append(100);
+      newCluster.simulation.runFor(ofMillis(4));
+    }
+    return busyLog;
+  }
+
   private void setBandwidth(long bytesPerSecond) {
     cluster.servers.forEach(server -> server.getDisk().setBandwidth(bytesPerSecond));
   }

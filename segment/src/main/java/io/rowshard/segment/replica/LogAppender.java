@@ -1,5 +1,7 @@
 package io.rowshard.segment.replica;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.rpc.RpcException;
@@ -31,7 +33,7 @@ final class LogAppender {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
   private static final int BATCH_BUFFER_BYTES = 1 << 20;
-  private static final int PREWRITE_BYTES = 1 << 20;
+  static final int PREWRITE_BYTES = 1 << 20;
 
   /** The groups of one write. */
   private static final class Batch {
@@ -130,17 +132,19 @@ final class LogAppender {
     return refusal == null && !cancelled && fileBytes < context.config().segmentBytes();
   }
 
+  boolean isWriting() {
+    return writing;
+  }
+
   /**
-   * Extends the file with zeros, unless it is busy. A later write over them changes no file system
-   * metadata, so its sync is several times faster.
+   * Extends the file with zeros. A later write over them changes no file system metadata, so its
+   * sync is several times faster.
    */
   CompletableFuture<Void> prewriteFile() {
-    if (writing || !needsPrewrite()) {
-      return CompletableFuture.completedFuture(null);
-    }
+    checkState(!writing && needsPrewrite(), "%s cannot be pre-written now", name);
     writing = true;
     long offset = fileBytes;
-    int byteCount = getPrewriteBytes();
+    int byteCount = (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - offset);
     disk.allocateBytes(byteCount);
     LocalDisk.Task task =
         () -> {
@@ -162,11 +166,6 @@ final class LogAppender {
               finishOperation();
             });
     return written;
-  }
-
-  /** Returns the size of the next {@link #prewriteFile}. */
-  int getPrewriteBytes() {
-    return (int) Math.min(PREWRITE_BYTES, context.config().segmentBytes() - fileBytes);
   }
 
   /** Drops the groups that wait for the disk. The owner has sent them to another segment. */

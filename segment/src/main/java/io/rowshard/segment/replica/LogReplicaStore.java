@@ -11,7 +11,9 @@ import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.context.IoScheduler;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.FinalRecordFile;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -305,27 +308,37 @@ public final class LogReplicaStore implements Scrubber.Store {
    * doubles the bytes of a log, so a congested holder omits it.
    */
   private void prewriteNextFile() {
-    prewriting = false;
-    if (disk.isFull() || context.scheduler().isCongested()) {
-      return;
+    IoScheduler scheduler = context.scheduler();
+    prewriting = !disk.isFull() && !scheduler.isCongested() && listUnwrittenAppenders().findAny().isPresent();
+    if (prewriting) {
+      EventLoop loop = context.loop();
+      Runnable next = () -> loop.execute(this::prewriteNextFile);
+      loop.observe(
+          scheduler.schedule(
+              IoClass.MAINTENANCE,
+              Math.min(LogAppender.PREWRITE_BYTES, context.config().segmentBytes()),
+              this::prewriteIdleFile),
+          written -> next.run(),
+          failure -> loop.observe(scheduler.awaitProgress(), ended -> next.run()));
     }
-    for (Replica replica : replicas.values()) {
-      LogAppender appender = replica.appender;
-      if (appender != null && appender.needsPrewrite()) {
-        prewriting = true;
-        Runnable next = () -> context.loop().execute(this::prewriteNextFile);
-        context
-            .loop()
-            .observe(
-                context
-                    .scheduler()
-                    .schedule(
-                        IoClass.MAINTENANCE, appender.getPrewriteBytes(), appender::prewriteFile),
-                written -> next.run(),
-                failure -> next.run());
-        return;
-      }
-    }
+  }
+
+  /** Fails at once, and so uses none of the background rate, if each file has a running write. */
+  private CompletableFuture<Void> prewriteIdleFile() {
+    return listUnwrittenAppenders()
+        .filter(appender -> !appender.isWriting())
+        .findFirst()
+        .map(LogAppender::prewriteFile)
+        .orElseGet(
+            () ->
+                CompletableFuture.failedFuture(
+                    new RpcException(Code.UNAVAILABLE, "no idle log replica needs pre-writing")));
+  }
+
+  private Stream<LogAppender> listUnwrittenAppenders() {
+    return replicas.values().stream()
+        .map(Replica::appender)
+        .filter(appender -> appender != null && appender.needsPrewrite());
   }
 
   private boolean canKeepFreeFile() {
