@@ -309,7 +309,10 @@ public final class LogReplicaStore implements Scrubber.Store {
    */
   private void prewriteNextFile() {
     IoScheduler scheduler = context.scheduler();
-    prewriting = !disk.isFull() && !scheduler.isCongested() && listUnwrittenAppenders().findAny().isPresent();
+    prewriting =
+        !disk.isFull()
+            && !scheduler.isCongested()
+            && listUnwrittenAppenders().findAny().isPresent();
     if (prewriting) {
       EventLoop loop = context.loop();
       Runnable next = () -> loop.execute(this::prewriteNextFile);
