@@ -96,7 +96,6 @@ final class MatureRuns {
             encodeVarints(
                 3,
                 rangeId,
-                tier.equals(FLUSHES) ? 0 : 2,
                 random.nextInt(80, 100),
                 newestRowMillis,
                 newestKeyMillis,

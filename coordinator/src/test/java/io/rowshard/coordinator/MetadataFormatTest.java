@@ -194,7 +194,7 @@ class MetadataFormatTest {
             unpacked_runs { file { file_id: 10 server_ids: [1, 2, 3] length: 5 incarnation_hash: 7 }
                             summary: '\\003\\144' newest_timestamp_millis: 100 }
             unpacked_runs { file { file_id: 9 server_ids: [1, 2, 3] length: 6 incarnation_hash: 7 }
-                            summary: '\\003\\156' newest_timestamp_millis: 110 }
+                            summary: '\\003\\156' newest_timestamp_millis: 110 continuation: true }
             unpacked_runs { file { file_id: 20 server_ids: [4, 5] shard_ids: [20, 21] cell_bytes: 8 }
                             summary: '\\003' }
             unpacked_runs { file { file_id: 30 server_ids: [4, 6] shard_ids: [20, 30] cell_bytes: 8 }
@@ -211,7 +211,7 @@ class MetadataFormatTest {
                         + "14000202040600000000081312"))
             .setPackedSummaries(
                 ByteString.fromHex(
-                    "04" + "00040000010000" + "00060002" + "00c80114db010000" + "030003"))
+                    "05" + "00040000010000" + "00060002" + "00c80114db010000" + "00000002010000" + "030003"))
             .build();
 
     assertThat(Manifests.listRuns(packed)).isEqualTo(Manifests.listRuns(unpacked)).hasSize(4);

@@ -509,7 +509,7 @@ final class RangeCompactor {
 
     @Override
     public boolean isContinuation() {
-      return inputs.get(0).getSummary().isContinuation();
+      return inputs.get(0).getInfo().getContinuation();
     }
   }
 }

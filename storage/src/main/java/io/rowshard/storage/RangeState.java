@@ -79,7 +79,7 @@ final class RangeState {
     List<List<Run>> sortedRuns = new ArrayList<>();
     int start = 0;
     for (int end = 1; end <= runs.size(); end++) {
-      if (end == runs.size() || !runs.get(end).getSummary().isContinuation()) {
+      if (end == runs.size() || !runs.get(end).getInfo().getContinuation()) {
         sortedRuns.add(runs.subList(start, end));
         start = end;
       }

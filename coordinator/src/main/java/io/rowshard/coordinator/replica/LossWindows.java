@@ -64,15 +64,22 @@ final class LossWindows {
     return lsn;
   }
 
-  /** Returns the windows of the lost runs. Timestamps never decrease from one run to the next. */
+  /**
+   * Returns the windows of the lost runs. Timestamps never decrease from one flush or merge to the
+   * next, but each run of a merge may have its oldest writes.
+   */
   static Stream<TimeWindow> findInRuns(RangeManifest range, Predicate<FileInfo> isLost) {
     Stream.Builder<TimeWindow> windows = Stream.builder();
     long startMillis = NO_BOUND;
+    long newestMillis = NO_BOUND;
     for (RunInfo run : Manifests.listRuns(range)) {
+      if (!run.getContinuation()) {
+        startMillis = newestMillis;
+      }
       if (isLost.test(run.getFile())) {
         windows.add(createWindow(startMillis, run.getNewestTimestampMillis()));
       }
-      startMillis = Math.max(startMillis, run.getNewestTimestampMillis());
+      newestMillis = Math.max(newestMillis, run.getNewestTimestampMillis());
     }
     return windows.build();
   }

@@ -22,8 +22,8 @@ import java.util.List;
  * causes an {@link UncheckedIOException}.
  */
 public final class Manifests {
-  /** The first column holds the number of summary fields, and the last the newest timestamp. */
-  private static final int FIXED_COLUMN_COUNT = 2;
+  /** The number of summary fields precedes them. The continuation flag and timestamp follow. */
+  private static final int FIXED_COLUMN_COUNT = 3;
 
   private Manifests() {}
 
@@ -61,6 +61,7 @@ public final class Manifests {
             RunInfo.newBuilder()
                 .setFile(files.get(row))
                 .setSummary(unpackSummary(columns, row))
+                .setContinuation(columns[columns.length - 2][row] != 0)
                 .setNewestTimestampMillis(columns[columns.length - 1][row])
                 .build());
       }
@@ -115,6 +116,7 @@ public final class Manifests {
       for (int index = 0; index < fields.size(); index++) {
         columns[1 + index][row] = fields.getLong(index);
       }
+      columns[columns.length - 2][row] = runs.get(row).getContinuation() ? 1 : 0;
       columns[columns.length - 1][row] = runs.get(row).getNewestTimestampMillis();
     }
     return IntegerColumns.encode(columns);

@@ -32,7 +32,7 @@ class ManifestsTest {
   /** A new field of either message needs an encoding, or packing would drop it. */
   @Test
   void encodingCoversEveryField() {
-    assertThat(RunInfo.getDescriptor().getFields()).hasSize(3);
+    assertThat(RunInfo.getDescriptor().getFields()).hasSize(4);
     assertThat(FileInfo.getDescriptor().getFields()).hasSize(6);
   }
 
@@ -74,6 +74,7 @@ class ManifestsTest {
           RunInfo.newBuilder()
               .setFile(createFile())
               .setSummary(summary.toByteString())
+              .setContinuation(random.nextBoolean())
               .setNewestTimestampMillis(chooseValue())
               .build());
     }

@@ -308,7 +308,7 @@ public final class RunBuilder {
 
   /**
    * Opens the finished run, whose entries had been filtered by {@code cutoffs}. {@link RunSummary}
-   * describes the other parameters.
+   * and {@link RunInfo} describe the other parameters.
    */
   public Run open(FileInfo file, long rangeId, boolean isContinuation, Cutoffs cutoffs)
       throws IOException {
@@ -317,7 +317,6 @@ public final class RunBuilder {
     RunSummary summary =
         new RunSummary(
             rangeId,
-            isContinuation,
             footerBytes,
             newestRowMillis,
             newestKeyMillis,
@@ -329,6 +328,7 @@ public final class RunBuilder {
         RunInfo.newBuilder()
             .setFile(file)
             .setSummary(summary.encode())
+            .setContinuation(isContinuation)
             .setNewestTimestampMillis(Math.max(newestRowMillis, newestKeyMillis))
             .build(),
         runId,

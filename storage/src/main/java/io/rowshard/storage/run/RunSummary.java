@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * What a manifest holds about a run: enough to open and expire it without reading it.
  *
  * @param rangeId the range that wrote the run; another range inherited it in a split
- * @param isContinuation whether the run's keys follow those of the previous run of the same merge
  * @param footerBytes the length of the file's last section, or 0 if it has no footer
  * @param newestRowMillis the newest timestamp of a row, or {@link #NO_TIMESTAMP}
  * @param newestIdempotencyKeyMillis likewise, of an idempotency key
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunSummary(
     long rangeId,
-    boolean isContinuation,
     int footerBytes,
     long newestRowMillis,
     long newestIdempotencyKeyMillis,
@@ -58,7 +56,6 @@ public record RunSummary(
         new long[] {
           Sections.FORMAT_VERSION,
           rangeId,
-          isContinuation ? 1 : 0,
           footerBytes,
           newestRowMillis,
           newestIdempotencyKeyMillis,
@@ -87,7 +84,6 @@ public record RunSummary(
   private static RunSummary parseWithFooter(CodedInputStream input) throws IOException {
     return new RunSummary(
         input.readUInt64(),
-        input.readBool(),
         input.readUInt32(),
         input.readUInt64(),
         input.readUInt64(),
@@ -121,7 +117,6 @@ public record RunSummary(
     footer.getIdempotencyKeysBuilder().setNewestTimestampMillis(newestKeyMillis);
     return new RunSummary(
         rangeId,
-        false,
         0,
         newestRowMillis,
         newestKeyMillis,

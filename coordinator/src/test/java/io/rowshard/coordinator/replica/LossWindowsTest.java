@@ -1,0 +1,44 @@
+package io.rowshard.coordinator.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.TimeWindow;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LossWindowsTest {
+  @Test
+  void windowOfEachRunOfAMergeStartsBeforeThatMerge() {
+    RangeManifest manifest =
+        Manifests.createManifest(
+                List.of(
+                    createRun(100, false),
+                    createRun(900, false),
+                    createRun(700, true),
+                    createRun(800, true),
+                    createRun(1_000, false)))
+            .build();
+
+    assertThat(LossWindows.findInRuns(manifest, file -> true))
+        .extracting(TimeWindow::getStartMillis, TimeWindow::getEndMillis)
+        .containsExactly(
+            tuple(0L, 100L),
+            tuple(100L, 900L),
+            tuple(100L, 700L),
+            tuple(100L, 800L),
+            tuple(900L, 1_000L));
+  }
+
+  private static RunInfo createRun(long newestMillis, boolean isContinuation) {
+    return RunInfo.newBuilder()
+        .setFile(FileInfo.newBuilder().setFileId(newestMillis))
+        .setNewestTimestampMillis(newestMillis)
+        .setContinuation(isContinuation)
+        .build();
+  }
+}
