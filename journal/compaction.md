@@ -65,6 +65,10 @@ out. Neither run has indexes beyond the cache, so the model's reads and scrubbin
 - **Flushes that span windows.** Rows expired for two windows counted as garbage, so a time to live of 100 s rewrote every flush, 20 times a second.
   They now count after half of the time to live.
 - **A sample compared with itself** showed an idle run as all garbage.
+- **Finished files of a long merge** are in no manifest, so neither repair nor `wait-replicated` covers them, and a damaged one replaced intact inputs.
+  The merge now fails instead. Rewriting only that file would save work, but needs a second resume path for a rare event.
+- **Loss windows** began at the previous run's newest write, which is wrong within one merge. The continuation flag moved from the opaque summary
+  to `RunInfo`. An oldest timestamp would be more exact, but costs about three bytes for each run.
 
 ## Keeping counters in memory
 

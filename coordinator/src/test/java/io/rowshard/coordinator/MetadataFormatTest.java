@@ -211,7 +211,12 @@ class MetadataFormatTest {
                         + "14000202040600000000081312"))
             .setPackedSummaries(
                 ByteString.fromHex(
-                    "05" + "00040000010000" + "00060002" + "00c80114db010000" + "00000002010000" + "030003"))
+                    "05"
+                        + "00040000010000"
+                        + "00060002"
+                        + "00c80114db010000"
+                        + "00000002010000"
+                        + "030003"))
             .build();
 
     assertThat(Manifests.listRuns(packed)).isEqualTo(Manifests.listRuns(unpacked)).hasSize(4);

@@ -139,7 +139,7 @@ final class RunEstimator {
       long keyMillis = summary.newestIdempotencyKeyMillis();
       return new SortedRun(
           fileBytes,
-          new SortedRun.Entries(fileBytes, rowMillis, rowMillis),
+          new SortedRun.Entries(summary.hasRows() ? fileBytes : 0, rowMillis, rowMillis),
           new SortedRun.Entries(0, keyMillis, keyMillis),
           SortedRun.Garbage.NONE,
           0,

@@ -160,11 +160,22 @@ final class RunWriteJob {
         value -> {
           if (isCancelled) {
             fail(state.tasks.describeClosure());
+          } else if (hasDamagedOutput()) {
+            fail(new IOException("a finished output run has lost a replica"));
           } else {
             next.accept(value);
           }
         },
         this::fail);
+  }
+
+  /**
+   * No manifest lists the finished runs yet, so nothing repairs them or counts their replicas. They
+   * must not replace intact inputs. Each call also starts the checks that are due.
+   */
+  private boolean hasDamagedOutput() {
+    RunFiles files = state.runContext.files();
+    return outputs.stream().anyMatch(run -> files.isDamaged(run.getInfo().getFile()));
   }
 
   private void submitStep() {
@@ -308,7 +319,7 @@ final class RunWriteJob {
     }
     if (!isCancelled) {
       counters.failures().increment();
-      if (!outputs.isEmpty() && ++failureCount < MAX_ATTEMPT_COUNT) {
+      if (!outputs.isEmpty() && !hasDamagedOutput() && ++failureCount < MAX_ATTEMPT_COUNT) {
         state.engine.metrics().resumedMerges.increment();
         loop.schedule(config.maintenanceIntervalNanos() / 2, this::startNextRun);
         return;

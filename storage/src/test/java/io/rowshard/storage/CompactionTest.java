@@ -13,6 +13,7 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.RunFiles.WriteClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -226,6 +227,42 @@ class CompactionTest {
       successCount = hasFailed ? successCount : 0;
     } while (successCount > 0);
     assertThat(resumedCount).isGreaterThan(20);
+  }
+
+  @Test
+  void mergeKeepsItsInputsIfAFinishedFileIsDamaged() {
+    fixture =
+        new StoreFixture(
+            1, createConfig().maxFileBytes(20_000).blockBytes(500).ioBytes(16_000).build());
+    fixture.files.isClusterFull = true;
+    IntStream.range(0, 10).forEach(index -> flushRandomRows());
+    List<RunInfo> inputs = fixture.store.getRuns();
+    Map<String, Map<String, String>> rows = fixture.scanAll();
+    fixture.files.isClusterFull = false;
+    fixture.simulation.runUntil(() -> fixture.getCount("compaction.runs") == 1);
+
+    long lostFileId = Collections.max(fixture.files.contents.keySet());
+    fixture.files.damagedFileIds.add(lostFileId);
+    fixture.simulation.runUntil(() -> !fixture.store.getRuns().equals(inputs));
+
+    assertThat(fixture.store.getRuns()).noneMatch(run -> run.getFile().getFileId() == lostFileId);
+    assertThat(fixture.scanAll()).isEqualTo(rows);
+    fixture.closeAndAssertNoLeak();
+  }
+
+  @Test
+  void nextOwnerDoesNotRewriteRunsOfLiveIdempotencyKeys() {
+    fixture.setExpiry(Duration.ofMinutes(1), ONE_DAY);
+    for (int flushCount = 0; flushCount < 4; flushCount++) {
+      flushRows(0, 2_000, index -> increment("row", "n", 1).withIdempotencyKey(generateValue(50)));
+      fixture.simulation.runFor(Duration.ofMinutes(2));
+    }
+    List<RunInfo> runs = fixture.store.getRuns();
+
+    fixture.reopen(1, "", "");
+    fixture.simulation.runFor(Duration.ofMinutes(4));
+
+    assertThat(fixture.store.getRuns()).hasSize(4).isEqualTo(runs);
   }
 
   @Test
