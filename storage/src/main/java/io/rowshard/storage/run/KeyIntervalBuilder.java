@@ -25,6 +25,12 @@ final class KeyIntervalBuilder {
    * @param position the number of keys below the gap
    */
   private record Gap(int depth, long position, ByteString lowerKey, ByteString upperKey) {
+    int compareDepth(Gap other) {
+      return depth != other.depth
+          ? Integer.compare(depth, other.depth)
+          : Long.compare(position, other.position);
+    }
+
     int getKeyBytes() {
       return lowerKey.size() + upperKey.size();
     }
@@ -40,8 +46,7 @@ final class KeyIntervalBuilder {
 
   /** The widest gaps, with the narrowest of them at the head. */
   private final PriorityQueue<Gap> gaps =
-      new PriorityQueue<>(
-          Comparator.comparingInt(Gap::depth).thenComparingLong(Gap::position).reversed());
+      new PriorityQueue<>((first, second) -> second.compareDepth(first));
 
   private final LongArrayList gapCountsByDepth = new LongArrayList();
   private final ByteBuilder lastKey = new ByteBuilder();
@@ -114,18 +119,17 @@ final class KeyIntervalBuilder {
     return character >= '0' && character <= '9';
   }
 
-  /** Returns the first and last key of each interval. Ends the use of this builder. */
+  /** Returns the first and last key of each interval. */
   List<ByteString> buildBounds() {
     if (keyCount == 0) {
       return List.of();
     }
     int maxDepth = findMedianDepth() - minGapBits;
-    while (!gaps.isEmpty()
-        && (gaps.element().depth > maxDepth || gaps.size() > keyCount / MIN_KEYS_PER_GAP)) {
-      gaps.remove();
-    }
     List<ByteString> bounds = new ArrayList<>(List.of(firstKey));
     gaps.stream()
+        .filter(gap -> gap.depth <= maxDepth)
+        .sorted(Gap::compareDepth)
+        .limit(keyCount / MIN_KEYS_PER_GAP)
         .sorted(Comparator.comparingLong(Gap::position))
         .forEachOrdered(gap -> bounds.addAll(List.of(gap.lowerKey, gap.upperKey)));
     bounds.add(copyLastKey());
