@@ -58,6 +58,11 @@ final class JavaOptions {
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (Runtime.version().feature() < 20) {
+      // A backlog dirties the same cards repeatedly, so they are refined once, in the pause.
+      options.add("-XX:-G1UseAdaptiveConcRefinement");
+      options.add("-XX:G1ConcRefinementGreenZone=1024");
+    }
     if (Runtime.version().feature() < 22) {
       // LZ4's native calls block collections. By default, an allocation that is blocked three
       // times throws OutOfMemoryError, even if the heap is mostly garbage. Later JDKs pin arrays.
@@ -79,5 +84,10 @@ final class JavaOptions {
     options.add("-XX:MaxInlineLevel=9");
     options.add("-XX:FreqInlineSize=150");
     options.add("-XX:CICompilerCount=2");
+    // Five times the defaults, so that a restarted server optimizes only its hottest code at first.
+    options.add("-XX:Tier4InvocationThreshold=25000");
+    options.add("-XX:Tier4MinInvocationThreshold=3000");
+    options.add("-XX:Tier4CompileThreshold=75000");
+    options.add("-XX:Tier4BackEdgeThreshold=200000");
   }
 }
