@@ -134,7 +134,16 @@ With the faults put back into the fixed product:
 | `LOCAL_CLOCK_TIMESTAMPS` | `WRONG_CLOCK` | 4 of 40 |
 | `MISSING_REPLICAS_NOT_REPORTED` | `EMPTY_DISK` | 14 of 20 |
 
-After those fixes, the wider seeds and the scenarios on several seeds found six more faults:
+Later defenses hid some bugs from the random seeds. With each bug's own faults, and seeds 1 to 25:
+
+| Bug | Result | Now |
+|---|---|---|
+| `NO_LOG_SYNC` | No lost write. All 25 kept a range closed, because recovery detects missing groups. | That violation counts too. |
+| `FLUSHED_RECORDS_REPLAYED` | All passed. A replay skips what a session has applied, so only an expired session shows the bug. | Scenario |
+| `RELEASE_WITHOUT_FLUSH` | No lost write; 2 were not linearizable. | Scenario |
+| `CLOCK_VOTE_AMONG_RESPONDERS` | No early expiry; 4 did not recover. | Scenario |
+
+After the fixes of the first table, the wider seeds and the scenarios on several seeds found six more faults:
 
 | Found by | Fault | Fix |
 |---|---|---|

@@ -34,7 +34,8 @@ that finds its key, so a task outside the scope fails in tests at once.
 
 `StoreClosureTest` closes a store after each event of each kind of task. The simulation now has steps from 1 byte, and the fault
 `SLOW_TASK_QUEUE`, which lets an eviction overtake queued tasks. `STORE_FREED_DURING_LOAD` restores the defect. With that fault alone, 5 of
-120 seeds find it. Adding a burst of 100 requests to the fault gave 3 of 60, and was removed.
+120 seeds find it. Adding a burst of 100 requests to the fault gave 3 of 60, and was removed. It hid no fault: without the defect,
+150 seeds pass with the burst.
 
 On four real servers, a table of 16 ranges and 400,000 flushed rows was dropped during increments, half of them cold. The old release lost
 three servers in 6 drops, and the new one none in 20.

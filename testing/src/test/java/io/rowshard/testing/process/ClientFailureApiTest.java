@@ -40,12 +40,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** The outcomes that the public API promises when requests or replies are lost. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings(
     "FutureReturnValueIgnored") // The last write shows the effect of the earlier ones.
+@Isolated
 class ClientFailureApiTest {
   private static final byte[] KEY = toBytes("key");
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);

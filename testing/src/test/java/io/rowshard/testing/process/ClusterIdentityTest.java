@@ -29,8 +29,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Two clusters in turn on the same addresses, whose table, range and file IDs collide. */
+@Isolated
 final class ClusterIdentityTest {
   private static final int ROW_COUNT = 100;
 

@@ -9,11 +9,13 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A short set of the fault scenarios. {@code bin/rowshard-check faults} runs all of them. */
 @EnabledOnOs(OS.LINUX)
+@Isolated
 class FaultSuiteTest {
   private static final FaultRun.Options OPTIONS =
       new FaultRun.Options(

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Starts this release on the directories of a cluster that an earlier release wrote until a
  * SIGKILL.
  */
+@Isolated
 final class UpgradeTest {
   /** The fixture's metadata records the nodes' addresses. */
   private static final int BASE_PORT = 24_000;

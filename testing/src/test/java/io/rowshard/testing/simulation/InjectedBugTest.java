@@ -25,6 +25,7 @@ import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -35,9 +36,9 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,19 +50,8 @@ final class InjectedBugTest {
   private static final int MAX_SEED_COUNT = 1_000;
   private static final int MAX_SCENARIO_SEED_COUNT = 20;
 
-  /** The bugs that most random seeds miss, with the scripted tests that find them. */
-  private static final Map<InjectedBug, String> EXPOSING_SCENARIOS =
-      Map.of(
-          InjectedBug.NO_FENCE_WAIT, "lastLogOfTheChainIsFenced",
-          InjectedBug.ONLY_FIRST_LOG_FENCED, "lastLogOfTheChainIsFenced",
-          InjectedBug.ONLY_LAST_LOG_FENCED, "firstLogOfTheChainIsFenced",
-          InjectedBug.PENDING_RECORDS_OUTSIDE_CHAIN, "chainHasAtMostTwoPendingLogsAndLosesNoPut",
-          InjectedBug.NO_PENDING_FLOOR_CHECK, "putOfAnExpiredSessionIsRefused",
-          InjectedBug.NO_PENDING_MARK_CHECK, "retryOfAnAppliedPutOverwritesNothing",
-          InjectedBug.PENDING_TIMESTAMPS_NOT_RAISED, "expiryOfAPendingPutRevealsNoOlderValue",
-          InjectedBug.FLUSH_PASSES_PENDING_RECORD, "noFlushPassesAPendingRecord",
-          InjectedBug.RELEASE_WITH_PENDING_RECORDS,
-              "ownerThatCannotOpenTheRangePassesItsPendingRecordsOn");
+  /** A scripted test, whose assertion on "the value" fails with a bug. */
+  private record ScenarioTest(Class<?> testClass, String methodName) {}
 
   @ParameterizedTest
   @Execution(CONCURRENT)
@@ -93,12 +83,13 @@ final class InjectedBugTest {
   @Execution(CONCURRENT)
   @MethodSource("listBugsOfScenarios")
   void scenarioCatchesBug(InjectedBug bug) throws NoSuchMethodException {
+    ScenarioTest scenario = requireNonNull(findExposingScenario(bug));
     Class<?> copy =
         new RewritingClassLoader(List.of(bug.createRewrite()), List.of())
-            .loadCopy(PendingWriteScenarioTest.class);
+            .loadCopy(scenario.testClass());
     Constructor<?> constructor = copy.getDeclaredConstructor(long.class);
     constructor.setAccessible(true);
-    Method test = copy.getDeclaredMethod(EXPOSING_SCENARIOS.get(bug));
+    Method test = copy.getDeclaredMethod(scenario.methodName());
 
     assertThatThrownBy(
             () -> {
@@ -106,15 +97,43 @@ final class InjectedBugTest {
                 ReflectionSupport.invokeMethod(test, constructor.newInstance(seed));
               }
             })
-        .hasMessageContaining("[the value]");
+        .hasMessageContaining("[the value");
   }
 
   private static Stream<InjectedBug> listBugsOfRandomSeeds() {
-    return Stream.of(InjectedBug.values()).filter(bug -> !EXPOSING_SCENARIOS.containsKey(bug));
+    return Stream.of(InjectedBug.values()).filter(bug -> findExposingScenario(bug) == null);
   }
 
   private static Stream<InjectedBug> listBugsOfScenarios() {
-    return EXPOSING_SCENARIOS.keySet().stream().sorted();
+    return Stream.of(InjectedBug.values()).filter(bug -> findExposingScenario(bug) != null);
+  }
+
+  /** Returns the test for a bug that most random seeds miss. */
+  private static @Nullable ScenarioTest findExposingScenario(InjectedBug bug) {
+    Class<?> pending = PendingWriteScenarioTest.class;
+    return switch (bug) {
+      case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
+          new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
+      case ONLY_LAST_LOG_FENCED -> new ScenarioTest(pending, "firstLogOfTheChainIsFenced");
+      case PENDING_RECORDS_OUTSIDE_CHAIN ->
+          new ScenarioTest(pending, "chainHasAtMostTwoPendingLogsAndLosesNoPut");
+      case NO_PENDING_FLOOR_CHECK -> new ScenarioTest(pending, "putOfAnExpiredSessionIsRefused");
+      case NO_PENDING_MARK_CHECK ->
+          new ScenarioTest(pending, "retryOfAnAppliedPutOverwritesNothing");
+      case PENDING_TIMESTAMPS_NOT_RAISED ->
+          new ScenarioTest(pending, "expiryOfAPendingPutRevealsNoOlderValue");
+      case FLUSH_PASSES_PENDING_RECORD -> new ScenarioTest(pending, "noFlushPassesAPendingRecord");
+      case RELEASE_WITH_PENDING_RECORDS ->
+          new ScenarioTest(pending, "ownerThatCannotOpenTheRangePassesItsPendingRecordsOn");
+      case RELEASE_WITHOUT_FLUSH ->
+          new ScenarioTest(FlushScenarioTest.class, "moveKeepsTheWritesThatFollowItsFirstFlush");
+      case FLUSHED_RECORDS_REPLAYED ->
+          new ScenarioTest(FlushScenarioTest.class, "flushedPutIsNotReplayedOverALaterOne");
+      case CLOCK_VOTE_AMONG_RESPONDERS ->
+          new ScenarioTest(
+              WrongClockScenarioTest.class, "cellOutlastsAPartitionWithOnlyClocksAhead");
+      default -> null;
+    };
   }
 
   private static boolean isExpectedAbort(InjectedBug bug, AssertionError caught) {
@@ -125,13 +144,11 @@ final class InjectedBugTest {
   private static Set<Kind> getExpectedViolations(InjectedBug bug) {
     return switch (bug) {
       case STORE_FREED_DURING_LOAD -> Set.of();
-      case NO_LOG_SYNC,
-          COMMIT_AFTER_TWO_REPLICAS,
+      case COMMIT_AFTER_TWO_REPLICAS,
           REPLY_BEFORE_COMMIT,
           NO_FENCE,
           APPEND_AFTER_FINAL_RECORD,
           RESTARTED_REPLICA_TRUSTED,
-          RELEASE_WITHOUT_FLUSH,
           FLUSH_REPORTED_EARLY,
           LOG_RELEASED_EARLY ->
           Set.of(Kind.LOST_WRITE);
@@ -155,7 +172,6 @@ final class InjectedBugTest {
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
-      case CLOCK_VOTE_AMONG_RESPONDERS -> Set.of(Kind.EARLY_EXPIRY);
       // Cells expire, idempotency keys expire, or the ranges' floors refuse all later writes.
       case CLOCK_VOTE_BY_NAME -> Set.of(Kind.EARLY_EXPIRY, Kind.DUPLICATE_EFFECT, Kind.NO_RECOVERY);
       case LOCAL_CLOCK_TIMESTAMPS -> Set.of(Kind.LATE_EXPIRY);
@@ -164,7 +180,9 @@ final class InjectedBugTest {
       case NO_PREFIX_RULE -> Set.of(Kind.LOST_WRITE, Kind.CLIENT_ORDER);
       case UNKNOWN_REPORTED_AS_NOT_APPLIED -> Set.of(Kind.NOT_APPLIED_VISIBLE);
 
-      case NO_RUN_SYNC, NO_DIRECTORY_SYNC, FLUSHED_RECORDS_REPLAYED -> Set.of(Kind.NO_RECOVERY);
+      case NO_RUN_SYNC, NO_DIRECTORY_SYNC -> Set.of(Kind.NO_RECOVERY);
+      // If a later group survives, recovery detects the gap and keeps the range closed.
+      case NO_LOG_SYNC -> Set.of(Kind.LOST_WRITE, Kind.NO_RECOVERY);
       // A flipped bit mostly breaks the decoding of a block, so that its rows stay unreadable.
       case NO_RUN_CHECKSUM, WRONG_PARITY -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
       case SHARDS_NOT_REPAIRED -> Set.of(Kind.NO_RECOVERY);
@@ -183,8 +201,7 @@ final class InjectedBugTest {
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
-      case CLOCK_VOTE_AMONG_RESPONDERS, CLOCK_VOTE_BY_NAME, LOCAL_CLOCK_TIMESTAMPS ->
-          List.of(WRONG_CLOCK);
+      case CLOCK_VOTE_BY_NAME, LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case WRONG_PARITY, SHARDS_NOT_REPAIRED, REPAIRED_SHARD_NOT_LISTED -> List.of(SHARD_LOSS);
@@ -198,18 +215,14 @@ final class InjectedBugTest {
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);
       case FLUSH_REPORTED_EARLY -> List.of(CRASH_AFTER_FLUSH_COMMIT);
       case READ_OF_OPEN_GROUP -> List.of(CRASH_AFTER_READ);
-      case SESSIONS_NOT_REPLAYED, FLUSHED_RECORDS_REPLAYED, LOG_RELEASED_EARLY ->
-          List.of(SERVER_KILL);
+      case SESSIONS_NOT_REPLAYED, LOG_RELEASED_EARLY -> List.of(SERVER_KILL);
       case SESSIONS_NOT_FLUSHED -> List.of(SERVER_KILL, FRAME_LOSS);
       case SESSION_RELEASED_EARLY -> List.of(LATE_FRAMES, CLIENT_CLOSE);
       case NO_EXPIRY_FLOOR -> List.of(LATE_FRAMES);
       case UNSLICED_TASKS, INTERVAL_EXCLUDES_LAST_KEY, COMBINED_FILTER_HIDES_KEYS ->
           List.of(SERVER_KILL);
       case NO_DEADLINE_CHECK -> List.of(LATE_FRAMES_OF_CRASHED_CLIENT);
-      case NO_PREFIX_RULE,
-          NEW_NONCE_ON_RETRY,
-          UNKNOWN_REPORTED_AS_NOT_APPLIED,
-          RELEASE_WITHOUT_FLUSH ->
+      case NO_PREFIX_RULE, NEW_NONCE_ON_RETRY, UNKNOWN_REPORTED_AS_NOT_APPLIED ->
           List.of(FRAME_LOSS);
       case TOMBSTONES_DROPPED_EARLY -> List.of(SERVER_KILL);
       case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);

@@ -119,8 +119,11 @@ class OwnershipScenarioTest {
     long lookupCount = scenario.client.getMetrics().getLocationRequestCount();
     scenario.getOwner().kill();
 
+    // A lost lookup stalls its connection, which the lower range may share. So the loop is bounded
+    // in time, and no increment reaches its deadline.
+    long endNanos = simulation.getNowNanos() + Duration.ofSeconds(15).toNanos();
     List<CompletableFuture<WriteResult>> upperWrites = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
+    while (simulation.getNowNanos() < endNanos) {
       upperWrites.add(scenario.client.write(createIncrement(1)));
       scenario.save(lowerPut);
       simulation.runFor(Duration.ofMillis(100));
@@ -130,7 +133,9 @@ class OwnershipScenarioTest {
     assertThat(scenario.client.getMetrics().getLocationRequestCount() - lookupCount)
         .isBetween(1L, 15L);
     scenario.network.setFrameFilter(null);
-    assertThat(simulation.await(upperWrites.get(99)).getLong("count")).isEqualTo(100);
+    for (int index = 0; index < upperWrites.size(); index++) {
+      assertThat(simulation.await(upperWrites.get(index)).getLong("count")).isEqualTo(index + 1);
+    }
   }
 
   @Test

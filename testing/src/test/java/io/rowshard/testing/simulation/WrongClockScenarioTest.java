@@ -15,7 +15,6 @@ import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,10 +29,6 @@ final class WrongClockScenarioTest {
 
   WrongClockScenarioTest(long seed) {
     scenario = new Scenario(seed);
-  }
-
-  @BeforeEach
-  void writeExpiringData() {
     setTimeToLive(Duration.ofDays(7));
     scenario.save(createIncrement(5).idempotencyKey(toBytes("invoice")));
     scenario.flushTable();
@@ -103,6 +98,22 @@ final class WrongClockScenarioTest {
     scenario.network.heal();
 
     assertNothingExpired();
+  }
+
+  /** Expiry follows a majority at twice real time, which would remove the cell after 30 s. */
+  @Test
+  void cellOutlastsAPartitionWithOnlyClocksAhead() {
+    setTimeToLive(Duration.ofSeconds(60));
+    scenario.save(Scenario.createPut("second"));
+    Node coordinator = requireNonNull(scenario.cluster.findActiveCoordinator());
+    List<Node> wrongNodes = List.of(coordinator, scenario.getOwner(), scenario.findOtherServer());
+    jumpClocks(wrongNodes, Duration.ofDays(40));
+    scenario.cluster.getServers().stream()
+        .filter(server -> !wrongNodes.contains(server))
+        .forEach(server -> scenario.network.block(server.getMachine(), coordinator.getMachine()));
+    scenario.simulation.runFor(Duration.ofSeconds(50));
+
+    assertThat(isRowVisible()).as("the value's visibility").isTrue();
   }
 
   @Test
