@@ -48,7 +48,6 @@ class ModelTest {
     private final StoreFixture fixture;
     private final ReferenceStore expected;
     private final boolean isReadMemoryScarce;
-    private final int maxFileBytes;
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
@@ -66,7 +65,7 @@ class ModelTest {
     Scenario(long seed) {
       random = new Random(seed);
       isReadMemoryScarce = random.nextInt(5) == 0;
-      maxFileBytes = choose(200, 2_000, Integer.MAX_VALUE);
+      int maxFileBytes = choose(200, 2_000, Integer.MAX_VALUE);
       fixture =
           new StoreFixture(
               seed,
@@ -116,9 +115,9 @@ class ModelTest {
       fixture.simulation.await(flush);
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
       assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
-      if (maxFileBytes == Integer.MAX_VALUE) {
-        assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(8);
-      }
+      assertThat(fixture.store.getRuns())
+          .filteredOn(run -> !run.getContinuation())
+          .hasSizeLessThanOrEqualTo(8);
       verifyReadsWithoutContention();
       fixture.simulation.runFor(Duration.ofSeconds(10));
       fixture.closeAndAssertNoLeak();
