@@ -23,6 +23,7 @@ import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
 import io.rowshard.testing.simulation.workload.RecreationWorkload;
 import io.rowshard.testing.simulation.workload.TableWorkload;
+import io.rowshard.testing.simulation.workload.WideRowReader;
 import io.rowshard.testing.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -205,11 +206,13 @@ public final class ClusterSimulation {
 
   private void startClients() {
     Workload workload = createWorkload(administrator, tables);
+    WideRowReader finalReader =
+        new WideRowReader(context, () -> cluster.addDefaultClient("wide-row-reader"));
     tableWorkloads.addAll(
         choices.chooseSubset(
             List.of(
-                new OverflowWorkload(context),
-                new MixedRowWorkload(context),
+                new OverflowWorkload(context, finalReader),
+                new MixedRowWorkload(context, finalReader),
                 new RecreationWorkload(context, cluster.getMetadata()::watchOwner),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));

@@ -8,6 +8,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
+import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
@@ -51,14 +52,16 @@ public final class MixedRowWorkload implements TableWorkload {
   }
 
   private final WorkloadContext context;
+  private final WideRowReader finalReader;
   private final Choices choices;
   private final int maxColumnCount;
   private final int maxValueBytes;
   private final List<RowHistory> activeRows = new ArrayList<>();
   private final List<RowHistory> unverifiedRows = new ArrayList<>();
 
-  public MixedRowWorkload(WorkloadContext context) {
+  public MixedRowWorkload(WorkloadContext context, WideRowReader finalReader) {
     this.context = context;
+    this.finalReader = finalReader;
     this.choices = context.choices();
     this.maxColumnCount = choices.chooseInt(20, MAX_COLUMN_COUNT);
     this.maxValueBytes = choices.chooseInt(MAX_COLUMN_COUNT, MAX_VALUE_BYTES);
@@ -118,13 +121,15 @@ public final class MixedRowWorkload implements TableWorkload {
 
   @Override
   public void issueRead(ClientCore client) {
-    readRow(client, chooseRow());
+    RowHistory row = chooseRow();
+    observeRead(row, WorkloadContext.readRow(client, TABLE, row.key));
   }
 
   @Override
   public boolean verifyTable(ClientCore client) {
     for (RowHistory row : List.copyOf(unverifiedRows)) {
-      if (!context.simulation().await(readRow(client, row))) {
+      CompletableFuture<Row> read = finalReader.readRow(client, TABLE, row.key);
+      if (!context.simulation().await(observeRead(row, read))) {
         return false;
       }
       List<Call> calls = List.copyOf(row.calls.values());
@@ -146,11 +151,11 @@ public final class MixedRowWorkload implements TableWorkload {
   }
 
   @CanIgnoreReturnValue
-  private CompletableFuture<Boolean> readRow(ClientCore client, RowHistory row) {
+  private CompletableFuture<Boolean> observeRead(RowHistory row, CompletableFuture<Row> read) {
     int index = row.startedCount++;
     long startNanos = context.getNowNanos();
     return context.observeCall(
-        WorkloadContext.readRow(client, TABLE, row.key).thenApply(RowModel::copyOf),
+        read.thenApply(RowModel::copyOf),
         seen ->
             row.calls.put(
                 index,

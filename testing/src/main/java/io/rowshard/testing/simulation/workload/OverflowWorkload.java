@@ -36,10 +36,12 @@ public final class OverflowWorkload implements TableWorkload {
   }
 
   private final WorkloadContext context;
+  private final WideRowReader finalReader;
   private final List<Write> writes = new ArrayList<>();
 
-  public OverflowWorkload(WorkloadContext context) {
+  public OverflowWorkload(WorkloadContext context, WideRowReader finalReader) {
     this.context = context;
+    this.finalReader = finalReader;
   }
 
   @Override
@@ -79,26 +81,23 @@ public final class OverflowWorkload implements TableWorkload {
 
   @Override
   public void issueRead(ClientCore client) {
-    readRow(client);
+    observeRead(WorkloadContext.readRow(client, TABLE, ROW_KEY));
   }
 
   /** A write that is saved during the read may rightly be missing, so the read is then repeated. */
   @Override
   public boolean verifyTable(ClientCore client) {
     long startNanos = context.getNowNanos();
-    return context.simulation().await(readRow(client))
+    return context.simulation().await(observeRead(finalReader.readRow(client, TABLE, ROW_KEY)))
         && writes.stream()
             .noneMatch(
                 write -> write.status == WriteStatus.SAVED && write.savedNanos >= startNanos);
   }
 
   @CanIgnoreReturnValue
-  private CompletableFuture<Boolean> readRow(ClientCore client) {
+  private CompletableFuture<Boolean> observeRead(CompletableFuture<Row> read) {
     long startNanos = context.getNowNanos();
-    return context.observeCall(
-        WorkloadContext.readRow(client, TABLE, ROW_KEY),
-        row -> verifyCells(row, startNanos),
-        failure -> {});
+    return context.observeCall(read, row -> verifyCells(row, startNanos), failure -> {});
   }
 
   private void verifyCells(Row row, long readStartNanos) {
