@@ -25,5 +25,9 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
 
 ## Measurements
 
+Twelve real servers on one machine took the `equilibrium` shape at 4,000 rows/s, with a time to live of 200 s, 24 ranges and `max-log-size=1MiB`. From second 233 on,
+all run files took 412 to 416 MB, counters, appends and idempotency keys included. That is 548 bytes for each live put, and no answer was wrong. The logs took another
+1.9 GB, whatever the data. The model gives 501 bytes at day 30. The repair rate was not measured.
+
 The first 60 seeds with 9 to 13 servers passed, but only one brought a file down to six shards. With the fault `SHARD_LOSS`, and a last phase that deletes three servers'
 shards and empties all caches, 41 of 150 seeds with disk faults do.

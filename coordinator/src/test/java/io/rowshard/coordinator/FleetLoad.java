@@ -70,13 +70,14 @@ final class FleetLoad {
     for (int index = 0; index < serverCount; index++) {
       startServer(index, new Address("127.0.0.1", firstPort + index));
     }
-    waitForStatus(status -> status.getServersCount() == serverCount);
+    waitForStatus(initial -> initial.getServersCount() == serverCount);
     long startNanos = System.nanoTime();
     runCommand(AdminRequests.createTable("fleet", serverCount * RANGES_PER_SERVER));
     printElapsed("created " + serverCount * RANGES_PER_SERVER + " ranges", startNanos);
 
+    ClusterStatus status = runCommand(AdminRequests.GET_STATUS).getStatus();
     for (int index = 0; index < serverCount; index++) {
-      runs.add(new MatureRuns(servers.get(index), serverCount, new SplittableRandom(index)));
+      runs.add(new MatureRuns(servers.get(index), status, new SplittableRandom(index)));
       getLoop(index).execute(runs.get(index)::fillRanges);
       Thread.sleep(200);
     }

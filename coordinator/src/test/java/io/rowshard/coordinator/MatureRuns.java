@@ -5,11 +5,17 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,12 +38,17 @@ final class MatureRuns {
 
   private final ModelServer server;
   private final int serverCount;
+  private final Map<Integer, ServerInfo> serversById;
   private final RandomGenerator random;
   private long nowMillis = 1_800_000_000_000L;
 
-  MatureRuns(ModelServer server, int serverCount, RandomGenerator random) {
+  MatureRuns(ModelServer server, ClusterStatus status, RandomGenerator random) {
     this.server = server;
-    this.serverCount = serverCount;
+    this.serverCount = status.getServersCount();
+    this.serversById =
+        Maps.uniqueIndex(
+            Lists.transform(status.getServersList(), ServerStatus::getServer),
+            ServerInfo::getServerId);
     this.random = random;
   }
 
@@ -87,6 +98,10 @@ final class MatureRuns {
       int followerId = 1 + (server.getServerId() + 2 * random.nextInt(4)) % serverCount;
       file.addAllServerIds(List.of(server.getServerId(), followerId, 1 + followerId % serverCount));
     }
+    file.setIncarnationHash(
+        Replicas.hashIncarnations(
+            file.getServerIdsList().stream()
+                .mapToLong(id -> serversById.get(id).getIncarnation())));
     long clockMillis = nowMillis + random.nextLong(tier.intervalMillis / 4);
     long newestRowMillis = clockMillis - random.nextInt(tier.equals(FLUSHES) ? 60 : 30_000);
     long newestKeyMillis = clockMillis - random.nextInt(30_000);

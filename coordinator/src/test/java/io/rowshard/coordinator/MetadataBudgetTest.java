@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import java.util.Collections;
@@ -35,8 +36,9 @@ final class MetadataBudgetTest {
     assertThatThrownBy(() -> full.runCommand(AdminRequests.createTable("second", 20)))
         .hasMessageContaining("'memory'");
 
+    ClusterStatus status = full.getStatus();
     Random random = new Random(1);
-    full.servers.forEach(server -> new MatureRuns(server, 200, random).fillRanges());
+    full.servers.forEach(server -> new MatureRuns(server, status, random).fillRanges());
     full.runForSeconds(2);
 
     assertThat(full.getStatus().getReplicas().getCounts().getTotalCount())

@@ -8,6 +8,7 @@ import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileInfo;
@@ -110,6 +111,11 @@ public final class ModelServer {
                     .setIncarnation(info.getIncarnation())
                     .setHighestMetadataVersion(highestVersion)
                     .build()));
+    rpcServer.register(
+        Methods.CHECK_REPLICAS,
+        (request, responder) ->
+            responder.respond(
+                CheckReplicasResponse.newBuilder().setIncarnation(info.getIncarnation()).build()));
     rpcServer.register(Methods.PROBE, this::handleProbe);
     rpcServer.register(
         Methods.READ_CLOCK,

@@ -48,6 +48,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
   private static final int MAX_CONCURRENT_CHECK_COUNT = 64;
   private static final int PAGE_FILE_COUNT = 65_536;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long CHECK_SPACING_NANOS = MILLISECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   /** Scans that only repeat the census use at most a fifth of a core. */
@@ -303,11 +304,17 @@ final class ReplicaAuditor implements FileReferences.Listener {
           long nowNanos = loop.getMonotonicNanos();
           nextCensusNanos =
               nowNanos + RETRY_DELAY_NANOS + CENSUS_IDLE_FACTOR * (nowNanos - startNanos);
-          // Each check is a step of its own, because it encodes thousands of file IDs.
-          for (Check check : checks) {
-            loop.execute(() -> check.start(fileIdsByServer.get(check.server.id)));
-          }
+          sendChecks(checks.iterator(), fileIdsByServer);
         });
+  }
+
+  /** Each check encodes thousands of file IDs, so heartbeats and commits get a turn in between. */
+  private void sendChecks(Iterator<Check> checks, Int2ObjectMap<LongList> fileIdsByServer) {
+    if (checks.hasNext()) {
+      Check check = checks.next();
+      check.start(fileIdsByServer.remove(check.server.id));
+      loop.schedule(CHECK_SPACING_NANOS, () -> sendChecks(checks, fileIdsByServer));
+    }
   }
 
   private boolean isCensusDue() {

@@ -240,7 +240,7 @@ final class ReplicaFaults {
         .collect(Collectors.toSet());
   }
 
-  private static void deleteFile(Path file) {
+  static void deleteFile(Path file) {
     try {
       Files.delete(file);
     } catch (IOException e) {

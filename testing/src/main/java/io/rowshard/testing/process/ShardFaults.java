@@ -52,9 +52,7 @@ final class ShardFaults {
     waitUntilCoded();
 
     List<LocalNode> servers = cluster.getServers();
-    List<Path> shards = listShards(servers.subList(0, RACK_COUNT));
-    verify(!shards.isEmpty(), "the first servers hold no shard");
-    restartServers(servers, () -> shards.forEach(ShardFaults::deleteFile));
+    restartServers(servers, () -> deleteShards(servers.subList(0, RACK_COUNT)));
     verifyRows();
     waitUntilCoded();
 
@@ -118,6 +116,12 @@ final class ShardFaults {
                 < 1.75 * ROW_COUNT * VALUE_BYTES);
   }
 
+  private void deleteShards(List<LocalNode> servers) {
+    List<Path> shards = listShards(servers);
+    verify(!shards.isEmpty(), "%s hold no shard", servers);
+    shards.forEach(ReplicaFaults::deleteFile);
+  }
+
   /** A shard is a run file whose ID no other server has. */
   private List<Path> listShards(List<LocalNode> servers) {
     ImmutableListMultimap<String, Path> filesById =
@@ -141,14 +145,6 @@ final class ShardFaults {
       }
     }
     return files;
-  }
-
-  private static void deleteFile(Path file) {
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void saveRows() {
