@@ -23,7 +23,9 @@ On 30 machines, the first row was saved 4 s after the start.
 - **A dynamic archive, or JDK 25's ahead-of-time cache,** is written at an orderly exit, which a power cut does not give.
 - **The data directory** cannot hold the cache, because only a JVM can resolve its path from the settings.
 
-The JVM checks the archive against the jars and its checksum, and runs without it if either differs.
+The JVM checks the archive against the jars and its checksum, and runs without it if either differs. Nothing checks cached
+options, so a wrong entry failed every later start: a log line that the deriving JVM had printed, or an option of JDK 17 after a wrapper script
+had switched to JDK 25. That JVM now logs to standard error, and only a `java` beside its runtime image uses the cache.
 
 ## The first failover
 

@@ -61,3 +61,8 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
   without a scheduler by 1,000 ms.
 - A fifth of that disk seemed idle, and we blamed repeated halving for one delay. Ignoring older samples changed nothing: the fifth
   was the zero-filling of new spares.
+- Pre-writing first retried a replica with a running append at once, and paid 1 MiB of the rate for each attempt. Under continuous appends
+  no spare was pre-written, and a stalled disk caused 280,000 events in 2 s. It now skips busy replicas, and otherwise waits for the disk.
+- Merges could use half of the disk's reserve. Each retry of one that did not fit made three disks full for up to a second, and the cluster
+  refused writes that it had space for (`DiskSpaceScenarioTest`, seed 2 at commit `19c7d19`). Stopping merges at the reserve did not end the
+  flapping: a disk that had recovered pre-wrote its replicas until it was full again. With both stopped, disks became full 48 times in two seeds instead of 228.

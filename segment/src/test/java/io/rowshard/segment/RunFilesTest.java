@@ -225,6 +225,21 @@ class RunFilesTest {
     assertThatThrownBy(() -> write(CONTENT)).hasMessageContaining("the disk is full");
   }
 
+  @Test
+  void mergeThatDoesNotFitLeavesNoDiskFull() {
+    for (Server server : cluster.servers) {
+      server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + 2_000_000);
+    }
+    simulation.runFor(ofSeconds(2));
+    RunFiles.Writer merge = files.createWriter(RunFiles.WriteClass.MERGE);
+
+    assertThatThrownBy(
+            () -> simulation.await(writeChunks(merge, TestLog.createBody(1, 3_000_000), 0)))
+        .hasMessageContaining("the disk is full");
+
+    assertThat(cluster.servers).noneMatch(server -> server.service.getDiskStatus().full());
+  }
+
   private void reopenLog() {
     log = cluster.openLog(owner);
     files = log.writer.getRunFiles();

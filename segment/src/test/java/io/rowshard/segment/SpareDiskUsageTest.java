@@ -48,6 +48,21 @@ class SpareDiskUsageTest {
   }
 
   @Test
+  void prewritingMakesNoDiskFull() {
+    SegmentConfig config = SegmentConfig.defaults();
+    TestCluster cluster = new TestCluster(1, 3, config);
+    cluster.servers.forEach(
+        server -> server.getDisk().setCapacityBytes(2L * config.segmentBytes()));
+    cluster.simulation.runFor(ofSeconds(2));
+
+    cluster.openLog(cluster.getServer(1)).warmUp();
+
+    assertThat(cluster.servers)
+        .allMatch(server -> server.getDisk().getUsedBytes() > config.segmentBytes())
+        .noneMatch(server -> server.service.getDiskStatus().full());
+  }
+
+  @Test
   void sparesThatCannotBeRegisteredStayBounded() {
     TestCluster cluster = new TestCluster(3);
     TestLog log = cluster.openLog(cluster.getServer(1)).warmUp();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.runtime.ExponentialBackoff;
+import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.segment.SegmentService.DiskStatus;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
@@ -53,9 +54,18 @@ public final class LocalDisk {
     return full;
   }
 
-  /** Accounts for the next bytes of a run, or returns false. */
-  boolean tryAllocateRunBytes(int byteCount) {
-    if (freeBytes - byteCount < getReserveBytes() / 2) {
+  /** Returns whether {@code byteCount} optional bytes leave the disk clearly above its reserve. */
+  boolean hasSurplusBytes(int byteCount) {
+    return freeBytes - byteCount >= getRecoveryThresholdBytes();
+  }
+
+  /**
+   * Accounts for the next bytes of a run, or returns false. A merge gets none of the reserve, or
+   * each attempt of one that does not fit would make the disk full until its output is deleted.
+   */
+  boolean tryAllocateRunBytes(WriteClass writeClass, int byteCount) {
+    long minFreeBytes = writeClass == WriteClass.MERGE ? getReserveBytes() : getReserveBytes() / 2;
+    if (freeBytes - byteCount < minFreeBytes) {
       return false;
     }
     allocateBytes(byteCount);
@@ -128,7 +138,7 @@ public final class LocalDisk {
   private void setFreeBytes(long byteCount) {
     freeBytes = byteCount;
     // The hysteresis keeps the state, which the whole cluster learns, from flapping.
-    long thresholdBytes = full ? getReserveBytes() + getReserveBytes() / 4 : getReserveBytes();
+    long thresholdBytes = full ? getRecoveryThresholdBytes() : getReserveBytes();
     if (full != (freeBytes < thresholdBytes)) {
       full = !full;
       LOG.warn(
@@ -137,6 +147,11 @@ public final class LocalDisk {
           freeBytes,
           getReserveBytes());
     }
+  }
+
+  /** Returns the free bytes at which a full disk is no longer full. */
+  private long getRecoveryThresholdBytes() {
+    return getReserveBytes() + getReserveBytes() / 4;
   }
 
   private long getReserveBytes() {

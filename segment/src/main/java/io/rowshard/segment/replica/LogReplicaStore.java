@@ -305,22 +305,20 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   /**
    * Pre-writes new files in small steps, oldest first, which is the order of their use. That
-   * doubles the bytes of a log, so a congested holder omits it.
+   * doubles the bytes of a log, so a congested or nearly full holder omits it.
    */
   private void prewriteNextFile() {
     IoScheduler scheduler = context.scheduler();
+    int byteCount = Math.min(LogAppender.PREWRITE_BYTES, context.config().segmentBytes());
     prewriting =
-        !disk.isFull()
+        disk.hasSurplusBytes(byteCount)
             && !scheduler.isCongested()
             && listUnwrittenAppenders().findAny().isPresent();
     if (prewriting) {
       EventLoop loop = context.loop();
       Runnable next = () -> loop.execute(this::prewriteNextFile);
       loop.observe(
-          scheduler.schedule(
-              IoClass.MAINTENANCE,
-              Math.min(LogAppender.PREWRITE_BYTES, context.config().segmentBytes()),
-              this::prewriteIdleFile),
+          scheduler.schedule(IoClass.MAINTENANCE, byteCount, this::prewriteIdleFile),
           written -> next.run(),
           failure -> loop.observe(scheduler.awaitProgress(), ended -> next.run()));
     }

@@ -186,7 +186,7 @@ public final class RunReplicaStore implements Scrubber.Store {
       throw new RpcException(
           Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);
     }
-    if (!disk.tryAllocateRunBytes(byteCount)) {
+    if (!disk.tryAllocateRunBytes(request.writeClass(), byteCount)) {
       throw new RpcException(
           Code.DISK_FULL, "the disk is full: freeBytes=" + disk.getStatus().freeBytes());
     }
