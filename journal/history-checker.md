@@ -61,3 +61,8 @@ the invariants, found two defects that the random faults had not:
   this: scenario `KILL_CLUSTER_WITH_FULL_LOGS`.
 - **An unreachable server became healthy again without a reply** once 4 MiB of rows waited for it, and then blocked the
   writer. The existing tests had one slow server and a small buffer: `BufferScenarioTest`.
+
+## On separate machines
+
+Recorded in commit b27e5ba6. On six machines in three racks, three of them with a coordinator, `history` passes while a rack is cut off with the active coordinator,
+every machine loses power, and then one rack does. Seed 7101 saved 318,315 writes. During the cut, the other racks kept their full rate.

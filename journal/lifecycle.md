@@ -1,6 +1,6 @@
 # Moves, splits and full disks under load
 
-[docs/lifecycle.md](../docs/lifecycle.md) has the method and the current figures. Every run shared its machine, and each comparison is one run
+[docs/lifecycle.md](../docs/lifecycle.md) describes the behavior, and [Measurements](#measurements) the method. Every run shared its machine, and each comparison is one run
 against one run.
 
 ## A restarted server took its share too fast
@@ -54,3 +54,43 @@ reads and recovered. The run was not repeated after the change.
 - **The skewed load stalled for 2.6 s** at a load average above 100, and ingest fell behind. A later run at 48 to 70 did not, but covered only its first 40 s.
 - **A bulk load of 110,000 rows/s had 237 `NOT_APPLIED` errors** in 17 million rows, in one 12 s period in which the machine was overloaded. Two later loads
   of 9.6 million rows had none.
+
+## Measurements
+
+These figures were first recorded in commit ab274362. All runs used six servers and three coordinators on 14 cores of a 32-core AMD EPYC machine, the generator on 6 more, and one disk.
+**Other jobs shared these cores and the disk**, so each figure has the machine's load average beside it. No run had a wrong answer.
+
+### Failover and stored data
+
+`bench --clients 400 --rate 12000 --watch ...`, with 1,200 ranges. Three servers were killed 22 s apart and restarted, each with 30 to 59 MB
+of unflushed log.
+
+| Rows stored | Longest stall of the server's ranges | Median | Write errors | Load |
+|---|---|---|---|---|
+| 2 GB | 963, 669, 510 ms | 669 ms | 0 | 25–34 |
+| 22 GB | 754, 681, 431 ms | 681 ms | 0 | 65–78 |
+
+### A skewed load on one range
+
+`bench --clients 400 --rate 30000 --servers 1 --ranges-per-server 1` starts with all puts in one range. After 45 s that table had 8 ranges,
+and each server took 4,000 to 6,200 rows/s. After 80 s it had 20. No write failed (load 88–105). The split of a range with 28,500 rows/s
+delayed writes by up to 360 ms, and that of its halves by 188 ms (load 48–70).
+
+### Planned changes
+
+A drain of a loaded server takes a few seconds, and a decommission under 20 s. [Performance](../docs/performance.md#cold-reads-and-moves) has the stall of
+each move during a growth, a rolling restart and a decommission, and reads during ingest.
+
+### Tests
+
+| Behavior | Test | On real processes |
+|---|---|---|
+| Every disk is lost in turn | Scenario `LOSE_EVERY_DISK_IN_TURN` | Passed with seed 7, over 177,197 saved writes |
+| A full cluster refuses writes, serves reads and recovers | `DiskSpaceScenarioTest` | On four 1 GiB file systems, writes resumed 2 s after the tables were dropped |
+| A dropped table's space returns | `DiskSpaceScenarioTest` | No run was left after a drop of 2.6 million rows |
+| Replicas span racks and machines | `RackScenarioTest`, `PlacementTest` | Not run |
+| Short-lived clients leave bounded state | `RangeSessionsTest` | 100,000 clients with one increment each are charged less than 48 MiB, and nothing 11 minutes later |
+| A hot row or ascending keys cause no split | `RangeLoadTrackerTest` | Not run |
+| Corruption is found and repaired | `RunFilesTest`, `CompactionTest` | Not run |
+
+After a drop, log segments and recycled files took 0.3 to 0.7 GiB of each disk.

@@ -186,3 +186,44 @@ made `--trace` change a seed, because only an enabled logger calls `toString`. T
 The first version of the last scenario restarted the whole cluster under load, and passed on the old client.
 A limit on single steps would not have caught the later version either: the quadratic work was spread over steps of at most 1.3 ms. So these
 scenarios also bound latency.
+
+## 50,000 seeds
+
+Seeds 1,000,001 to 1,050,000 passed at commit `ab09649`, in 15 minutes on 32 cores. They saved 71 million writes through 110,000 evictions.
+
+## Fleet figures
+
+The three sizes of [the fleet simulation](../docs/testing.md#fleet-simulation) took 1, 4 and 20 minutes.
+All figures are **simulated**, from one seed at commit `07e0e70`. Processing takes no time and links have no bandwidth limit, so latencies show
+only the linger, timeouts and round trips. Traffic is sent plus received without handshakes, and a mean unless stated. Steady load and a
+failure are each measured over 5 s of load. A client's table has 2,000, 20,000 and 10,000 ranges.
+
+| Servers | 30 | 300 | 1,000 |
+|---|---|---|---|
+| Table creation: MiB at the active coordinator | 5 | 31 | 81 |
+| Table creation: MiB per server; at the busiest | 0.2; 0.2 | 2.9; 25 | 10; 127 |
+| Client start: KiB per client | 49 | 530 | 332 |
+| Steady load: frames per client; KiB | 20; 1.4 | 20; 1.4 | 20; 1.4 |
+| Steady load: frames per server; KiB | 1,276; 99 | 1,298; 100 | 1,271; 98 |
+| Steady load: frames at the active coordinator | 1,296 | 13,142 | 44,117 |
+| Kill: frames per client; KiB | 25; 3.4 | 26; 3.5 | 26; 2.1 |
+| Kill: frames per server; KiB | 1,528; 250 | 1,367; 143 | 1,323; 115 |
+| Kill: most location requests of a client | 1 | 1 | 1 |
+| Kill: busiest server's share of them | 6.0% | 0.6% | 0.2% |
+| Kill: slowest affected row, ms | 193 | 194 | 195 |
+| The server's ranges move back, in 29 s: most location requests of a client | 3 | 4 | 3 |
+| Active coordinator killed: slowest row, ms | 174 | 174 | 174 |
+| Power loss: most location requests of a client | 2 | 2 | 2 |
+| Power loss: slowest affected row; slowest other row, ms | 1,627; 202 | 1,527; 204 | 1,446; 205 |
+| Server 500 ms late: has no range within, s | 26 | 32 | 32 |
+| Server 500 ms late: most location requests of a client | 10 | 12 | 12 |
+| Server 500 ms late: slowest other row, ms | 558 | 615 | 613 |
+| Rack of 10% lost: frames per client; KiB | 32; 6.5 | 33; 43 | 32; 25 |
+| Rack of 10% lost: most location requests of a client | 4 | 7 | 7 |
+| Rack of 10% lost: slowest affected row; slowest other row, ms | 2,361; 247 | 2,441; 325 | 2,413; 267 |
+| Cluster restart: MiB at the active coordinator | 11 | 43 | 157 |
+| Cluster restart: MiB per server; at the busiest | 3.9; 8.7 | 8.5; 109 | 16; 497 |
+
+The simulation replaces ZooKeeper. Real coordinators were loaded with the metadata and update rate of both fleets
+([method and figures](coordinator-scale.md)). After a SIGKILL of the active one, commits resumed within 3.2 s at 300
+servers and 8.0 s at 1,000.
