@@ -19,6 +19,9 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
 - **Holders are random for each file,** so a lost server's 60 TB of repair reads spread over all disks. They are not weighted by free space, which the map lacks.
 - **Without a holder, repair replicates.** Waiting for an absent rack would save space, but leave its files without redundancy until an operator acts.
   The delay of 15 minutes covers a reboot.
+- **A new coded file has no replica on its owner,** and a decommission waits only for committed files. A scripted test removed four holders during a delayed commit, and
+  lost the run. The writer now fails when a holder leaves, and the coordinator closes the log rather than commit a file that needs such holders.
+- **Read responses have a checksum.** A copy verifies the run's sections, but a shard repair cannot: one bit that flipped in transit was stored under a valid block checksum.
 - **At most eight reads per owner hedge at once,** since each costs six more.
 - **The coordinator counts misplaced and unreadable coded files in its audit's scan.** An index of 1.2 million random holder sets would not fit its heap.
 - **The scrub follows a deadline,** and orders files by a hash that the clock indexes. The old order restarted with the process, so weekly restarts would never have reached its end.

@@ -16,6 +16,7 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -219,6 +220,62 @@ class CodedFilesTest {
 
     assertThat(log.writer.getFileIdFloor()).isGreaterThanOrEqualTo(floor + 9);
     assertThat(owner.process.getLiveBufferCount()).isZero();
+  }
+
+  @Test
+  void fileFailsIfAHolderIsDecommissionedDuringItsWrite() {
+    RunFiles.Writer writer = files.createWriter(RunFiles.WriteClass.CODED);
+    simulation.await(writer.append(toBuffer(CONTENT, 0, CONTENT.length)));
+    for (Server server : cluster.servers.subList(0, 7)) {
+      server.publish(info -> info.setState(ServerInfo.State.DECOMMISSIONED));
+    }
+
+    CompletableFuture<FileInfo> file = writer.finish(toBuffer(CONTENT, 0, 1));
+
+    assertThatThrownBy(() -> simulation.await(file))
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("decommissioned");
+  }
+
+  @Test
+  void repairDoesNotStoreAResponseThatWasCorruptedInTransit() {
+    FileInfo file = write(CONTENT);
+    eraseHolder(file, 1);
+    simulation.runFor(ofSeconds(10));
+    simulation
+        .getNetwork()
+        .setFrameFilter(
+            (source, target, frame) ->
+                source == getHolder(file, 0).machine
+                        && target == owner.machine
+                        && frame.remaining() > 1000
+                    ? Verdict.FLIP_BIT
+                    : Verdict.DELIVER);
+
+    FileInfo repaired = repair(file);
+
+    simulation.getNetwork().setFrameFilter(null);
+    assertThat(read(repaired, 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void backgroundReadWaitsForAHolderThatWasLateButAvoidsOneThatFailed() {
+    FileInfo replicated = writeReplicated(new byte[100]);
+    Server holder = cluster.getServer(replicated.getServerIds(0));
+    FileInfo file = write(CONTENT);
+    while (!file.getServerIdsList().subList(0, 6).contains(holder.serverId)) {
+      file = write(CONTENT);
+    }
+    holder.process.pause();
+    read(replicated, 0, 100);
+    holder.process.resume();
+
+    simulation.await(files.read(file, 0, CONTENT.length, Priority.BACKGROUND)).release();
+    assertThat(owner.getCounter("reads.reconstructed")).isZero();
+
+    holder.process.pause();
+    simulation.await(files.read(file, 0, CONTENT.length, Priority.BACKGROUND)).release();
+    assertThat(owner.getCounter("reads.failed")).isOne();
   }
 
   private void verifyIntervals(FileInfo file, byte[] content) {

@@ -227,6 +227,10 @@ final class Endpoint implements Connection {
     switch (verdict) {
       case HOLD -> stream.hold(frame, () -> deliverFrame(frame));
       case DELIVER -> receiver.dispatchFrame(content);
+      case FLIP_BIT -> {
+        content[content.length / 2] ^= 1;
+        receiver.dispatchFrame(content);
+      }
       case DISCARD_REST -> stream.discardRest();
       case RESET -> reset();
     }

@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
   /** What happens to a frame and to the rest of its stream. */
   public enum Verdict {
     DELIVER,
+    /** Delivers this frame with one wrong bit in its middle. */
+    FLIP_BIT,
     /** Holds this frame and all later ones in its direction until {@link #releaseHeldFrames}. */
     HOLD,
     /** Silently discards this frame and all later ones in its direction. */

@@ -173,7 +173,7 @@ public final class FileReferences {
     return runBytes;
   }
 
-  boolean isReferenced(long fileId) {
+  public boolean isReferenced(long fileId) {
     return isNeeded(fileId) || pins.contains(fileId);
   }
 

@@ -41,7 +41,10 @@ public final class SegmentMethods {
   public static final Method<WriteRunRequest, Empty> WRITE_RUN =
       new Method<>(69, "WriteRun", Role.NODE, WriteRunRequest.CODEC, EMPTY);
 
-  /** The response is the verified content. */
+  /**
+   * The response is the verified content and its CRC32C. A shard repair cannot verify the content
+   * otherwise, and stores its result under new checksums.
+   */
   public static final Method<ReadRunRequest, ByteBuf> READ_RUN =
       defineMethod(70, "ReadRun", ReadRunRequest.parser(), Codec.RAW);
 

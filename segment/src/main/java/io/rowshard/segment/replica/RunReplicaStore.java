@@ -14,6 +14,7 @@ import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
+import io.rowshard.segment.format.GroupPayload;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.ReplicaName.Kind;
 import io.rowshard.segment.format.RunFormat;
@@ -203,12 +204,12 @@ public final class RunReplicaStore implements Scrubber.Store {
         });
   }
 
-  /** Blocks. */
+  /** Returns the content and its checksum. Blocks. */
   private ByteBuf readContent(ReplicaName name, long offset, int length) throws IOException {
     long firstBlockIndex = offset / CONTENT_BYTES;
     int blockCount = (int) (RunFormat.getBlockCount(offset + length) - firstBlockIndex);
     ByteBuffer blocks = readBlocks(name, firstBlockIndex, blockCount);
-    ByteBuf content = context.allocator().ioBuffer(length);
+    ByteBuf content = context.allocator().ioBuffer(length + Integer.BYTES);
     int skippedBytes = (int) (offset % CONTENT_BYTES);
     for (int blockOffset = 0; content.writerIndex() < length; blockOffset += BLOCK_BYTES) {
       int partBytes = Math.min(CONTENT_BYTES - skippedBytes, length - content.writerIndex());
@@ -217,7 +218,7 @@ public final class RunReplicaStore implements Scrubber.Store {
       skippedBytes = 0;
     }
     disk.buffers.release(blocks);
-    return content;
+    return content.writeInt(GroupPayload.computeChecksum(content));
   }
 
   /** Returns verified blocks in a pooled buffer. Blocks. */

@@ -14,6 +14,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.format.GroupPayload;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.StripeLayout;
 import io.rowshard.segment.peer.Peers;
@@ -35,15 +36,16 @@ final class RunReader {
   /** The transfer time allowed before a read counts as late: 100 MB/s. */
   private static final int NANOS_PER_BYTE = 10;
 
-  // The highest results of rankReplica for a healthy server, and for one that is only slow.
-  static final int HEALTHY_RANK = 1;
-  static final int SLOW_RANK = 3;
+  // The highest results of rankReplica for a live server that was only late, and that has failed.
+  static final int LATE_RANK = 3;
+  static final int FAILED_RANK = 7;
 
   private final SegmentContext context;
   private final Peers peers;
   private final Placement placement;
   private final ReplicaHealthMonitor healthMonitor;
-  private final Suspects slowServers;
+  private final Suspects lateServers;
+  private final Suspects failedServers;
   private final ShardReader shardReader;
 
   RunReader(
@@ -55,7 +57,8 @@ final class RunReader {
     this.peers = peers;
     this.placement = placement;
     this.healthMonitor = healthMonitor;
-    this.slowServers = new Suspects(context);
+    this.lateServers = new Suspects(context);
+    this.failedServers = new Suspects(context);
     this.shardReader = new ShardReader(context, this);
   }
 
@@ -129,11 +132,12 @@ final class RunReader {
 
   /** Lower is better. */
   int rankReplica(long fileId, int serverId) {
-    return (healthMonitor.isDamaged(fileId, serverId) ? 8 : 0)
+    return (healthMonitor.isDamaged(fileId, serverId) ? 16 : 0)
         + (placement.isLive(serverId) && !placement.getSilentRacks().containsServer(serverId)
             ? 0
-            : 4)
-        + (slowServers.contains(serverId) ? 2 : 0)
+            : 8)
+        + (failedServers.contains(serverId) ? 4 : 0)
+        + (lateServers.contains(serverId) ? 2 : 0)
         + (peers.isLocal(serverId) ? 0 : 1);
   }
 
@@ -186,14 +190,19 @@ final class RunReader {
       }
     }
 
-    private void onContent(int serverId, ByteBuf content, boolean local) {
-      if (content.readableBytes() != request.getLength()) {
-        onFailure(serverId, new IOException("the response has length=" + content.readableBytes()));
+    private void onContent(int serverId, ByteBuf response, boolean local) {
+      if (response.readableBytes() != request.getLength() + Integer.BYTES) {
+        onFailure(serverId, new IOException("the response has length=" + response.readableBytes()));
+        return;
+      }
+      ByteBuf content = response.readSlice(request.getLength());
+      if (!local && response.readInt() != GroupPayload.computeChecksum(content)) {
+        onFailure(serverId, new IOException("the response has a wrong checksum"));
       } else if (!result.isDone()) {
         cancelHedge();
         // The replicas that were asked earlier have failed or lost the race.
         if (failures.isEmpty()) {
-          serverIds.subList(0, serverIds.indexOf(serverId)).forEach(slowServers::add);
+          serverIds.subList(0, serverIds.indexOf(serverId)).forEach(lateServers::add);
         }
         result.complete(
             local
@@ -208,7 +217,7 @@ final class RunReader {
       if (code == Code.CORRUPT || code == Code.NOT_FOUND) {
         healthMonitor.reportDamage(request.getFileId(), serverId);
       } else {
-        slowServers.add(serverId);
+        failedServers.add(serverId);
       }
       if (result.isDone()) {
         return;

@@ -101,6 +101,10 @@ final class RunWriter implements RunFiles.Writer {
     replicas = List.of(holder);
   }
 
+  boolean hasLostReplica() {
+    return writer.placement().hasLostReplica(replicas);
+  }
+
   @Override
   public CompletableFuture<Void> append(ByteBuf chunk) {
     addChunk(chunk, false);

@@ -72,8 +72,8 @@ final class ShardReader {
     }
 
     CompletableFuture<List<ByteBuf>> start() {
-      // A hedge bounds the wait for a slow holder, but only in the foreground.
-      int maxRank = priority == Priority.FOREGROUND ? RunReader.SLOW_RANK : RunReader.HEALTHY_RANK;
+      // A hedge bounds the wait for a holder that has failed, but only in the foreground.
+      int maxRank = priority == Priority.FOREGROUND ? RunReader.FAILED_RANK : RunReader.LATE_RANK;
       if (targetIndexes.stream().allMatch(index -> rankShard(index) <= maxRank)) {
         targetIndexes.forEach(this::askShard);
       } else {

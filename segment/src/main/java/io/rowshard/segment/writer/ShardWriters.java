@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.SegmentReplica;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,15 +24,25 @@ final class ShardWriters {
 
   /**
    * Appends and releases one cell for each shard. The future completes when all have capacity, or
-   * after the last cells when all are durable.
+   * after the last cells when all are durable. It fails if a holder has left meanwhile: no manifest
+   * names the holders yet, so nothing keeps an operator from removing them.
    */
   CompletableFuture<Void> appendCells(List<ByteBuf> cells, boolean isLast) {
     return CompletableFuture.allOf(
-        Streams.zip(
-                writers.stream(),
-                cells.stream(),
-                (writer, cell) -> isLast ? writer.finish(cell) : writer.append(cell))
-            .toArray(CompletableFuture<?>[]::new));
+            Streams.zip(
+                    writers.stream(),
+                    cells.stream(),
+                    (writer, cell) -> isLast ? writer.finish(cell) : writer.append(cell))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(unused -> verifyHolders());
+  }
+
+  private CompletableFuture<Void> verifyHolders() {
+    return writers.stream().anyMatch(RunWriter::hasLostReplica)
+        ? CompletableFuture.failedFuture(
+            new IOException(
+                "one of serverIds=%s has stopped or is decommissioned".formatted(listServerIds())))
+        : CompletableFuture.completedFuture(null);
   }
 
   List<Long> listShardIds() {

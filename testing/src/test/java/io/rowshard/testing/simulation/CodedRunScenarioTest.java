@@ -2,26 +2,34 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.rowshard.client.Put;
 import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,6 +44,13 @@ final class CodedRunScenarioTest {
   private SimulatedCluster cluster;
 
   private void start(long seed, int serverCount) {
+    startCluster(seed, serverCount);
+    scenario.flushTable();
+    simulation.runUntil(() -> Replicas.isCoded(getFile()));
+    waitUntilReplicated();
+  }
+
+  private void startCluster(long seed, int serverCount) {
     scenario =
         new Scenario(
             seed,
@@ -54,9 +69,6 @@ final class CodedRunScenarioTest {
     cluster = scenario.cluster;
     new Random(seed).nextBytes(value);
     scenario.save(new Put(TABLE, KEY).add("value", value));
-    scenario.flushTable();
-    simulation.runUntil(() -> Replicas.isCoded(getFile()));
-    waitUntilReplicated();
   }
 
   @ParameterizedTest
@@ -150,6 +162,44 @@ final class CodedRunScenarioTest {
     verifyValueAndGarbage();
   }
 
+  /** No manifest names the holders yet, so their decommissions do not wait for the shards. */
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void runSurvivesTheRemovalOfFourHoldersBeforeItsCommit(long seed) {
+    startCluster(seed, 24);
+    SimulatedMachine owner = scenario.getOwner().getMachine();
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            source == owner && Scenario.getMethodId(frame) == Methods.COMMIT.id()
+                ? Verdict.HOLD
+                : Verdict.DELIVER);
+    CompletableFuture<Void> unused = scenario.getAdmin().flushTable(TABLE);
+    simulation.runUntil(() -> listRunHolders().size() >= 9);
+    simulation.runFor(ofMillis(100));
+    Map<Node, CompletableFuture<Void>> decommissions =
+        Maps.toMap(
+            listRunHolders().stream().filter(holder -> holder.getMachine() != owner).toList(),
+            this::startDecommission);
+    simulation.runUntil(() -> decommissions.values().stream().filter(Future::isDone).count() >= 4);
+    Maps.filterValues(decommissions, Future::isDone).keySet().forEach(Node::retire);
+
+    scenario.network.setFrameFilter(null);
+    scenario.network.releaseHeldFrames(owner);
+    simulation.runFor(ofSeconds(10));
+
+    scenario.crashOwner();
+    assertThat(scenario.readRow().getValue("value")).isEqualTo(value);
+  }
+
+  private List<Node> listRunHolders() {
+    return cluster.getServers().stream()
+        .filter(
+            server ->
+                ReplicaFiles.listFileNames(server.getMachine()).stream()
+                    .anyMatch(name -> name.endsWith(".run")))
+        .toList();
+  }
+
   private FileInfo getFile() {
     List<FileInfo> files = Manifests.listRunFiles(scenario.getRange().getManifest());
     assertThat(files).hasSize(1);
@@ -171,9 +221,12 @@ final class CodedRunScenarioTest {
   }
 
   private void decommissionServer(Node server) {
-    simulation.await(
-        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(server)));
+    simulation.await(startDecommission(server));
     server.retire();
+  }
+
+  private CompletableFuture<Void> startDecommission(Node server) {
+    return scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(server));
   }
 
   private ClusterStatus getStatus() {
