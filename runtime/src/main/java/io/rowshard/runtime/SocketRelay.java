@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * other traffic it adds no delay.
  */
 final class SocketRelay {
-  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
   private static final double MIN_DEFERRABLE_SHARE = 0.9;
   private static final double SHARE_SMOOTHING = 1.0 / 256;
 
