@@ -93,3 +93,11 @@ unseeded random source, which the simulator cannot replay, and prefers the once 
 
 A byte copy would be cheaper, but rewriting one run needs no code of its own, verifies every checksum, and trims a run shared since a split
 to the range's bounds.
+
+## The resulting merges
+
+A merge writes zstd, in files of 2 GiB that are installed together. If a holder fails, it repeats only the current file, unless a finished one is damaged.
+A server runs two merges of up to 256 MiB, two larger ones and two repairs at once, and the holders pace their I/O.
+
+Only a merge that includes the oldest run drops tombstones. Each range's windows have their own offset. After a split, both halves share the runs
+until each rewrites its part, as an idle one without a time to live does. A run's sample takes 3 KiB of heap.

@@ -66,3 +66,22 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
 - Merges could use half of the disk's reserve. Each retry of one that did not fit made three disks full for up to a second, and the cluster
   refused writes that it had space for (`DiskSpaceScenarioTest`, seed 2 at commit `19c7d19`). Stopping merges at the reserve did not end the
   flapping: a disk that had recovered pre-wrote its replicas until it was full again. With both stopped, disks became full 48 times in two seeds instead of 228.
+
+## The resulting schedule
+
+A holder starts appends, fences and foreground reads at once. Other work shares one rate, by these weights among the busy classes:
+
+| Replay | Flush | Repair | Merge, background read | Scrub, zero-filling |
+|---|---|---|---|---|
+| 32 | 16 | 4 | 3 | 1 |
+
+The rate halves in each 100 ms in which an append took over 50 ms on the local disk, or on the network to both followers of the holder's own log.
+Otherwise it rises by a quarter. Its minimum is 16 MiB/s plus the rate of appends. There, zero-filling stops and the scrub is 16 times slower.
+
+| Owner's work | Leaves a replica |
+|---|---|
+| Any | That fails, or for 5 s completes neither the oldest call nor `AwaitProgress` |
+| Log | That lags the other two, by 30 to 150 ms. It waits longer while two replicas of recent groups were slow too. |
+| Flush | That lags three times as long, in a write and then in `AwaitProgress`, if healthy servers can replace it |
+
+A server keeps up to three connections to a peer: one for the log, one for fences and foreground reads, and one for bulk transfers.

@@ -146,3 +146,20 @@ The old release did not reach the reads of 500 MB, because `flushTable` waited f
 
 In the first new run, a row of 300 KB took two fetches, and its page grew by doubling. Entries of up to 1 MiB are now one fetch, and the page
 is allocated once. The noise hides what each gained. Such rows no longer use the entry cache; the cost for one hot row was not measured.
+
+## The resulting rules of a read
+
+A row version of 256 KiB or more is stored as fragments of about 16 KiB with an index by column. Gets, scans and compactions merge them
+on background threads, so their memory does not grow with the row.
+
+The server sends only live cells, in column order, in pages of about 2 MiB. Between pages it keeps the merge of the first page's snapshot,
+so writes, flushes and compactions neither change nor restart the read. Every page is checked against the table's grants. Only the
+client that started a read can continue it, and its later pages do not queue behind other reads.
+
+| Event | Effect on a read of several pages |
+|---|---|
+| The range moves or splits, or its owner fails | The client discards its pages and reads a new snapshot. |
+| A compaction replaces one of its runs | The manifest keeps the file until the read ends. |
+| Such reads have reserved 1/20 of `memory` | It waits up to 0.2 s, and is then refused and retried. Ranges take turns. Rows of one page do not wait for it. |
+| The client abandons or restarts the read | The server frees the snapshot at once. |
+| The client requests no new page for 30 s, or for 2 s while others wait | The server frees the snapshot, and a later request starts again. |

@@ -30,3 +30,7 @@ within 4 s of the end of the fault, because its owner never stops retrying. With
 
 A server with a lasting local error still receives a few ranges after each quarantine, at most every 160 s, and each is unavailable
 for 5 to 10 s. An attempt that hangs without failing is not reported. The random simulation reaches the move in about 2% of seeds.
+
+## The resulting limits
+
+Once another server has opened the range, the owners that failed receive no range for 10 s, doubled for each repetition. At most 256 ranges move in 4 s.

@@ -67,3 +67,8 @@ gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
 - **Flushing counter ranges more often,** so that their records lie in the last quarter of the log. They would need a scan of their own, and gets
   reach every other range within seconds anyway. Counters thus wait for the whole read, and then go first.
 - **Reading a local replica of another server's log.** It saves 1/29 of a segment's transfer, and costs a second load and scan.
+
+## Where a replay reads
+
+All new owners read a segment from the same follower; a restarted server reads its own log from its own disk. The holder scans one
+segment at a time, for all waiting requests, and compresses the pages that cross the network.

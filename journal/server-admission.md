@@ -81,3 +81,20 @@ say little, and the recovery within 10 s is not established.
 |---|---|---|---|---|
 | 60 s | 347,594 | 95% | 158 ms | 2,450 ms |
 | 300 s | 256,779 | 106% | 484 ms | 228 ms |
+
+## The resulting parameters
+
+| Rule | Value |
+|---|---|
+| A step ends after its current mutation once it has run for a quantum. | 250 µs |
+| Writes, and reads, each run for a time slice. Heartbeats, log replication and sockets run between slices. | 4 ms |
+| Clients and ranges take turns. Those that were idle and whose recent steps were cheap go first, for up to half of the time. | |
+| A range whose last two steps each exceeded a slice waits, after every such step of any range, for as long as that step took. | At most half of the timeout |
+| Log records above 1 MiB share a window. Each occupies it until its commit, and for as long again. | 4 MiB, plus one record |
+| Reads that wait for a disk or a background thread hold a slot. Expensive clients and ranges get half of the slots. | 32 slots, for at most 50 ms each |
+| Large responses are copied and sent for a time slice. Other clients' small responses go between slices. | 1 ms |
+| A task that has not finished by its timeout is refused. The mutations that it has applied keep their outcomes. | 500 ms for writes, 250 ms for reads |
+
+The log commits in order, so its queue is also bounded by delay: a client with over 32 KiB of waiting writes waits while the uncommitted records of
+such clients exceed 512 KiB plus what the log commits in 40 ms. All clients wait at eight times as much.
+A refused batch's load of cold cells stays open for 2 s, and its retry continues it.

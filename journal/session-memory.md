@@ -55,3 +55,18 @@ With servers of 2 GiB and no eviction it also fell, from 178,000 to 67,000. The 
 - Marks of clients that vanish stay until their deadline. Enough of them, with long timeouts, fill the pool and refuse new clients.
 - Outcomes are protected for 5 s, so vanishing clients can add at most a tenth of the pool a second: about 180,000 small increments/s
   on a default server.
+
+## The resulting rules
+
+| State | Limit | Without capacity | Freed |
+|---|---|---|---|
+| A client's high-water mark in a range | A range must leave four times its marks free. | The range refuses new clients, and does not split by itself. | At the deadline of its last write, or when the client closes and all its requests were answered |
+| The outcome of an increment or append | Half of the pool. A client must leave twice what it holds in the range free. | Outcomes are evicted. Until then the increment or append is refused. | When acknowledged, or 10 minutes after its deadline |
+| A range that opens after a split, move or crash | The size in its manifest, plus that of its log records. One range at a time may exceed the pool. | Outcomes are evicted. Until then the range waits. | |
+
+Both halves of a split keep every mark, and each keeps the outcomes of its own rows.
+
+A batch acknowledges its client's earlier outcomes in its range. A client also acknowledges all its outcomes on a server after every 256 KiB of them,
+after 2 s without a write, and when it closes.
+
+Eviction takes a client's outcomes in one range, by the largest product of size and age, once they are 5 s old.

@@ -32,3 +32,8 @@ coordinator instead would have made the answer depend on its availability.
 
 Each attempt first reads the table from the coordinator, and names that map version. The coordinator refuses a command that would
 override a later change, and a client that still waits builds it again.
+
+## Reads of the schema
+
+A client lists tables, or reports that a table or a grant does not exist, only after a server has confirmed that its own log is not fenced.
+A creation starts only when all earlier drops are enforced.

@@ -5,7 +5,7 @@ machines, commit 0793b80 stalled puts for 3.8 s after one power loss, and 4.2 mi
 Tuning the replay had not closed the gap ([failover-latency.md](failover-latency.md)).
 
 **Decision.** A new owner logs and acknowledges puts and deletes once the earlier logs are fenced, and applies them after the open.
-[Architecture](../docs/architecture.md#range-lifecycle) has the rules. A pending record is an ordinary log record, so the owner and any
+[Architecture](../docs/architecture.md#range-lifecycle) has the steps. A pending record is an ordinary log record, so the owner and any
 successor apply it with the same code. Failovers, restarts, moves and splits share the path.
 
 | Question | Chosen | Rejected, and why |
@@ -28,3 +28,15 @@ with nine of the twelve bugs.
 
 **Found by reading.** An assignment list above 16 MiB omitted its last ranges, and a new coordinator orders them differently. An owner drops
 an unlisted range, which had been harmless before the open, and now discarded acknowledged puts. Such a list now omits only their records.
+
+**The resulting rules.**
+
+| Concern | Rule for pending records |
+|---|---|
+| Duplicates | Every replay skips a record at or below its session's mark. The manifest has the sessions' expiry floor, which is checked before logging. |
+| Timestamps | A replay raises them to the range's newest, so that expiry never reveals an overwritten cell. |
+| Order | A mutation that needs the replay is refused with the rest of its batch, and raises the replay's priority. |
+| Bounds | A range takes 16 MiB, within the [pending pool](../docs/admission.md#memory). A chain has two pending logs, so a third owner in a row takes none. |
+| A replay that fails | If the range must move or the log must shrink, the owner closes its log, which becomes an earlier log of the chain. |
+
+Each range decides an uncommitted tail independently.
