@@ -107,3 +107,9 @@ the JIT's symbol map otherwise names the wrong methods.
 
 With 60,000 ranges, recovery still costs three to four times the usual CPU. Much of a retry's cost is per range, not per byte, so a batch without
 rows would remove only a part. A server that reports which ranges have opened would remove the retries, and that needs a protocol change.
+
+## The resulting probes
+
+A server whose connection failed gets only probes: at once, after a backoff, and when the map assigns it a range. While all ports are closed,
+one map request every 1 to 1.5 s replaces them. After a planned move, the former owner's refusal names the new one; the client resends at once,
+and fetches the map 4 to 12 s later.

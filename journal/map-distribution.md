@@ -52,3 +52,5 @@ that the peer is at least as recent as every earlier page, and was not built.
 | An open connection referred to its dead peer's listener, and so to that whole server | A restart held every server twice | A closed endpoint forgets its listener, and a dead process's timers are removed. |
 
 The run now ends within 31 GB, where it had exhausted 62.
+
+A server whose peer does not answer within 1 s gets the update from the coordinator.
