@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,8 @@ final class RangeOpenerTest {
   private final ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
   private CompletableFuture<RangeStore> storeOpen = CompletableFuture.completedFuture(store);
   private final List<Range> openedRanges = new ArrayList<>();
+  private final Deque<CompletableFuture<RangeStore>> queuedOpens = new ArrayDeque<>();
+  private boolean queuesOpens;
   private boolean isRunDamaged;
   private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
   private int fenceCount;
@@ -84,6 +87,10 @@ final class RangeOpenerTest {
 
   private CompletableFuture<RangeStore> openStore(Range range) {
     openedRanges.add(range);
+    if (queuesOpens) {
+      queuedOpens.add(new CompletableFuture<>());
+      return queuedOpens.getLast();
+    }
     return isRunDamaged
         ? CompletableFuture.failedFuture(new IOException("damaged run"))
         : storeOpen;
@@ -292,6 +299,52 @@ final class RangeOpenerTest {
     runTasks();
 
     assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(3L, 2L, 1L));
+  }
+
+  @Test
+  void storesThatDoNotOpenDelayNoOtherReplay() {
+    storeOpen = new CompletableFuture<>();
+    readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
+    storeOpen = CompletableFuture.completedFuture(store);
+    memory.release(100L * RECORD_BYTES); // As if the pool were larger.
+
+    readAllRecords(List.of(createRange(101)));
+
+    assertThat(store.replayCount).isEqualTo(1);
+  }
+
+  @Test
+  void stalledOpensResumeWhenTheirHoldersRespond() {
+    storeOpen = new CompletableFuture<>();
+    readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
+
+    storeOpen.complete(store);
+    completeReplayAndFlush();
+
+    assertThat(recoveredRanges).hasSize(100);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  /** Each open waits for 3 s, but the holders complete one every 100 ms. */
+  @Test
+  void opensThatQueueForBusyHoldersKeepTheirTurns() {
+    queuesOpens = true;
+    completeReplayAndFlush();
+    List<Integer> queueLengths = new ArrayList<>();
+    for (int tick = 1; tick <= 200; tick++) {
+      loop.schedule(
+          Duration.ofMillis(5_000 + 100L * tick).toNanos(),
+          () -> {
+            queueLengths.add(queuedOpens.size());
+            queuedOpens.remove().complete(store);
+          });
+    }
+
+    readAllRecords(LongStream.rangeClosed(1, 200).mapToObj(RangeOpenerTest::createRange).toList());
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(recoveredRanges).hasSize(200);
+    assertThat(Collections.max(queueLengths)).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
   }
 
   @Test
