@@ -38,3 +38,10 @@ The first guess alone gained nothing, because the wait for the first dead server
 clients that drew three dead servers in a row. The last form sends no keep-alive to a server that is answering writes.
 
 A rack is evicted in several rounds, because its heartbeats were out of phase, and a waiting client fetches each.
+
+## Busy owners
+
+After a restart of 30 servers, clients made 37 to 62 location requests, in bursts, while their rows only waited. A server that was late
+for 2 s, a read's timeout and the fetch after a redirect each replaced the eviction poll with one that any route change answers, and a new
+eviction poll followed. Now, of late owners, only one that sends no frame for 2 s does. Never replacing the poll failed
+`FailoverTest.longPollLeavesAServerThatFailedTogetherWithTheOwner`. The replacement goes to the same server, which is known to respond.

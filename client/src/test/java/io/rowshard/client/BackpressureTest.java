@@ -273,6 +273,21 @@ class BackpressureTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"killed, 600", "paused, 600", "RETRY, 5000", "OVERLOADED, 5000"})
+  void defaultSettingsBoundTheBlockingByOneServer(String fault, int maxBlockMillis) {
+    ClientCore client = test.warmUp(test.connect(test.configure().bufferBytes(256 << 10)));
+    switch (fault) {
+      case "killed" -> test.getProcess(0).kill();
+      case "paused" -> test.getProcess(0).pause();
+      default -> test.getServer(0).refusal = WriteOutcome.valueOf(fault);
+    }
+    test.simulation.schedule(ofSeconds(9), () -> test.cluster.failOver(test.getServer(0)));
+
+    assertPolicyWithFirstServerStalled(
+        client, OverflowPolicy.FAIL_STALLED, SERVER_COUNT, ofMillis(maxBlockMillis));
+  }
+
+  @ParameterizedTest
   @EnumSource
   void bulkLoadFollowsItsPolicyWithStarvedServersOfUnevenLatency(OverflowPolicy policy) {
     ClientCore client = test.connect(config.overflowPolicy(policy));

@@ -33,7 +33,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -64,6 +66,11 @@ final class FakeServer {
   /** If set, fails each write request and each get with this code. */
   Code callFailure;
 
+  /** If positive, {@link #callFailure} of a write request is {@code OVERLOADED} with this hint. */
+  int retryAfterMillis;
+
+  int failedCallCount;
+
   /** Whether write requests are discarded before they are applied. */
   boolean dropsRequests;
 
@@ -71,7 +78,7 @@ final class FakeServer {
   UnaryOperator<List<Answer>> replyFilter = UnaryOperator.identity();
 
   private final FakeCluster cluster;
-  private final List<Runnable> longPolls = new ArrayList<>();
+  private final Map<Runnable, GetMapRequest> longPolls = new LinkedHashMap<>();
 
   FakeServer(FakeCluster cluster, int id, EventLoop loop, Network network, Address address) {
     this.cluster = cluster;
@@ -101,7 +108,12 @@ final class FakeServer {
   }
 
   void finishLongPolls() {
-    List.copyOf(longPolls).forEach(loop::execute);
+    longPolls.forEach(
+        (respond, request) -> {
+          if (isAnswerable(request)) {
+            loop.execute(respond);
+          }
+        });
   }
 
   private void handleGetMap(GetMapRequest request, Responder<GetMapResponse> responder) {
@@ -110,7 +122,7 @@ final class FakeServer {
         new Runnable() {
           @Override
           public void run() {
-            if (longPolls.remove(this)) {
+            if (longPolls.remove(this) != null) {
               responder.respond(
                   GetMapResponse.newBuilder()
                       .setClusterTimeMillis(loop.getWallClockMillis())
@@ -122,9 +134,16 @@ final class FakeServer {
             }
           }
         };
-    longPolls.add(respond);
-    boolean isCurrent = request.getVersion() >= cluster.map.getVersion();
-    loop.schedule(isCurrent ? MILLISECONDS.toNanos(request.getWaitMillis()) : 0, respond);
+    longPolls.put(respond, request);
+    loop.schedule(
+        isAnswerable(request) ? 0 : MILLISECONDS.toNanos(request.getWaitMillis()), respond);
+  }
+
+  private boolean isAnswerable(GetMapRequest request) {
+    return request.getWaitsForServerChange()
+        ? cluster.map.getServers().stream()
+            .anyMatch(server -> server.getMapVersion() > request.getVersion())
+        : cluster.map.getVersion() > request.getVersion();
   }
 
   private void handleCreditRequest(CreditRequest request, Responder<CreditResponse> responder) {
@@ -168,7 +187,12 @@ final class FakeServer {
       return;
     }
     if (callFailure != null) {
-      responder.fail(callFailure, "scripted failure");
+      failedCallCount++;
+      if (retryAfterMillis > 0) {
+        responder.failAsOverloaded(retryAfterMillis, "scripted failure");
+      } else {
+        responder.fail(callFailure, "scripted failure");
+      }
       return;
     }
     boolean isUrgent = request.readUnsignedShort() == 0;

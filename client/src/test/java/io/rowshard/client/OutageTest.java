@@ -4,10 +4,13 @@ import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.encode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
@@ -178,6 +181,58 @@ class OutageTest {
     assertThat(test.cluster.servers.stream().flatMap(server -> server.requests.stream()))
         .hasSize(10)
         .allMatch(request -> request.rowCount() == 10);
+  }
+
+  @Test
+  void lateOwnerCausesNoLocationRequestForEachChangeOfOtherRoutes() {
+    test.getServer(0).replyDelay = ofSeconds(9);
+    long startCount = metrics.getLocationRequestCount();
+    var write = client.write(createIncrement("a"));
+
+    for (int i = 0; i < 8; i++) {
+      test.simulation.runFor(ofSeconds(1));
+      test.cluster.createTable("table" + i);
+    }
+
+    test.await(write);
+    assertThat(metrics.getLocationRequestCount() - startCount).isEqualTo(1);
+  }
+
+  @Test
+  void clientsDoNotRetryAFailedCallInLockstep() {
+    FakeServer server = test.getServer(0);
+    List<ClientCore> clients =
+        IntStream.range(0, 100).mapToObj(i -> test.warmUp(test.connect())).toList();
+    server.callFailure = Code.UNAVAILABLE;
+    CompletableFuture<?>[] writes =
+        clients.stream()
+            .map(each -> each.write(createIncrement("a")))
+            .toArray(CompletableFuture<?>[]::new);
+    test.simulation.runFor(ofSeconds(1));
+    server.requests.clear();
+
+    server.callFailure = null;
+
+    assertThat(test.measureWait(CompletableFuture.allOf(writes))).isLessThan(ofMillis(60));
+    assertThat(
+            server.requests.stream()
+                .collect(groupingBy(request -> request.nanos() / 1_000_000, counting()))
+                .values())
+        .isNotEmpty()
+        .allMatch(count -> count <= 15);
+  }
+
+  @Test
+  void retryOfAnOverloadedCallWaitsForTheServersHint() {
+    FakeServer server = test.getServer(0);
+    server.callFailure = Code.OVERLOADED;
+    server.retryAfterMillis = 3_000;
+    var write = client.write(createIncrement("a"));
+    test.simulation.runUntil(() -> server.failedCallCount > 0);
+
+    server.callFailure = null;
+
+    assertThat(test.measureWait(write)).isBetween(ofMillis(3_000), ofMillis(3_800));
   }
 
   @Test

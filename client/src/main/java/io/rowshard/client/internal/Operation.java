@@ -139,11 +139,13 @@ public final class Operation<T> {
     }
     Code code = RpcException.getCode(failure);
     scheduleAttempt(retries.recordFailure(failure, startNanos));
+    if (rangeId == null) {
+      return;
+    }
     // The health monitor forgets a lost connection while all its reads wait for their retries.
-    boolean isOwnerBusy = code == Code.OVERLOADED || code == Code.UNAVAILABLE;
-    if (rangeId != null && !isOwnerBusy) {
+    if (code != Code.OVERLOADED && code != Code.UNAVAILABLE && code != Code.TIMEOUT) {
       locator.watchMap(startNanos);
-    } else if (rangeId != null && retries.isOwnerSuspect()) {
+    } else if (code == Code.TIMEOUT || retries.isOwnerSuspect()) {
       locator.watchEviction(startNanos);
     }
   }

@@ -59,6 +59,10 @@ public final class MonitoredServer {
   private long lastPendingBytes;
   private int silentCheckCount;
 
+  // The frame count that isBusy saw last, and when it first saw that value.
+  private long lateFrameCount;
+  private long lateFrameNanos;
+
   MonitoredServer(ClientContext context, HealthMonitor monitor, @Nullable RpcChannel channel) {
     this.context = context;
     this.monitor = monitor;
@@ -182,8 +186,7 @@ public final class MonitoredServer {
     }
     if (channel == null) {
       locator.watchMap(unhealthySinceNanos);
-    } else if (state == ServerState.LATE
-        && nowNanos - unhealthySinceNanos < context.tuning().unhealthyNanos()) {
+    } else if (state == ServerState.LATE && isBusy(nowNanos)) {
       locator.watchLateServer(channel.getAddress(), unhealthySinceNanos);
     } else {
       locator.avoidServer(channel.getAddress());
@@ -202,6 +205,17 @@ public final class MonitoredServer {
     }
     sendProbe(nowNanos);
     return nextCheckNanos;
+  }
+
+  /** Returns whether a late server has sent a frame recently, or has had no time to. */
+  private boolean isBusy(long nowNanos) {
+    long frameCount = getChannel().getReceivedFrameCount();
+    if (frameCount != lateFrameCount) {
+      lateFrameCount = frameCount;
+      lateFrameNanos = nowNanos;
+    }
+    return nowNanos - Math.max(unhealthySinceNanos, lateFrameNanos)
+        < context.tuning().unhealthyNanos();
   }
 
   private void sendProbe(long sendNanos) {

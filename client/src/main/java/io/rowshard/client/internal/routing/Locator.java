@@ -49,6 +49,10 @@ public final class Locator {
   private Runnable fetchListener = () -> {};
   private @Nullable MapFetch fetch;
   private @Nullable Address lastSource;
+
+  /** The server of an eviction poll has passed its silence checks, so it gets the replacement. */
+  private @Nullable RpcChannel replacedPollChannel;
+
   private String lastFailure = "no server has answered";
   private long nextFetchNanos;
   private long minVersion;
@@ -128,6 +132,7 @@ public final class Locator {
    */
   public void watchMap(long waitStartNanos) {
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
+      replacedPollChannel = fetch.channel;
       endFetch(fetch);
     }
     if (fetch == null) {
@@ -231,7 +236,8 @@ public final class Locator {
     long nowNanos = context.getNowNanos();
     if (nowNanos >= redirectFetchNanos) {
       redirectFetchNanos = Long.MAX_VALUE;
-      if (cache.getOldestVersion() < redirectVersion) {
+      // A running poll brings the routes too, so it is not replaced.
+      if (fetch == null && cache.getOldestVersion() < redirectVersion) {
         watchMap(nowNanos);
       }
     }
@@ -295,7 +301,8 @@ public final class Locator {
     RpcChannel channel =
         silentPollCount > 0
             ? channels.chooseLastResponder(lastSource)
-            : channels.chooseChannel(lastSource);
+            : channels.choosePreferred(replacedPollChannel, lastSource);
+    replacedPollChannel = null;
     lastSource = channel.getAddress();
     MapFetch started =
         new MapFetch(

@@ -62,13 +62,18 @@ final class MapFetch {
 
   /**
    * Returns how long the server of this long poll has owed a frame. A server that holds the poll
-   * looks like one that has failed, so one that has sent nothing yet is asked for a keep-alive.
+   * looks like one that has failed, so one that has sent nothing yet is asked for a keep-alive. A
+   * server whose response is overdue, but which sends other frames, is only busy.
    */
   long checkSilenceNanos(long nowNanos) {
     if (!channel.isOpen()) {
       return nowNanos - startNanos;
     }
     long dueNanos = startNanos + MILLISECONDS.toNanos(request.getWaitMillis());
+    if (nowNanos >= dueNanos) {
+      renewSilenceCheck();
+      dueNanos = Math.max(dueNanos, lastFrameNanos);
+    }
     if (channel.getReceivedFrameCount() <= startFrameCount
         && nowNanos - lastFrameNanos >= context.tuning().lateNanos()) {
       if (keepAliveNanos == Long.MAX_VALUE) {

@@ -78,7 +78,11 @@ public final class ServerChannels {
    * it is more likely to be alive than a random one.
    */
   RpcChannel chooseLastResponder(@Nullable Address excluded) {
-    RpcChannel channel = lastResponder;
+    return choosePreferred(lastResponder, excluded);
+  }
+
+  /** Returns {@code channel}, or another one if it is null or its server is avoided. */
+  RpcChannel choosePreferred(@Nullable RpcChannel channel, @Nullable Address excluded) {
     return channel != null && chooseResponsive(List.of(channel.getAddress()), null) != null
         ? channel
         : chooseChannel(excluded);
