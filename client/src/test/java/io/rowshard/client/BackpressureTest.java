@@ -272,10 +272,22 @@ class BackpressureTest {
     assertPolicyWithFirstServerStalled(client, policy, SERVER_COUNT, STALL_TIMEOUT);
   }
 
+  /** A server that has never sent a frame cannot be told from a busy one. */
   @ParameterizedTest
-  @CsvSource({"killed, 600", "paused, 600", "RETRY, 5000", "OVERLOADED, 5000"})
-  void defaultSettingsBoundTheBlockingByOneServer(String fault, int maxBlockMillis) {
+  @CsvSource({
+    "killed, true, 600",
+    "killed, false, 600",
+    "paused, true, 600",
+    "paused, false, 5000",
+    "RETRY, true, 5000",
+    "OVERLOADED, true, 5000"
+  })
+  void defaultSettingsBoundTheBlockingByOneServer(
+      String fault, boolean isConnected, int maxBlockMillis) {
     ClientCore client = test.warmUp(test.connect(test.configure().bufferBytes(256 << 10)));
+    if (isConnected) {
+      test.await(client.write(createPut(getRangeKey(0), VALUE)));
+    }
     switch (fault) {
       case "killed" -> test.getProcess(0).kill();
       case "paused" -> test.getProcess(0).pause();
