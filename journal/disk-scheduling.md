@@ -13,7 +13,7 @@ queue, and its repetition joined the same queue. Flushes, merges and replay reac
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|
-| How much may be uncommitted? | 512 KiB plus 40 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
+| How much may be uncommitted? | 512 KiB plus 60 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
 | When does a call time out? | When neither the oldest call nor a probe of the disk completes for 5 s | Counting any response hides a stalled disk behind its barriers. |
 | When does a flush leave a holder? | When a probe that bypasses the holder's queue is late too | The lateness of a write now measures mostly that queue. |
 | What limits background work? | A rate, and 15 ms of it in flight | A window alone protects a slow disk, but not a slow network in front of a fast one. |
@@ -50,8 +50,11 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
 ## Wrong guesses
 
 - We expected the window to cost nothing while disks are fast. With three runnable threads for each core, commits are slow with any window:
-  30 ms cost a bulk load a quarter of its rate (197,000 against 265,000 rows/s, one short run each). It is now 40 ms, and small writers
-  get eight windows instead of three. That load was not measured again.
+  30 ms cost a bulk load a quarter of its rate (197,000 against 265,000 rows/s, one short run each). We chose 40 ms, and gave small writers
+  eight windows instead of three. That load was not measured again.
+- A request's first steps run before the scheduler counts its bytes, so bulk requests passed as small ones. The scenario's live p99 was 176 to 276 ms,
+  depending on the seed. Counting them gave 132 to 147 ms on six seeds, at a backfill rate of 1.11 instead of 1.28. A window of 50 ms gave 149 to 167 ms
+  at 1.13. We chose 60 ms, which gave 166 to 191 ms at 1.23. All of this is simulated.
 - Cancelling an abandoned segment first failed its running write too. The owner then never learned how long that stall had lasted, and
   switched 36 times instead of twice under stalls that all servers have. Only queued groups are dropped now.
 - All uncommitted bytes first counted against a bulk writer. Once commits are slow, small writers fill the window by themselves, and

@@ -13,7 +13,7 @@ import java.util.Deque;
  * <p>While commits are faster than that delay, the window grows exponentially with its use.
  */
 final class CommitWindow {
-  private static final double QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(40);
+  private static final double QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(60);
   private static final long MIN_BYTES = 512 << 10;
 
   /** A client with at most this many waiting bytes is a small writer. */

@@ -142,6 +142,10 @@ public final class WriteCall implements GroupCommitter.Waiter {
         : null;
   }
 
+  int getRequestBytes() {
+    return requestBytes;
+  }
+
   void addPart() {
     unfinishedPartCount++;
     batchCount++;

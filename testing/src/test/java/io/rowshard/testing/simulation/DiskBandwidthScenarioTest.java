@@ -54,7 +54,7 @@ final class DiskBandwidthScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = 1)
+  @ValueSource(longs = {1, 5})
   void backfillDoesNotDelayLiveWrites(long seed) {
     startCluster(seed, /* memoryBytes= */ 256 << 20, "backfill", "live");
     long bandwidth = 125 << 20;
