@@ -142,6 +142,7 @@ Later defenses hid some bugs from the random seeds. With each bug's own faults, 
 | `FLUSHED_RECORDS_REPLAYED` | All passed. A replay skips what a session has applied, so only an expired session shows the bug. | Scenario |
 | `RELEASE_WITHOUT_FLUSH` | No lost write; 2 were not linearizable. | Scenario |
 | `CLOCK_VOTE_AMONG_RESPONDERS` | No early expiry; 4 did not recover. | Scenario |
+| `CLOCK_VOTE_BY_NAME`, `STORE_FREED_DURING_LOAD` | Seeds 9 and 19. At a later commit they ran minutes longer than any other bug. | Scenarios |
 
 After the fixes of the first table, the wider seeds and the scenarios on several seeds found six more faults:
 

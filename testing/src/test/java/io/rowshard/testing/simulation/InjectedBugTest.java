@@ -23,7 +23,6 @@ import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SHARD_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
-import static io.rowshard.testing.simulation.FaultType.SLOW_TASK_QUEUE;
 import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,8 +49,12 @@ final class InjectedBugTest {
   private static final int MAX_SEED_COUNT = 1_000;
   private static final int MAX_SCENARIO_SEED_COUNT = 20;
 
-  /** A scripted test, whose assertion on "the value" fails with a bug. */
-  private record ScenarioTest(Class<?> testClass, String methodName) {}
+  /** A scripted test, and a part of the message with which a bug makes it fail. */
+  private record ScenarioTest(Class<?> testClass, String methodName, String expectedMessage) {
+    ScenarioTest(Class<?> testClass, String methodName) {
+      this(testClass, methodName, "[the value");
+    }
+  }
 
   @ParameterizedTest
   @Execution(CONCURRENT)
@@ -65,9 +68,8 @@ final class InjectedBugTest {
       try {
         runner.runSeed(seed, faults);
       } catch (AssertionError caught) {
-        // Neither any other abort nor a rewrite that does not link shows that a check works.
-        if (!Collections.disjoint(ViolationError.findKinds(caught), expectedKinds)
-            || isExpectedAbort(bug, caught)) {
+        // Neither a node's abort nor a rewrite that does not link shows that a check works.
+        if (!Collections.disjoint(ViolationError.findKinds(caught), expectedKinds)) {
           CORRECT_RUNNER.runSeed(seed, faults);
 
           return;
@@ -97,7 +99,7 @@ final class InjectedBugTest {
                 ReflectionSupport.invokeMethod(test, constructor.newInstance(seed));
               }
             })
-        .hasMessageContaining("[the value");
+        .hasMessageContaining(scenario.expectedMessage());
   }
 
   private static Stream<InjectedBug> listBugsOfRandomSeeds() {
@@ -132,18 +134,16 @@ final class InjectedBugTest {
       case CLOCK_VOTE_AMONG_RESPONDERS ->
           new ScenarioTest(
               WrongClockScenarioTest.class, "cellOutlastsAPartitionWithOnlyClocksAhead");
+      case CLOCK_VOTE_BY_NAME ->
+          new ScenarioTest(WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
+      case STORE_FREED_DURING_LOAD ->
+          new ScenarioTest(StoreClosureScenarioTest.class, "dropDuringALoadOfColdCountersStopsNoServer", "a memtable is used after its release");
       default -> null;
     };
   }
 
-  private static boolean isExpectedAbort(InjectedBug bug, AssertionError caught) {
-    return bug == InjectedBug.STORE_FREED_DURING_LOAD
-        && String.valueOf(caught.getMessage()).contains("a memtable is used after its release");
-  }
-
   private static Set<Kind> getExpectedViolations(InjectedBug bug) {
     return switch (bug) {
-      case STORE_FREED_DURING_LOAD -> Set.of();
       case COMMIT_AFTER_TWO_REPLICAS,
           REPLY_BEFORE_COMMIT,
           NO_FENCE,
@@ -172,8 +172,6 @@ final class InjectedBugTest {
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
-      // Cells expire, idempotency keys expire, or the ranges' floors refuse all later writes.
-      case CLOCK_VOTE_BY_NAME -> Set.of(Kind.EARLY_EXPIRY, Kind.DUPLICATE_EFFECT, Kind.NO_RECOVERY);
       case LOCAL_CLOCK_TIMESTAMPS -> Set.of(Kind.LATE_EXPIRY);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
       case MISSING_REPLICAS_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
@@ -201,7 +199,7 @@ final class InjectedBugTest {
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
-      case CLOCK_VOTE_BY_NAME, LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
+      case LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case WRONG_PARITY, SHARDS_NOT_REPAIRED, REPAIRED_SHARD_NOT_LISTED -> List.of(SHARD_LOSS);
@@ -226,7 +224,6 @@ final class InjectedBugTest {
           List.of(FRAME_LOSS);
       case TOMBSTONES_DROPPED_EARLY -> List.of(SERVER_KILL);
       case NO_RUN_CHECKSUM -> List.of(BIT_FLIPS);
-      case STORE_FREED_DURING_LOAD -> List.of(SLOW_TASK_QUEUE);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT ->
           List.of(SLOW_METADATA, COORDINATOR_CRASH);
       default -> throw new IllegalArgumentException("bug=" + bug + " needs a case or a scenario");

@@ -182,6 +182,18 @@ final class WrongClockScenarioTest {
     assertNewCellExpiresOnTime();
   }
 
+  /** Three of seven machines are wrong, so a vote by name would expire the cell after 30 s. */
+  @Test
+  void cellOutlastsWrongClocksOnThreeSharedMachines() {
+    List.of("", "").forEach(scenario.cluster::addServer);
+    setTimeToLive(Duration.ofSeconds(60));
+    scenario.save(Scenario.createPut("second"));
+    jumpClocks(listNodesOfSharedMachines(3), Duration.ofDays(40));
+    scenario.simulation.runFor(Duration.ofSeconds(50));
+
+    assertThat(isRowVisible()).as("the value's visibility").isTrue();
+  }
+
   /** Three of seven machines are wrong, and have six of the ten names. */
   @ParameterizedTest
   @CsvSource({"40, false", "40, true", "-40, false", "-40, true"})
