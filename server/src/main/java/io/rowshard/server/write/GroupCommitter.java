@@ -75,9 +75,13 @@ public final class GroupCommitter {
     this.afterAppend = afterAppend;
   }
 
-  /** Returns whether a client with {@code demandBytes} of waiting writes may add records. */
-  boolean admits(long demandBytes) {
-    return window.admits(demandBytes) && memory.admits(demandBytes);
+  /**
+   * Returns whether a client with {@code demandBytes} of waiting writes may add records.
+   *
+   * @param retainedBytes the part of {@code demandBytes} that is not in the frame being read
+   */
+  boolean admits(long demandBytes, long retainedBytes) {
+    return window.admits(demandBytes) && memory.admits(retainedBytes);
   }
 
   /** Attributes the records since {@code startLogBytes} to a client with {@code demandBytes}. */

@@ -85,7 +85,7 @@ final class GroupCommitterTest {
   void bulkWriterIsLimitedByTheCommitRateAndASmallOnePasses() {
     long slowBytes = measureWindowBytes(Duration.ofMillis(500));
     assertThat(slowBytes).isLessThan(1 << 20);
-    assertThat(groups.admits(2 << 10)).isTrue();
+    assertThat(groups.admits(2 << 10, 2 << 10)).isTrue();
 
     assertThat(measureWindowBytes(Duration.ofMillis(10))).isGreaterThan(4 * slowBytes);
     assertThat(measureWindowBytes(Duration.ofMillis(500))).isLessThan(1 << 20);
@@ -96,9 +96,9 @@ final class GroupCommitterTest {
     while (memory.getUsedBytes() < 2 << 20) {
       addRecord(/* demandBytes= */ 2 << 10);
     }
-    assertThat(groups.admits(1 << 20)).isTrue();
+    assertThat(groups.admits(1 << 20, 1 << 20)).isTrue();
 
-    while (groups.admits(2 << 10)) {
+    while (groups.admits(2 << 10, 2 << 10)) {
       addRecord(/* demandBytes= */ 2 << 10);
     }
     assertThat(memory.getUsedBytes()).isLessThan(5 << 20);
@@ -116,7 +116,7 @@ final class GroupCommitterTest {
     for (int i = 0; i < 30; i++) {
       simulation.runFor(latency);
       log.completeAll();
-      while (groups.admits(1 << 20)) {
+      while (groups.admits(1 << 20, 1 << 20)) {
         addRecord(/* demandBytes= */ 1 << 20);
       }
     }

@@ -135,9 +135,13 @@ final class InjectedBugTest {
           new ScenarioTest(
               WrongClockScenarioTest.class, "cellOutlastsAPartitionWithOnlyClocksAhead");
       case CLOCK_VOTE_BY_NAME ->
-          new ScenarioTest(WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
+          new ScenarioTest(
+              WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
       case STORE_FREED_DURING_LOAD ->
-          new ScenarioTest(StoreClosureScenarioTest.class, "dropDuringALoadOfColdCountersStopsNoServer", "a memtable is used after its release");
+          new ScenarioTest(
+              StoreClosureScenarioTest.class,
+              "dropDuringALoadOfColdCountersStopsNoServer",
+              "a memtable is used after its release");
       default -> null;
     };
   }
