@@ -17,8 +17,9 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
 - **A repair yields a new file ID.** The first plan swapped a shard inside the file. Then one ID would have had two sets of holders after a split, and the coordinator
   compares manifests by ID.
 - **Holders are random for each file,** so a lost server's 60 TB of repair reads spread over all disks. They are not weighted by free space, which the map lacks.
-- **Without a holder, repair replicates.** Waiting for an absent rack would save space, but leave its files without redundancy until an operator acts.
-  The delay of 15 minutes covers a reboot.
+- **Without a holder, repair replicates.** The delay of 15 minutes covers a reboot. At first that also held for a whole rack. But with three racks it triples
+  the data of the other two, which fills any cluster that is over a third full, and refuses writes even after the rack returns. An absent rack now waits for
+  `declare-lost`, and its files have no redundancy meanwhile.
 - **A new coded file has no replica on its owner,** and a decommission waits only for committed files. A scripted test removed four holders during a delayed commit, and
   lost the run. The writer now fails when a holder leaves, and the coordinator closes the log rather than commit a file that needs such holders.
 - **Read responses have a checksum.** A copy verifies the run's sections, but a shard repair cannot: one bit that flipped in transit was stored under a valid block checksum.

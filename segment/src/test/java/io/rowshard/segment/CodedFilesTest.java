@@ -144,14 +144,17 @@ class CodedFilesTest {
   }
 
   @Test
-  void fileThatLacksOneOfThreeRacksIsReadableAndIsCopiedOnlyAfterTheLongDelay() {
+  void fileThatLacksOneOfThreeRacksIsReadableAndIsCopiedOnlyOnceTheRackIsDeclaredLost() {
     setRacks(serverId -> "rack-" + serverId % 3);
     FileInfo file = write(CONTENT);
     List.of(3, 6, 9, 12).forEach(serverId -> stopServer(cluster.getServer(serverId)));
 
     assertThat(read(file, 0, CONTENT.length)).isEqualTo(CONTENT);
-    assertThat(needsRepairAfter(file, ofMinutes(14))).isFalse();
-    assertThat(needsRepairAfter(file, ofMinutes(1))).isTrue();
+    assertThat(needsRepairAfter(file, ofMinutes(20))).isFalse();
+    List.of(3, 6, 9, 12)
+        .forEach(
+            serverId -> cluster.getServer(serverId).publish(info -> info.setDeclaredLost(true)));
+    assertThat(needsRepair(file)).isTrue();
     assertThat(files.createShardRepair(file)).isNull();
   }
 

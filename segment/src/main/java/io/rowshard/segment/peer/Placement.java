@@ -209,6 +209,16 @@ public final class Placement {
     return nowNanos - downSinceNanos.get(serverId) >= delayNanos;
   }
 
+  /** Returns whether a server's whole rack is down, and no operator has removed the server. */
+  public boolean isInAbsentRack(int serverId) {
+    ServerInfo server = map.getServer(serverId);
+    return server != null
+        && !server.getRack().isEmpty()
+        && !needsEvacuation(serverId, Long.MAX_VALUE)
+        && listAvailableServers().stream()
+            .noneMatch(each -> each.getRack().equals(server.getRack()));
+  }
+
   public boolean hasDiskSpaceForRun() {
     return getTopology().hasDiskSpaceForRun();
   }

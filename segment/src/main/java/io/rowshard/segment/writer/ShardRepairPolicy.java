@@ -65,17 +65,21 @@ final class ShardRepairPolicy {
   /** Also starts the checks that are due. */
   private Defects findDefects(FileInfo file) {
     BitSet lost = new BitSet(SHARD_COUNT);
+    BitSet overdue = new BitSet(SHARD_COUNT);
     BitSet due = new BitSet(SHARD_COUNT);
     for (int index = 0; index < SHARD_COUNT; index++) {
       int serverId = file.getServerIds(index);
       healthMonitor.requestCheck(file.getShardIds(index), serverId);
-      lost.set(
+      overdue.set(
           index,
           placement.needsEvacuation(serverId, config.shardRepairDelayNanos())
               || healthMonitor.isDamaged(file.getShardIds(index), serverId));
+      // Replicas of every coded file would triple the data of two remaining racks.
+      lost.set(index, overdue.get(index) && !placement.isInAbsentRack(serverId));
       due.set(
-          index, lost.get(index) || placement.needsEvacuation(serverId, config.repairDelayNanos()));
+          index,
+          overdue.get(index) || placement.needsEvacuation(serverId, config.repairDelayNanos()));
     }
-    return new Defects(lost, due.cardinality() > 1 ? due : lost);
+    return new Defects(lost, due.cardinality() > 1 ? due : overdue);
   }
 }
