@@ -23,7 +23,6 @@ import static io.rowshard.testing.simulation.FaultType.SERVER_KILL;
 import static io.rowshard.testing.simulation.FaultType.SHARD_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
-import static io.rowshard.testing.simulation.FaultType.WRONG_CLOCK;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -137,6 +136,8 @@ final class InjectedBugTest {
       case CLOCK_VOTE_BY_NAME ->
           new ScenarioTest(
               WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
+      case LOCAL_CLOCK_TIMESTAMPS ->
+          new ScenarioTest(WrongClockScenarioTest.class, "ownerClockIsAheadDuringOneGet");
       case STORE_FREED_DURING_LOAD ->
           new ScenarioTest(
               StoreClosureScenarioTest.class,
@@ -176,7 +177,6 @@ final class InjectedBugTest {
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
-      case LOCAL_CLOCK_TIMESTAMPS -> Set.of(Kind.LATE_EXPIRY);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
       case MISSING_REPLICAS_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_PREFIX_RULE -> Set.of(Kind.LOST_WRITE, Kind.CLIENT_ORDER);
@@ -203,7 +203,6 @@ final class InjectedBugTest {
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
-      case LOCAL_CLOCK_TIMESTAMPS -> List.of(WRONG_CLOCK);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case WRONG_PARITY, SHARDS_NOT_REPAIRED, REPAIRED_SHARD_NOT_LISTED -> List.of(SHARD_LOSS);

@@ -81,7 +81,7 @@ final class WrongClockScenarioTest {
     scenario.simulation.runFor(Duration.ofSeconds(59));
     assertThat(isRowVisible()).isTrue();
     scenario.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(isRowVisible()).isFalse();
+    assertThat(isRowVisible()).as("the value's visibility").isFalse();
   }
 
   @Test
