@@ -110,3 +110,33 @@ Rows per CPU second of `bench --duration 40` on six servers, alternately:
 | `ab09649`, on a contended host | 12,492; 11,435; 16,340 | 12,069; 13,654; 16,572 |
 
 Both series are too noisy to confirm or refute the loss of about 5% that simultaneous runs showed.
+
+## After credits, session accounting and run format 3
+
+**`b26bf998` saves 15% fewer rows per CPU second than `0793b80` by the medians, and the goal of 1.2 times `07e0e70` is missed.** Six servers on 12 cores of a
+dedicated machine, alternately, with a new cluster for each run and `bench --ramp 10 --warm-up 60 --duration 30 --verify sampled`. Both had the same generator.
+
+| | `0793b80` | `b26bf998` |
+|---|---|---|
+| Rows per CPU second | 19,191; 17,739; 16,312 | 16,977; 14,555; 15,155 |
+| Write p99 beyond the linger, ms | 3.6; 3.7; 4.0 | 4.2; 4.9; 4.6 |
+| Get p99, ms | 9.5; 9.6; 10.4 | 12.2; 13.5; 13.5 |
+| Log groups per second | 212; 211; 212 | 211; 212; 211 |
+
+Most of the loss comes from the fivefold `Tier4` compile thresholds of `429ca9a7`, which are meant for restarts. Three clusters of three servers ran at the same
+time on a shared machine, once, with 60 s of warm-up. Threads are in ms/s, from `schedstat`. A longer warm-up was not measured.
+
+| Version | Rows per CPU second | Event loops | Relays | Compilers | Log writes | Flushes |
+|---|---|---|---|---|---|---|
+| `0793b80` | 12,853 | 532 | 513 | 144 | 105 | 56 |
+| `b26bf998` | 11,499 | 645 | 469 | 197 | 123 | 72 |
+| ... with the default thresholds | 12,581 | 558 | 468 | 172 | 104 | 71 |
+
+| Change | Gain by itself | Outcome |
+|---|---|---|
+| Any write keeps a client from being idle, and an acknowledgement shares the next group | Against `0793b80` at the same time, from 0.75 to 0.94 of its rows per CPU second, and from 780 to 112 groups/s against about 106. One pair each, on an overloaded machine. | Kept. A fleet client had acknowledged most increments separately, and each acknowledgement probed 200 ranges and cut a group. |
+| Key intervals are selected without draining their heap | From 0.8% to 0.5% of the profile | Kept. |
+| The relay polls every 6 ms instead of 3 ms | 14,298; 15,012; 14,340 against 15,777; 15,829; 15,384, alternately after 40 s of warm-up. Unrelated threads fell too, so much of that is noise; the relays above suggest 3%. | Kept. Relays wake 28% less. Get p50 rose from 3.5 to 5.1 ms, and p99 from 11.1 to 12.5 ms. |
+| Small responses on the heap, copied through one direct buffer | 0.3% of the profile | Not kept. |
+
+Not tried: shared barriers, for which get p99 has little margin left; recycled flush files; and a receive handle that writes no reference for each read.
