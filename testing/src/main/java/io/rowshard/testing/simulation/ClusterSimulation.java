@@ -55,8 +55,6 @@ public final class ClusterSimulation {
   /** Covers two forward clock jumps, for whose length a range may refuse writes. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(3);
 
-  private static final Duration MIN_SATURATION_PERIOD = Duration.ofMinutes(2);
-
   /** Covers the storage engine's own slice of 1 ms, and one indivisible mutation or page. */
   private static final Duration MAX_SLICE_OVERRUN = Duration.ofMillis(2);
 
@@ -258,36 +256,9 @@ public final class ClusterSimulation {
     recoverRanges();
     cluster.waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
     do {
-      probeClients("a burst of requests");
+      repeatUntilSuccessful(
+          "a burst of requests", clients, client -> client.issueRequests(PROBE_REQUEST_COUNT));
     } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
-  }
-
-  /**
-   * Requires a successful burst from each client. A server with little memory reads one wide row at
-   * a time, so a burst can need more round trips than a client's timeout allows. If the servers
-   * have sent pages at the network's rate for {@link #MIN_SATURATION_PERIOD}, the requests are
-   * therefore issued one at a time.
-   */
-  private void probeClients(String description) {
-    long startNanos = simulation.getNowNanos();
-    long previousPageCount = countContinuedPages();
-    repeatUntilSuccessful(
-        description,
-        clients,
-        client -> {
-          long elapsedNanos = simulation.getNowNanos() - startNanos;
-          if (elapsedNanos < MIN_SATURATION_PERIOD.toNanos()
-              || !WideRowReader.isNetworkRate(
-                  countContinuedPages() - previousPageCount, elapsedNanos)) {
-            return client.issueRequests(PROBE_REQUEST_COUNT);
-          }
-          cluster.getCounts().increment("check.sequential_probe");
-          return client.issueRequestsSequentially(PROBE_REQUEST_COUNT);
-        });
-  }
-
-  private long countContinuedPages() {
-    return cluster.collectCounts().get("rowshard.storage.continued.pages");
   }
 
   private void verifyLivenessDuringLastingFault() {
@@ -305,7 +276,10 @@ public final class ClusterSimulation {
     cluster.getCounts().increment("lasting_fault." + fault.name().toLowerCase(Locale.ROOT));
     Runnable repair = fault.inject(cluster, server);
     for (int round = 0; round < LASTING_FAULT_ROUND_COUNT; round++) {
-      probeClients("with fault=" + fault + ", a burst of requests");
+      repeatUntilSuccessful(
+          "with fault=" + fault + ", a burst of requests",
+          clients,
+          client -> client.issueRequests(PROBE_REQUEST_COUNT));
       simulation.runFor(Duration.ofSeconds(1));
     }
     repair.run();

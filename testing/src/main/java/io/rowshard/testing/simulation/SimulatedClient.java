@@ -116,16 +116,6 @@ final class SimulatedClient {
         .thenApply(done -> requests.stream().allMatch(each -> Boolean.TRUE.equals(each.join())));
   }
 
-  /** Issues {@code count} requests one after the other, and returns whether all succeed. */
-  CompletableFuture<Boolean> issueRequestsSequentially(int count) {
-    return issueRequests(1)
-        .thenCompose(
-            isSuccessful ->
-                isSuccessful && count > 1
-                    ? issueRequestsSequentially(count - 1)
-                    : CompletableFuture.completedFuture(isSuccessful));
-  }
-
   /** Kills the process with its writes in flight, and starts a new session. */
   void restart() {
     session.client.recordCrash();

@@ -30,11 +30,6 @@ public final class WideRowReader {
     this.defaultClient = Suppliers.memoize(defaultClientFactory::get);
   }
 
-  /** Returns whether round trips for {@code pageCount} pages can fill {@code elapsedNanos}. */
-  public static boolean isNetworkRate(long pageCount, long elapsedNanos) {
-    return elapsedNanos <= pageCount * MAX_MEAN_PAGE_NANOS;
-  }
-
   CompletableFuture<Row> readRow(ClientCore client, String table, byte[] key) {
     long startNanos = context.getNowNanos();
     long previousRequestCount = getRequestCount(client);
@@ -44,7 +39,7 @@ public final class WideRowReader {
               long requestCount = getRequestCount(client) - previousRequestCount;
               return wrapper.getCause() instanceof RowshardException failure
                       && failure.getCode() == ErrorCode.TIMEOUT
-                      && isNetworkRate(requestCount, context.getNowNanos() - startNanos)
+                      && context.getNowNanos() - startNanos <= requestCount * MAX_MEAN_PAGE_NANOS
                   ? readWithDefaultClient(table, key, requestCount, failure)
                   : failedFuture(wrapper);
             });
