@@ -84,10 +84,5 @@ final class JavaOptions {
     options.add("-XX:MaxInlineLevel=9");
     options.add("-XX:FreqInlineSize=150");
     options.add("-XX:CICompilerCount=2");
-    // Five times the defaults, so that a restarted server optimizes only its hottest code at first.
-    options.add("-XX:Tier4InvocationThreshold=25000");
-    options.add("-XX:Tier4MinInvocationThreshold=3000");
-    options.add("-XX:Tier4CompileThreshold=75000");
-    options.add("-XX:Tier4BackEdgeThreshold=200000");
   }
 }
