@@ -123,3 +123,30 @@ Four earlier runs with separate pools gave 1,303, 1,162, 888 and 4,842 ms. The g
 makes no visible difference. In the second series an outside process synced 4 KiB every 50 ms. Its slowest sync took 0.85 s in the run with the longest stall, and at most 0.33 s in the others. So the disk is the
 suspect, and background I/O that yields to the log is the next thing to try. An eviction cannot help when servers share the disk. The new code had more of them in the first series, and saved
 31,000 to 54,000 rows per CPU second against 43,000 to 59,000. Whether the simpler health policy contributes is not known.
+
+## Row shapes
+
+The bulk shape with 4 clients against 3 servers on 5 cores, 8 s measured, at commit `d7c364c`. Each load ran once on each of
+two 8-core VMs, and the VMs differ by up to 2x. No write failed.
+
+| Rows | Option | Rows/s | Rows per CPU second |
+|---|---|---|---|
+| 1 KB, about 4 columns | | 101,000-133,000 | 35,000-45,000 |
+| 1 KB, 1 column | `--columns 1 --fixed-size` | 162,000-213,000 | 55,000-62,000 |
+| 1 KB, 100 columns | `--columns 100 --fixed-size` | 53,000-119,000 | 16,000-29,000 |
+| 100 bytes | `--row-bytes 100 --columns 1` | 246,000-256,000 | 136,000-189,000 |
+| 1 MB | `--row-bytes 1000000 --fixed-size` | 275-427 | 62-92 |
+| Incompressible | `--incompressible` | 114,000-123,000 | 31,000-37,000 |
+| Ascending keys | `--sequential-keys` | 137,000-143,000 | 42,000-46,000 |
+
+One client wrote 570,000 to 920,000 rows/s of 20 bytes with 1, 8 or 32 threads alike, limited by its three servers.
+
+## Cores
+
+The bulk shape against 3 servers that share three times these cores, 7 s measured, at commit `d7c364c` on a machine with other
+load. A server has one event loop, and uses about 2.5 cores at most under this load.
+
+| Cores per server | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Rows/s | 176,000 | 386,000 | 454,000 | 483,000 |
+| Cores used per server | 1.0 | 1.8 | 2.5 | 2.6 |

@@ -81,3 +81,33 @@ Every run had 1.00 location request per client.
 A kill takes 0.1 s to detect, 0.05 s to assign, 0.3-0.45 s to read the log, and about 0.5 s to replay, flush, commit and retry. The
 largest single item in a holder's profile is the page faults of decompressing into fresh direct memory: 40% of its background
 CPU, or about 85 ms on each of eight holders. A resident reserve would remove them for 128 MiB on every server, and was not built.
+
+## Faults on one machine
+
+The fleet shape at 40,000 rows/s, at commit `2f5b883`. Each fault ran three times, each on a new cluster, and the cells give the range. They
+cover the 20 s from 5 s before the fault. No write or read of the 4,000 clients failed.
+
+![Rate and latency during three faults](faults.svg)
+
+| Fault | Longest stall of its ranges | Other ranges, p99 | Other ranges, max | Location requests per client |
+|---|---|---|---|---|
+| SIGKILL, and a restart after 8 s | 0.9-1.1 s | 45-66 ms | 156-188 ms | 1.0 |
+| SIGSTOP for 8 s | 2.4-2.5 s | 78-94 ms | 180-279 ms | 1.0 |
+| Stopped for 400 ms of every 500 ms | 0.5-0.8 s | 3-7 ms | 43-57 ms | 1.6-2.5 |
+| SIGKILL at 160,000 rows/s (one run, commit `447c0fb`) | 2.7 s | 442 ms | 1.0 s | 2.3 |
+
+Two more clients had one thread, a 256 KiB buffer and 500 rows/s each, and sent over half of those to the affected server. Its rows beyond
+their share were refused, up to 2,579 in a run. Their other rows had no error:
+
+| Small buffers, other ranges | SIGKILL | SIGSTOP | Stopped 400 of 500 ms |
+|---|---|---|---|
+| p99, ms | 4-14 | 66-188 | 1-3 |
+| Max, ms | 86-156 | 172-393 | 28-33 |
+
+The other ranges are slowest in the second of the recovery, when their p99 reaches about 200 ms. Faults in quick succession cost more. In two runs with a
+pause 30 s after a SIGKILL, the other ranges' maximum was 0.8 s. [Scale](../docs/scale.md) has failover on separate, busier machines.
+
+```sh
+benchmark-hbase/compare run --dir /tmp/compare --output results --server-cpus 0-11 --client-cpus 12-27 --systems rowshard \
+  --load 'fault=--ramp 8 --warm-up 39 --duration 21 --io-threads 6 --small-buffer-clients 2' --fault kill@52   # or pause, slow
+```

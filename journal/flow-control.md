@@ -12,17 +12,17 @@ After a restart each of 4,000 clients holds about 25 KB for each server, mostly 
 |---|---|
 | A client window that halves after a slow reply | Failed 16 client tests. With replies of 1.2 s it shrank to 4 KiB, and a `BLOCK` load missed its deadlines. With 100 recovering ranges on each server it resent 119,963 rows in 12 s instead of at most 3,000, because each range was probed at once. |
 | That window without the halving, and with a pause after two closures (commit d635760) | Run A1 below. A client knows neither the server's capacity nor who has the oldest rows. With one row in each range, a probe of each range is the whole backlog. |
-| Credits that the server grants (chosen) | Run A2 below, and the simulation. |
+| Credits that the server grants (chosen) | The simulation, and the [later runs](fault-schedule.md). |
 
 A credit request names ranges and carries no row. The server holds it until a range takes writes, so retry hints and pacing are gone.
 
-| 30 machines, one run each | 0793b80 | A1: window | A2: first credits |
+| 30 machines, one run each | 0793b80 | A1: window | A2: window, with a new log and detection |
 |---|---|---|---|
 | One server: location requests per client | 2.7 | 3.4 | 1.6 |
 | Rack: failed writes; location requests | 273,000; 48 | 0; 24 | 100; 20 |
 | Restart: failed writes; location requests | 4.2 million; over 99 | 804,000; 120 | 695,000; 37 |
 
-Recovery and the log also changed between these runs, so they do not isolate flow control. A2 precedes the corrections below.
+Recovery and the log also changed between these runs, so they do not isolate flow control.
 `BacklogSimulationTest` does isolate it: six servers, 300 clients, one seed, both on the same base, with the first correction.
 
 | Bytes per saved row relative to steady; most location requests of a client | Window | Credits |

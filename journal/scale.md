@@ -69,3 +69,23 @@ Two runs of each variant on 36 servers (one of the second), with two kills in ea
 
 The chosen variant ran last, not alternately, and has not run on more than 36 servers. It costs 1.6 s more when a holder stalls in the middle of a
 recovery. Spreading a log over more holders is the next step.
+
+## Thirty minutes of ingest
+
+Four servers with the default 1.5 GiB each, and 4,000 clients at 26,667 rows/s, all on one 8-core VM, at commit `2f5b883`:
+`bench --ramp 20 --warm-up 30 --duration 1800 --time-to-live 120`. There was no error and no wrong answer in 49 million rows.
+Write p99 was 3.1 ms overall. Nodes were sampled every 30 s.
+
+| Highest value of any node, in minutes | 1-5 | 6-10 | 11-15 | 16-20 | 21-25 | 26-30 |
+|---|---|---|---|---|---|---|
+| A server's resident memory, MiB | 955 | 960 | 960 | 961 | 966 | 967 |
+| Descriptors | 4,158 | 4,157 | 4,157 | 4,157 | 4,162 | 4,159 |
+| Log replicas, MiB | 496 | 488 | 488 | 496 | 536 | 488 |
+| Run replicas, MiB | 1,098 | 1,118 | 1,143 | 1,149 | 1,141 | 1,157 |
+| Compaction backlog, bytes | 0 | 0 | 0 | 0 | 0 | 0 |
+| A coordinator's directory, MiB | 4.9 | 9.5 | 11.6 | 11.8 | 11.3 | 11.4 |
+| Write p99 of one second, ms | 18 | 24 | 14 | 13 | 30 | 20 |
+
+A coordinator keeps three snapshots, each followed by a log of four times its size plus at most 2 MiB. For each 1 KB row, the servers
+together wrote 2.8 KB: 1.4 KB of log and 1.4 KB of runs, three replicas included. With so short a time to
+live, runs of puts expire before they are compacted; [storage](../docs/storage.md) describes longer retention.
