@@ -43,7 +43,8 @@ size took 218 MB and stopped writes, and the per-server sets of file IDs took 51
   Manifest files behind a pointer would have needed a second garbage collector.
 - **References are bits,** with a map for counts above 1. An audit lists its servers' files from a snapshot, on a background thread.
 - **The index is built during the load.** Building it afterwards would shorten a failover by seconds, but no commit could be validated meanwhile.
-- **A range is admitted at 80 runs,** because windows do not merge: ranges admitted at 12 would later have stopped all writes.
+- **A range is admitted if 20 runs would stop no write.** A reserve of 80 runs refused 30,030 ranges with long keys at 512 MiB, whose records take a fifth of the heap.
+  It was also needless: the run budget makes compaction fit the heap, down to under 15 runs per range in the model.
 
 `FleetLoad` ran 60,000 such ranges at 1,800 manifests a second against three real coordinators with the default memory. The machine had a load average of 55 on 32 cores.
 With its shared disk and the default `silence-timeout`, transactions took up to 5 s, model servers were evicted, and no run reached a usable steady phase. So the directories were in memory, and the timeout was 3 s.

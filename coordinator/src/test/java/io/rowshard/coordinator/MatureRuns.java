@@ -52,11 +52,15 @@ final class MatureRuns {
     this.random = random;
   }
 
-  /** The file IDs have the gaps that the flushes of the whole period would have left. */
   void fillRanges() {
+    fillRanges(Integer.MAX_VALUE);
+  }
+
+  /** The file IDs have the gaps that the flushes of the whole period would have left. */
+  void fillRanges(int maxRunsPerTier) {
     Map<Long, List<RunInfo>> runsByRangeId = new HashMap<>();
     for (Tier tier : TIERS) {
-      for (int index = 0; index < tier.runCount; index++) {
+      for (int index = 0; index < Math.min(tier.runCount, maxRunsPerTier); index++) {
         nowMillis += tier.intervalMillis;
         for (RangeRecord range : server.getRanges()) {
           runsByRangeId

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import java.util.Collections;
@@ -12,29 +14,61 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class MetadataBudgetTest {
+  /** Divides the heap and the range count of a documented case. */
+  private static final int SCALE = 100;
+
   private final ControlPlane cluster =
       new ControlPlane(3, 150, config -> config.heapBytes(2200 << 10));
 
   @Test
   void tableBeyondTheHeapIsRefusedUntilAnotherIsDropped() {
     cluster.getActiveCoordinator().kill(); // The next term must compute the same total.
-    assertThatThrownBy(() -> cluster.runCommand(AdminRequests.createTable("second", 150)))
-        .hasMessageContainingAll("300 ranges", "'memory'");
+    assertThatThrownBy(() -> cluster.runCommand(AdminRequests.createTable("second", 550)))
+        .hasMessageContainingAll("700 ranges", "'memory'");
     assertThat(cluster.readRanges()).hasSize(150);
 
     cluster.runCommand(AdminRequests.dropTable(1));
-    cluster.runCommand(AdminRequests.createTable("second", 150));
+    cluster.runCommand(AdminRequests.createTable("second", 550));
     assertThat(cluster.getStatus().getMetadataFull()).isFalse();
   }
 
-  @Test
-  void admittedRangesFitWhenTheyHaveReachedTheirTimeToLive() {
-    ControlPlane full = new ControlPlane(200, 200, config -> config.heapBytes(2400 << 10));
-    assertThatThrownBy(() -> full.runCommand(AdminRequests.createTable("second", 20)))
+  @ParameterizedTest
+  @CsvSource({"1536, 16, 320000", "256, 16, 53000", "512, 256, 60000"})
+  void documentedRangeCountIsAdmittedAndStopsNoWriteAtTheLowestRunBudget(
+      int memoryMebibytes, int keyBytes, int rangeCount) {
+    ControlPlane full = createScaledCluster(memoryMebibytes, 12);
+    List<ByteString> splitKeys =
+        IntStream.range(1, rangeCount / SCALE)
+            .mapToObj(index -> ByteString.copyFromUtf8(("%0" + keyBytes + "d").formatted(index)))
+            .toList();
+    full.runCommand(AdminRequests.createTable("first", splitKeys));
+    assertThat(full.getStatus().getMetadataFull()).isFalse();
+    assertThatThrownBy(
+            () -> full.runCommand(AdminRequests.createTable("second", splitKeys.size() / 8)))
         .hasMessageContaining("'memory'");
+
+    ClusterStatus status = full.getStatus();
+    Random random = new Random(1);
+    full.servers.forEach(server -> new MatureRuns(server, status, random).fillRanges(5));
+    full.runForSeconds(2);
+
+    assertThat(full.readRanges())
+        .allMatch(range -> Manifests.listRuns(range.getManifest()).size() == 15);
+    HeartbeatResponse heartbeat = full.servers.get(0).lastHeartbeat;
+    assertThat(heartbeat.getMetadataPressure()).isNotEqualTo(MetadataPressure.NO_WRITES);
+    assertThat(heartbeat.getRunBudget()).isLessThan(15);
+  }
+
+  @Test
+  void defaultMemoryHoldsFleetRangesThatHaveReachedTheirTimeToLive() {
+    ControlPlane full = createScaledCluster(1536, 200);
+    full.runCommand(AdminRequests.createTable("fleet", 60_000 / SCALE));
 
     ClusterStatus status = full.getStatus();
     Random random = new Random(1);
@@ -42,8 +76,14 @@ final class MetadataBudgetTest {
     full.runForSeconds(2);
 
     assertThat(full.getStatus().getReplicas().getCounts().getTotalCount())
-        .isEqualTo(200 * (20 * 9 + 60 * 3 + 1));
+        .isEqualTo(600 * (20 * 9 + 60 * 3) + 200);
     assertThat(full.getStatus().getMetadataFull()).isFalse();
+    assertThat(full.servers.get(0).lastHeartbeat.getRunBudget()).isGreaterThanOrEqualTo(128);
+  }
+
+  private static ControlPlane createScaledCluster(long memoryMebibytes, int serverCount) {
+    long heapBytes = (memoryMebibytes << 20) * 3 / 4 / SCALE;
+    return new ControlPlane(serverCount, 0, config -> config.heapBytes(heapBytes));
   }
 
   @Test

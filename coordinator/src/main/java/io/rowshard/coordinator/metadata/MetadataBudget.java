@@ -9,9 +9,10 @@ import io.rowshard.protocol.rpc.RpcException.Code;
  * Keeps the metadata within a coordinator's heap. Every coordinator holds all of it, so metadata
  * that does not fit would stop them all, and again at each restart.
  *
- * <p>A range's manifest grows after the range was admitted, and a flush cannot be refused. So
- * ranges are admitted at a typical mature size, and servers refuse writes if manifests outgrow even
- * that.
+ * <p>A range's manifest grows after the range was admitted, and no commit is refused for its size.
+ * Instead the {@link #getRunBudget run budget} makes compaction fit the runs into the heap that the
+ * ranges leave. So ranges are admitted as long as each can have the runs that compaction cannot
+ * avoid. Servers refuse writes if manifests outgrow the heap all the same.
  */
 public final class MetadataBudget {
   /** A record's objects and index entries, in the store and in {@link Metadata}. */
@@ -25,8 +26,8 @@ public final class MetadataBudget {
 
   private static final int MANIFEST_BYTES_PER_RUN = 25;
 
-  /** The 80 runs of a range that has reached its time to live. */
-  private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 80 * MANIFEST_BYTES_PER_RUN;
+  /** At the lowest run budget, compaction keeps fewer than 15 runs per range. */
+  private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 20 * MANIFEST_BYTES_PER_RUN;
 
   /** Compaction aims below the share at which splits stop. */
   private static final double TARGET_HEAP_SHARE = 0.45;
@@ -65,7 +66,7 @@ public final class MetadataBudget {
     if (estimateHeapBytes(recordCount, encodedBytes, manifestBytes) > MAX_HEAP_SHARE * heapBytes) {
       return MetadataPressure.NO_WRITES;
     }
-    return estimateMatureBytes(1, 0) > MAX_ADMITTED_HEAP_SHARE * heapBytes
+    return computeRequiredHeapBytes(1, 0) > heapBytes
         ? MetadataPressure.NO_SPLITS
         : MetadataPressure.NO_PRESSURE;
   }
@@ -90,23 +91,26 @@ public final class MetadataBudget {
 
   /** Fails unless {@code addedRangeCount} more ranges and {@code addedBytes} of records fit. */
   public void checkCapacity(int addedRangeCount, long addedBytes) throws RpcException {
-    long neededBytes = estimateMatureBytes(addedRangeCount, addedBytes);
-    long limitBytes = (long) (MAX_ADMITTED_HEAP_SHARE * heapBytes);
-    if (neededBytes > limitBytes) {
+    long requiredBytes = computeRequiredHeapBytes(addedRangeCount, addedBytes);
+    if (requiredBytes > heapBytes) {
       throw new RpcException(
           Code.RESOURCE_EXHAUSTED,
-          ("the metadata of %d ranges would need %d bytes of a coordinator's heap, above the limit"
-                  + " of %d; raise the setting 'memory' on all coordinators, or drop a table")
-              .formatted(rangeCount + addedRangeCount, neededBytes, limitBytes));
+          ("the metadata of %d ranges needs a coordinator's heap of %d bytes, but it has %d;"
+                  + " raise the setting 'memory' on all coordinators, or drop a table")
+              .formatted(rangeCount + addedRangeCount, requiredBytes, heapBytes));
     }
   }
 
-  private long estimateMatureBytes(int addedRangeCount, long addedBytes) {
-    return estimateHeapBytes(
-        recordCount + addedRangeCount,
-        encodedBytes + addedBytes,
+  /** Returns the least heap that admits the records, and in which the reserve stops no write. */
+  private long computeRequiredHeapBytes(int addedRangeCount, long addedBytes) {
+    long newRecordCount = recordCount + addedRangeCount;
+    long newEncodedBytes = encodedBytes + addedBytes;
+    long reservedBytes = (rangeCount + addedRangeCount) * RESERVED_MANIFEST_BYTES_PER_RANGE;
+    return (long)
         Math.max(
-            manifestBytes, (rangeCount + addedRangeCount) * RESERVED_MANIFEST_BYTES_PER_RANGE));
+            estimateHeapBytes(newRecordCount, newEncodedBytes, manifestBytes)
+                / MAX_ADMITTED_HEAP_SHARE,
+            estimateHeapBytes(newRecordCount, newEncodedBytes, reservedBytes) / MAX_HEAP_SHARE);
   }
 
   private static long estimateHeapBytes(long recordCount, long encodedBytes, long manifestBytes) {
