@@ -46,7 +46,7 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Networ
     InetAddress host = InetAddress.getByName(address.host());
     ServerSocketChannel channel = Transport.createServerSocket(host);
     NettyListener listener = new NettyListener(eventLoop, channel, socketAcceptor);
-    channel.config().setReuseAddress(true);
+    channel.config().setReuseAddress(true).setRecvByteBufAllocator(new AcceptBatches());
     channel.pipeline().addLast(listener);
     // On the loop's own thread, both operations complete before they return.
     ChannelFuture result = eventLoop.getIoLoop().register(channel);

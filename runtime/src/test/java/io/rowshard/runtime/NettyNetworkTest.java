@@ -3,6 +3,7 @@ package io.rowshard.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -64,6 +66,25 @@ final class NettyNetworkTest {
       assertThat(handler.frames.take()).isEqualTo(content);
     }
     assertThat(handler.opened).isDone();
+  }
+
+  @Test
+  void onePollAcceptsAllWaitingConnections() throws Exception {
+    int connectionCount = 100;
+    EventLoop loop = runtime.getEventLoop();
+    CompletableFuture<Integer> acceptedCount = new CompletableFuture<>();
+    try (Closer sockets = Closer.create()) {
+      runtime.call(
+          () -> {
+            // The kernel completes these connections while the loop cannot accept them.
+            for (int i = 0; i < connectionCount; i++) {
+              sockets.register(new Socket(address.host(), address.port()));
+            }
+            loop.execute(() -> loop.execute(() -> acceptedCount.complete(accepted.size())));
+            return loop;
+          });
+      assertThat(acceptedCount.get()).isEqualTo(connectionCount);
+    }
   }
 
   @Test
