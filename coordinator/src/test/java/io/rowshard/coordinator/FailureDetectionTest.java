@@ -202,6 +202,24 @@ class FailureDetectionTest {
   }
 
   @Test
+  void recoveriesAreSpreadEvenlyOverRunHoldersAndOthersAndSpareABusyServer() {
+    ControlPlane cluster = new ControlPlane(11, 2200);
+    ModelServer target = cluster.servers.get(0);
+    List<Integer> holderIds = List.of(target.getServerId(), cluster.servers.get(2).getServerId());
+    List.copyOf(target.getRanges()).forEach(range -> target.addRun(range.getRangeId(), holderIds));
+    cluster.servers.forEach(server -> server.health.setMaxWriteLatencyMillis(50));
+    cluster.servers.get(1).health.setMaxWriteLatencyMillis(200);
+    cluster.runForSeconds(10);
+
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.countOpenRanges().get(1)).isEqualTo(206);
+    assertThat(cluster.countOpenRanges().subList(2, 11)).containsOnly(221, 222);
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
   void lossOfHalfTheServersIsActedOnAfterTheGracePeriod() {
     ControlPlane cluster = new ControlPlane(12, 120);
     IntStream.range(0, 6).forEach(index -> cluster.getServerProcess(index).kill());

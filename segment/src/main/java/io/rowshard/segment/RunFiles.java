@@ -46,7 +46,8 @@ public interface RunFiles {
 
   /** The purpose of a new file, which decides its share of each holder's I/O. */
   enum WriteClass {
-    /** The only class that fails because a replica is late. */
+    /** The flush of replayed records, which requests wait for. */
+    RECOVERY,
     FLUSH,
     MERGE,
     /**
@@ -54,7 +55,12 @@ public interface RunFiles {
      */
     CODED,
     /** The copy of a file that {@link #isDamaged}. */
-    REPAIR
+    REPAIR;
+
+    /** Returns whether the file holds a memtable. Only such a file fails for a late replica. */
+    public boolean isFlush() {
+      return this == RECOVERY || this == FLUSH;
+    }
   }
 
   Writer createWriter(WriteClass writeClass);

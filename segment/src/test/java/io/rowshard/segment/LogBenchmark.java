@@ -204,7 +204,7 @@ public final class LogBenchmark {
                 server
                     .service
                     .openLog(closedLog, 0)
-                    .thenCompose(fenced -> fenced.readRecords(filters, Long.MAX_VALUE)),
+                    .thenCompose(fenced -> fenced.readRecords(filters, byteCount -> true)),
             server.loop)
         .thenApply(
             ranges ->

@@ -364,7 +364,7 @@ class LogRecoveryTest {
 
   private List<List<ByteBuf>> readRecords(List<ReplayFilter> filters, long maxBytes) {
     FencedLog fenced = simulation.await(newOwner.service.openLog(log.close(), 0));
-    return simulation.await(fenced.readRecords(filters, maxBytes));
+    return simulation.await(fenced.readRecords(filters, byteCount -> byteCount <= maxBytes));
   }
 
   private static List<Integer> countBytes(List<List<ByteBuf>> ranges) {

@@ -177,7 +177,7 @@ final class TestLog implements ReplicatedLog.Listener {
         .thenCompose(
             fenced ->
                 fenced.readRecords(
-                    List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), Long.MAX_VALUE))
+                    List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), byteCount -> true))
         .thenApply(ranges -> verifyRecords(ranges.get(0)));
   }
 

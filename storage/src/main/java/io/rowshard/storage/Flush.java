@@ -29,6 +29,7 @@ final class Flush implements RunWriteJob.Plan {
   private final RangeState state;
   private final Memtable memtable;
   private final byte[] checkpoint;
+  private final RunFiles.WriteClass writeClass;
   private final CompletableFuture<Run> result = new CompletableFuture<>();
 
   /** The attempt in progress, or null between attempts. */
@@ -38,7 +39,8 @@ final class Flush implements RunWriteJob.Plan {
 
   private boolean isCancelled;
 
-  Flush(RangeState state, Memtable memtable, byte[] checkpoint) {
+  Flush(RangeState state, Memtable memtable, byte[] checkpoint, RunFiles.WriteClass writeClass) {
+    this.writeClass = writeClass;
     this.state = state;
     this.memtable = memtable;
     this.checkpoint = checkpoint;
@@ -58,7 +60,7 @@ final class Flush implements RunWriteJob.Plan {
         new RunWriteJob(
             state,
             this,
-            RunFiles.WriteClass.FLUSH,
+            writeClass,
             VersionMerger.Mode.PARTIAL,
             state.engine.metrics().flush,
             runs -> result.complete(getOnlyElement(runs)),

@@ -120,7 +120,7 @@ final class RunWriteJob {
     this.onFailure = onFailure;
     config = state.engine.config();
     loop = state.engine.loop();
-    isFlush = writeClass == RunFiles.WriteClass.FLUSH;
+    isFlush = writeClass.isFlush();
     cutoffs = state.clock.readCutoffs();
     builder = createBuilder();
   }

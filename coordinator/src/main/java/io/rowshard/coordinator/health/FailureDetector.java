@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 public final class FailureDetector {
   private static final int WITNESS_COUNT = 2;
   private static final int LATENCY_WINDOWS_PER_SLOW_TIMEOUT = 10;
+  private static final double LATENCY_SAMPLE_WEIGHT = 1.0 / 16;
 
   /** Failures this close together become one map change, and none receives another's ranges. */
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -86,6 +87,8 @@ public final class FailureDetector {
     }
     int latencyMillis =
         Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getRoundTripMillis());
+    contact.meanLatencyMillis +=
+        (latencyMillis - contact.meanLatencyMillis) * LATENCY_SAMPLE_WEIGHT;
     if (latencyMillis >= contact.peakLatencyMillis
         || nowNanos - contact.peakNanos
             >= config.slowTimeoutNanos() / LATENCY_WINDOWS_PER_SLOW_TIMEOUT) {

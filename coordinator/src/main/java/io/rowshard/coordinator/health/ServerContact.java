@@ -21,6 +21,8 @@ public final class ServerContact {
 
   long peakNanos;
 
+  double meanLatencyMillis;
+
   boolean isLogStalled;
 
   /** The time until which a disk that was full counts as recently full, or 0. */
@@ -28,6 +30,11 @@ public final class ServerContact {
 
   public Liveness getLiveness() {
     return liveness;
+  }
+
+  /** Returns a moving average of the latencies in the heartbeats of the last few seconds. */
+  public double getMeanLatencyMillis() {
+    return meanLatencyMillis;
   }
 
   /** Returns the last heartbeat of the current log, without its range loads. */

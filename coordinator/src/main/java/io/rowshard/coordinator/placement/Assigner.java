@@ -15,7 +15,7 @@ import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -149,14 +149,12 @@ public final class Assigner {
             .sorted(preferHolders(allHolderIds))
             .limit(Limits.MAX_RECOVERY_SERVER_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
-    // An empty server would otherwise take every range, and recover them alone.
-    int maxShare = 2 * (ranges.size() / targets.size() + 1);
-    Int2IntOpenHashMap shares = new Int2IntOpenHashMap();
+    Int2IntMap quotas = RecoveryQuotas.computeQuotas(targets, ranges.size());
     for (int index = 0; index < ranges.size(); index++) {
       RangeRecord record = records.get(index);
       Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
       assignRange(ranges.get(index), record.toBuilder(), target);
-      if (shares.addTo(target.id, 1) + 1 == maxShare) {
+      if (quotas.mergeInt(target.id, -1, Integer::sum) == 0) {
         targets.remove(target);
       }
     }

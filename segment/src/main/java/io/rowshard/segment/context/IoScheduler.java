@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class IoScheduler {
   /** The classes of background work. Each busy class gets a share in proportion to its weight. */
   public enum IoClass {
+    /** The pages of a closed log, and the flushes of its records. */
     REPLAY(32),
     FLUSH(16),
     REPAIR(4),

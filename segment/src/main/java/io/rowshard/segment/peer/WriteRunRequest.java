@@ -20,7 +20,7 @@ public record WriteRunRequest(
     ByteBuf blocks) {
   /** The index is the encoding. */
   private static final List<WriteClass> WRITE_CLASSES =
-      List.of(WriteClass.FLUSH, WriteClass.MERGE, WriteClass.REPAIR);
+      List.of(WriteClass.FLUSH, WriteClass.MERGE, WriteClass.REPAIR, WriteClass.RECOVERY);
 
   static final Codec<WriteRunRequest> CODEC =
       new Codec<>() {

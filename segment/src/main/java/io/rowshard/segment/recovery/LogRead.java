@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -30,7 +31,7 @@ final class LogRead {
 
   private final SegmentReader reader;
   private final List<FencedSegment> segments;
-  private final long maxBytes;
+  private final LongPredicate reserver;
   private final List<Selection> selections = new ArrayList<>();
   private long byteCount;
 
@@ -39,7 +40,7 @@ final class LogRead {
       SegmentReader reader,
       List<FencedSegment> segments,
       List<ReplayFilter> filters,
-      long maxBytes) {
+      LongPredicate reserver) {
     checkArgument(
         filters.stream().mapToLong(ReplayFilter::rangeId).distinct().count() == filters.size(),
         "filters=%s name a range twice",
@@ -51,7 +52,7 @@ final class LogRead {
             .map(segment -> segment.skipGroups(baseLsn))
             .filter(FencedSegment::hasGroups)
             .toList();
-    this.maxBytes = maxBytes;
+    this.reserver = reserver;
     for (ReplayFilter filter : filters) {
       selections.add(
           new Selection(toMessage(filter), MultimapBuilder.treeKeys().arrayListValues().build()));
@@ -90,7 +91,7 @@ final class LogRead {
         byteCount += records.readableBytes();
       }
     }
-    while (byteCount > maxBytes && selections.size() > 1) {
+    while (!reserver.test(byteCount) && selections.size() > 1) {
       Selection dropped = selections.remove(selections.size() - 1);
       byteCount -=
           dropped.recordsBySegment.values().stream().mapToLong(ByteBuf::readableBytes).sum();

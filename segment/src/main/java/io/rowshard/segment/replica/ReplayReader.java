@@ -3,6 +3,7 @@ package io.rowshard.segment.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
@@ -16,12 +17,15 @@ import io.rowshard.segment.format.SegmentContent;
 import io.rowshard.segment.format.SegmentScan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves recoveries' reads of local log replicas. It scans one replica at a time, for all requests
@@ -29,6 +33,14 @@ import org.jspecify.annotations.Nullable;
  * servers are sent as background operations, which yield to the appends of live logs.
  */
 final class ReplayReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplayReader.class);
+
+  private enum Step {
+    LOAD,
+    SCAN,
+    SEND
+  }
+
   private record Read(ReadSegmentRequest request, CompletableFuture<ByteBuf> page) {}
 
   private final SegmentContext context;
@@ -38,6 +50,13 @@ final class ReplayReader {
 
   /** Null while no read waits, so that its buffers are freed. */
   private @Nullable SegmentScan scan;
+
+  /** The time of each step since the reader was idle. */
+  private final Map<Step, Long> millisByStep = new EnumMap<>(Step.class);
+
+  private long stepStartNanos;
+  private int scanCount;
+  private long pageBytes;
 
   ReplayReader(
       SegmentContext context, SegmentCache cache, BiConsumer<ReplicaName, Throwable> onCorruption) {
@@ -51,13 +70,23 @@ final class ReplayReader {
     waitingReads.computeIfAbsent(name, unused -> new ArrayList<>()).add(read);
     if (scan == null) {
       scan = new SegmentScan();
+      stepStartNanos = context.getNowNanos();
       startScan();
     }
     return read.page;
   }
 
   private void startScan() {
+    recordStepTime(Step.SEND);
     if (waitingReads.isEmpty()) {
+      LOG.info(
+          "Served {} bytes of a closed log in {} scans; steps in ms: {}",
+          pageBytes,
+          scanCount,
+          millisByStep);
+      millisByStep.clear();
+      scanCount = 0;
+      pageBytes = 0;
       scan = null;
       return;
     }
@@ -75,6 +104,12 @@ final class ReplayReader {
             failure -> failScan(name, takeReads(name), failure));
   }
 
+  private void recordStepTime(Step step) {
+    long nowNanos = context.getNowNanos();
+    millisByStep.merge(step, NANOSECONDS.toMillis(nowNanos - stepStartNanos), Long::sum);
+    stepStartNanos = nowNanos;
+  }
+
   /** Overlaps the next load with a scan. A failure recurs when that replica has its turn. */
   private void prefetchContent() {
     if (!waitingReads.isEmpty() && waitingReads.keySet().stream().noneMatch(cache::contains)) {
@@ -88,6 +123,7 @@ final class ReplayReader {
   }
 
   private void scanContent(ReplicaName name, SegmentContent content, List<Read> candidates) {
+    recordStepTime(Step.LOAD);
     List<Read> reads = new ArrayList<>();
     for (Read read : candidates) {
       if (read.request.getFirstLsn() >= content.getFirstLsn()
@@ -111,6 +147,9 @@ final class ReplayReader {
 
   /** The next scan starts with the first of these sends, so the pages of at most two scans wait. */
   private void sendPages(List<Read> reads, List<ByteBuf> pages) {
+    recordStepTime(Step.SCAN);
+    scanCount++;
+    pageBytes += pages.stream().mapToLong(ByteBuf::readableBytes).sum();
     CompletableFuture<?> firstSend = null;
     for (int index = 0; index < reads.size(); index++) {
       Read read = reads.get(index);

@@ -4,6 +4,8 @@ import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadRunRequest;
@@ -11,6 +13,7 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
@@ -36,14 +39,16 @@ import org.slf4j.LoggerFactory;
 /** The run replicas on the local disk, of any server's ranges. */
 public final class RunReplicaStore implements Scrubber.Store {
   private static final Logger LOG = LoggerFactory.getLogger(RunReplicaStore.class);
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  /** For each {@link WriteClass}, so that a backlog of merges refuses no flush. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private final SegmentContext context;
   private final LocalDisk disk;
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final DamagedReplicas damage;
-  private long queuedBytes;
+  private final Multiset<WriteClass> queuedBytesByClass = EnumMultiset.create(WriteClass.class);
 
   public RunReplicaStore(
       SegmentContext context,
@@ -87,11 +92,12 @@ public final class RunReplicaStore implements Scrubber.Store {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
     RunUpload upload = admitWrite(request);
-    queuedBytes += byteCount;
+    WriteClass writeClass = request.writeClass();
+    queuedBytesByClass.add(writeClass, byteCount);
     context.metrics().runBytes.increment(byteCount);
     return upload
         .write(request)
-        .whenComplete((written, failure) -> queuedBytes -= byteCount)
+        .whenComplete((written, failure) -> queuedBytesByClass.remove(writeClass, byteCount))
         .thenApply(
             written -> {
               if (request.last() && uploads.remove(fileId, upload)) {
@@ -183,6 +189,7 @@ public final class RunReplicaStore implements Scrubber.Store {
           "run %s does not continue with firstBlockIndex=%d and byteCount=%d"
               .formatted(ReplicaName.formatId(fileId), request.firstBlockIndex(), byteCount));
     }
+    int queuedBytes = queuedBytesByClass.count(request.writeClass());
     if (queuedBytes > MAX_QUEUED_BYTES) {
       throw new RpcException(
           Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);

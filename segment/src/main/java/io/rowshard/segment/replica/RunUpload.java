@@ -63,6 +63,7 @@ final class RunUpload {
     complete = request.last();
     IoClass ioClass =
         switch (request.writeClass()) {
+          case RECOVERY -> IoClass.REPLAY;
           case FLUSH -> IoClass.FLUSH;
           case MERGE, CODED -> IoClass.MERGE;
           case REPAIR -> IoClass.REPAIR;

@@ -213,7 +213,7 @@ final class RunWriter implements RunFiles.Writer {
     }
     sentBlockCount += blocks.readableBytes() / BLOCK_BYTES;
     blocks.release();
-    if (writeClass == WriteClass.FLUSH) {
+    if (writeClass.isFlush()) {
       latenessTimer.start();
     }
   }

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,11 +45,15 @@ final class RangeOpenerTest {
   private static final int RECORD_BYTES = createRecord(1).readableBytes();
 
   private record LogRead(
-      List<Long> rangeIds, long maxBytes, CompletableFuture<List<List<ByteBuf>>> result) {
+      List<Long> rangeIds, LongPredicate reserver, CompletableFuture<List<List<ByteBuf>>> result) {
     void complete() {
+      int rangeCount = rangeIds.size();
+      while (!reserver.test((long) rangeCount * RECORD_BYTES) && rangeCount > 1) {
+        rangeCount--;
+      }
       result.complete(
           rangeIds.stream()
-              .limit(Math.max(1, maxBytes / RECORD_BYTES))
+              .limit(rangeCount)
               .map(rangeId -> List.of(createRecord(rangeId)))
               .toList());
     }
@@ -103,11 +108,11 @@ final class RangeOpenerTest {
   }
 
   private CompletableFuture<List<List<ByteBuf>>> readRecords(
-      List<FencedLog.ReplayFilter> filters, long maxBytes) {
+      List<FencedLog.ReplayFilter> filters, LongPredicate reserver) {
     reads.add(
         new LogRead(
             filters.stream().map(FencedLog.ReplayFilter::rangeId).toList(),
-            maxBytes,
+            reserver,
             new CompletableFuture<>()));
     return reads.getLast().result;
   }
@@ -240,6 +245,17 @@ final class RangeOpenerTest {
     assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(3L, 4L));
     completeRead();
     assertThat(recoveredRanges).containsExactlyInAnyOrderElementsOf(ranges);
+  }
+
+  @Test
+  void recordsAboveTheirEstimateTakeFreeMemoryInsteadOfASecondRead() {
+    opener.recover(
+        List.of(createRange(1), createRange(2)), List.of(LogInfo.getDefaultInstance()), 2);
+    runTasks();
+    completeRead();
+
+    assertThat(store.replayCount).isEqualTo(2);
+    assertThat(memory.getUsedBytes()).isEqualTo(2L * RECORD_BYTES);
   }
 
   @Test
