@@ -54,6 +54,3 @@ repeating the dedicated comparison. The run without an optimizing compiler on so
 About one simulation seed in 5,000 had a burst of wide-row reads that never met its timeout, because the server admitted one paged read at a time.
 A sequential probe made it pass (`2d071eea`), and was reverted, so such seeds fail (2004600 at `b047e66d`). Counting a large cell once instead of twice
 in a read's reservation halves some reservations, but another seed then failed in the same way. Wide rows need smaller fetches under contention.
-
-Seed 3000571 fails at `0e9f8bb6`: the only server of a second rack has a hung disk, and is never evicted. The trace suggests that its failures are rarer than
-that seed's `avoidNanos`, so the rack never stays unusable. A scripted test with those settings did not reproduce it, and the change was not kept.

@@ -56,6 +56,11 @@ quarantine, because a server with a blocked peer port would return at once. A fu
 The first rule also fired when the largest of three racks was cut off. With racks of 4, 2 and 2 it evicted the four healthy servers, whose logs had left that rack,
 and their 19 ranges were unavailable on real processes. Servers that can store files by themselves now stay.
 
+A hung disk then escaped in seed 3000571 at `0e9f8bb6`. Sampling each log showed why: its calls timed out every 2.9 s, each failure expired after that seed's
+`avoidNanos` of 1.4 s, and the server had no label, so it was never a silent rack (a scripted test with a label had passed). So no log was blocked for a whole RPC timeout. A window of two timeouts
+would only have tied two settings together. Clearing a failure when a file is created would miss a path that loses only large frames. A failure now counts until the log has
+committed a group, or waits for nothing but a coordinator. With that change enabled from the fault onward, the same execution evicts the server after 5 s.
+
 The simulation finds the original defect on 16 of 40 seeds, and a missing report on 10 of 40.
 
 ## Spares for a dead server

@@ -132,13 +132,17 @@ public final class Placement {
     return failedServers.contains(serverId);
   }
 
-  /** Returns whether a new file needs another rack, but all servers there fail or are silent. */
-  public boolean areOtherRacksUnusable() {
+  /**
+   * Returns whether a new file needs another rack, but all servers there fail or are silent. A
+   * failure after the caller's {@code lastProgressNanos} does not expire: a server with a hung disk
+   * fails only as often as a call to it times out.
+   */
+  public boolean areOtherRacksUnusable(long lastProgressNanos) {
     return getTopology().getMinRackCount() > 1
         && getView().successors.stream()
             .map(ServerInfo::getServerId)
             .filter(serverId -> !getTopology().areInSameRack(serverId, localServerId))
-            .allMatch(serverId -> hasFailed(serverId) || silentRacks.containsServer(serverId));
+            .allMatch(serverId -> hasFailed(serverId) || failedServers.wasAddedAfter(serverId, lastProgressNanos) || silentRacks.containsServer(serverId));
   }
 
   /**

@@ -8,21 +8,26 @@ import java.util.List;
 /** Servers that failed or were late recently. A suspicion expires by itself. */
 public final class Suspects {
   private final SegmentContext context;
-  private final Int2LongMap expiryNanosByServerId = new Int2LongAVLTreeMap();
+  private final Int2LongMap lastAddedNanosByServerId = new Int2LongAVLTreeMap();
 
   public Suspects(SegmentContext context) {
     this.context = context;
   }
 
   public void add(int serverId) {
-    expiryNanosByServerId.put(serverId, context.getNowNanos() + context.config().avoidNanos());
+    lastAddedNanosByServerId.put(serverId, context.getNowNanos());
   }
 
   public boolean contains(int serverId) {
-    return expiryNanosByServerId.get(serverId) > context.getNowNanos();
+    return wasAddedAfter(serverId, context.getNowNanos() - context.config().avoidNanos());
+  }
+
+  /** Returns whether a server was added after {@code timeNanos}, even if that has expired. */
+  boolean wasAddedAfter(int serverId, long timeNanos) {
+    return lastAddedNanosByServerId.getOrDefault(serverId, Long.MIN_VALUE) > timeNanos;
   }
 
   List<Integer> getServerIds() {
-    return expiryNanosByServerId.keySet().intStream().filter(this::contains).boxed().toList();
+    return lastAddedNanosByServerId.keySet().intStream().filter(this::contains).boxed().toList();
   }
 }

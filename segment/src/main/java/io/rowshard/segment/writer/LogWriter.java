@@ -76,6 +76,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   /** The last LSN that is known to be older than {@link #MAX_AGE_NANOS}. */
   private long agedLsn;
 
+  /** The last time at which the log committed a group, or was not waiting for any replica. */
+  private long lastProgressNanos;
+
   /** The last time at which the log was not waiting for another rack. */
   private long unblockedNanos;
 
@@ -103,6 +106,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     this.healthMonitor = healthMonitor;
     this.listener = listener;
     this.sampleNanos = context.getNowNanos();
+    this.lastProgressNanos = sampleNanos;
     this.unblockedNanos = sampleNanos;
     this.catalog = new SegmentCatalog(context, healthMonitor, () -> committedLsn, listener);
     this.spares = new SparePool(context, writer, catalog, this::maintainSegments);
@@ -184,9 +188,11 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private boolean isWaitingForOtherRacks() {
-    return !closed
-        && (getStallNanos() >= MAINTENANCE_INTERVAL_NANOS || !spares.hasReadySpare())
-        && writer.placement().areOtherRacksUnusable();
+    return !closed && isWaiting() && writer.placement().areOtherRacksUnusable(lastProgressNanos);
+  }
+
+  private boolean isWaiting() {
+    return getStallNanos() >= MAINTENANCE_INTERVAL_NANOS || !spares.hasReadySpare();
   }
 
   void close() {
@@ -282,6 +288,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       catalog.maintainManifest();
       healthMonitor.probeSilentRacks();
       updateAgedLsn();
+      if (!isWaiting() || spares.isRegistrationPending()) {
+        lastProgressNanos = context.getNowNanos();
+      }
       if (!isWaitingForOtherRacks()) {
         unblockedNanos = context.getNowNanos();
       }
@@ -365,6 +374,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
         while (segment.getFirstLsn() <= committedLsn + 1
             && committedLsn < segment.getDurableLsn()) {
           uncommittedGroups.remove(++committedLsn).bytes().release();
+          lastProgressNanos = context.getNowNanos();
           advanced = true;
         }
       }

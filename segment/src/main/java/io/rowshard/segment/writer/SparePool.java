@@ -161,6 +161,11 @@ final class SparePool {
     return spares.stream().anyMatch(spare -> spare.state == State.READY);
   }
 
+  /** Returns whether a file exists on all its replicas, and waits for the coordinator. */
+  boolean isRegistrationPending() {
+    return unregisteredFileCount > 0;
+  }
+
   /** Returns whether no spare is waiting for a replica or for the coordinator. */
   boolean areAllSparesReady() {
     return !paused && spares.stream().allMatch(spare -> spare.state == State.READY);

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +31,12 @@ class RackScenarioTest {
 
   private static final List<String> NINE_SERVER_RACKS =
       List.of("a", "a", "a", "b", "b", "b", "c", "c", "c");
+
+  private static final List<String> SINGLE_SERVER_SECOND_RACK = List.of("a", "a", "a", "a", "b");
+
+  private static final String SPREAD_TABLE = "spread";
+  private static final List<byte[]> SPREAD_KEYS =
+      IntStream.range(0, 10).mapToObj(index -> new byte[] {(byte) index}).toList();
 
   private final long seed;
 
@@ -95,21 +104,74 @@ class RackScenarioTest {
     assertThat(row.getValue("list")).isEqualTo(Scenario.toBytes("ab"));
   }
 
-  /** Every log depends on that server until it is evicted. Its full disk fills the cluster. */
+  /** Every log depends on that server until it is evicted. */
   @ParameterizedTest
   @EnumSource(mode = Mode.EXCLUDE, names = "FULL_DISK")
   void writesContinueAfterAFaultOfTheOnlyServerInTheSecondRack(LastingFault fault) {
-    Scenario scenario = new Scenario(seed, List.of("a", "a", "a", "a", "b"));
-    List<byte[]> keys =
-        IntStream.range(0, 10).mapToObj(index -> new byte[] {(byte) index}).toList();
-    scenario.simulation.await(scenario.getAdmin().createTable("spread", keys));
+    Scenario scenario = new Scenario(seed, SINGLE_SERVER_SECOND_RACK);
+    injectFaultIntoSecondRack(scenario, fault);
+
+    writeToEveryRange(scenario, 60);
+  }
+
+  /**
+   * A server without a label is a rack of its own that is never silent. With a hung disk, it fails
+   * only once per RPC timeout.
+   */
+  @Test
+  void hungDiskInTheSecondRackIsEvictedAlthoughEachSuspicionExpires() {
+    SegmentConfig config =
+        SegmentConfig.builder()
+            .segmentBytes(64 << 10)
+            .runChunkBytes(16 << 10)
+            .rpcTimeoutNanos(Duration.ofSeconds(3).toNanos())
+            .avoidNanos(Duration.ofSeconds(1).toNanos())
+            .build();
+    Scenario scenario =
+        new Scenario(seed, List.of("a", "a", "a", "a", ""), server -> server.segment(config));
+    // Without ranges, the server's own log cannot stall and cause its eviction.
+    scenario.simulation.await(
+        scenario.getAdmin().drainServer(SimulatedCluster.getClientAddress(scenario.cluster.getServers().get(4))));
+    injectFaultIntoSecondRack(scenario, LastingFault.HUNG_DISK);
+    long startNanos = scenario.simulation.getNowNanos();
+
+    writeToEveryRange(scenario, 1);
+
+    assertThat(scenario.simulation.getNowNanos() - startNanos)
+        .isLessThan(4 * config.rpcTimeoutNanos());
+  }
+
+  @Test
+  void fullDiskInTheSecondRackRefusesWritesAndServesReads() {
+    Scenario scenario = new Scenario(seed, SINGLE_SERVER_SECOND_RACK);
+    Runnable repair = injectFaultIntoSecondRack(scenario, LastingFault.FULL_DISK);
+
+    for (int round = 0; round < 20; round++) {
+      scenario.simulation.runFor(Duration.ofSeconds(3));
+      WriteException refusal = scenario.awaitFailure(scenario.client.write(createAppend("a")));
+      assertThat(refusal.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+      assertThat(refusal).hasMessageContaining("the cluster is full");
+      assertThat(scenario.readText("value")).isEqualTo("first");
+    }
+    assertThat(listProblems(scenario)).contains("the cluster is full, and writes fail");
+
+    repair.run();
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    scenario.save(createAppend("b"));
+    assertThat(scenario.readText("list")).isEqualTo("b");
+  }
+
+  /** Creates {@link #SPREAD_TABLE} first, and returns the action that ends the fault. */
+  private static Runnable injectFaultIntoSecondRack(Scenario scenario, LastingFault fault) {
+    scenario.simulation.await(scenario.getAdmin().createTable(SPREAD_TABLE, SPREAD_KEYS));
     scenario.simulation.runFor(Duration.ofSeconds(10));
+    return fault.inject(scenario.cluster, scenario.cluster.getServers().get(4));
+  }
 
-    fault.inject(scenario.cluster, scenario.cluster.getServers().get(4));
-
-    for (int round = 0; round < 60; round++) {
-      keys.stream()
-          .map(key -> scenario.client.write(new Put("spread", key).add("value", key)))
+  private static void writeToEveryRange(Scenario scenario, int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      SPREAD_KEYS.stream()
+          .map(key -> scenario.client.write(new Put(SPREAD_TABLE, key).add("value", key)))
           .toList()
           .forEach(scenario.simulation::await);
       scenario.simulation.runFor(Duration.ofSeconds(1));
