@@ -75,7 +75,10 @@ final class CoordinatorFaults {
     cluster.kill(stale.get(0));
     run.holdFault(1_000, 1_500);
     Path copy = cluster.copyDisk(stale.get(1));
-    cluster.addServer();
+    // Without a majority of the servers it may not learn the time, and then does not become ready.
+    LocalNode newServer = cluster.defineServer();
+    cluster.launch(List.of(newServer));
+    cluster.waitUntilLogged(newServer, "Serving as server");
 
     cluster.kill(List.of(current, stale.get(1)));
     cluster.restoreDisk(stale.get(1), copy);

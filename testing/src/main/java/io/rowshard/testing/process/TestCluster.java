@@ -184,6 +184,16 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until the log file of {@code node} contains {@code text}. */
+  void waitUntilLogged(LocalNode node, String text) {
+    Waits.waitUntil(
+        node + " has logged '" + text + "'",
+        () -> {
+          checkNoProcessFailed();
+          return callUnchecked(() -> Files.readString(node.getLogFile())).contains(text);
+        });
+  }
+
   public void kill(LocalNode node) {
     kill(List.of(node));
   }

@@ -6,7 +6,6 @@ import static io.rowshard.testing.process.Fixtures.readRows;
 import static io.rowshard.testing.process.Fixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.ClientConfig;
@@ -68,9 +67,7 @@ final class ClusterIdentityTest {
       Files.move(foreignDisk, server.getDataDirectory());
       cluster.launch(cluster.getNodes());
       cluster.waitUntilReady(cluster.getServers().subList(1, 4));
-      Waits.waitUntil(
-          "the server's log names the cause",
-          () -> contentOf(server.getLogFile().toFile()).contains("another cluster"));
+      cluster.waitUntilLogged(server, "another cluster");
       assertThat(server.isReady()).isFalse();
       cluster.kill(server);
       cluster.restoreDisk(server, ownDisk);
