@@ -142,7 +142,11 @@ public final class Placement {
         && getView().successors.stream()
             .map(ServerInfo::getServerId)
             .filter(serverId -> !getTopology().areInSameRack(serverId, localServerId))
-            .allMatch(serverId -> hasFailed(serverId) || failedServers.wasAddedAfter(serverId, lastProgressNanos) || silentRacks.containsServer(serverId));
+            .allMatch(
+                serverId ->
+                    hasFailed(serverId)
+                        || failedServers.wasAddedAfter(serverId, lastProgressNanos)
+                        || silentRacks.containsServer(serverId));
   }
 
   /**

@@ -269,9 +269,8 @@ public final class ClusterSimulation {
       return;
     }
     LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
-    if (fault == LastingFault.FULL_DISK && cluster.getMetadata().isRequiredForSecondRack(server)) {
-      return; // The cluster would be full, and must then refuse writes.
-    }
+    boolean fillsCluster =
+        fault == LastingFault.FULL_DISK && cluster.getMetadata().isRequiredForSecondRack(server);
     LOG.info("Lasting fault {} server={}", fault, server);
     cluster.getCounts().increment("lasting_fault." + fault.name().toLowerCase(Locale.ROOT));
     Runnable repair = fault.inject(cluster, server);
@@ -279,7 +278,10 @@ public final class ClusterSimulation {
       repeatUntilSuccessful(
           "with fault=" + fault + ", a burst of requests",
           clients,
-          client -> client.issueRequests(PROBE_REQUEST_COUNT));
+          client ->
+              fillsCluster
+                  ? client.issueRequestsToFullCluster(PROBE_REQUEST_COUNT)
+                  : client.issueRequests(PROBE_REQUEST_COUNT));
       simulation.runFor(Duration.ofSeconds(1));
     }
     repair.run();

@@ -54,6 +54,9 @@ final class SimulatedClient {
   private long meanIntervalNanos;
   private @Nullable Throwable lastFailure;
 
+  /** Counts the failed calls, except the writes that a full cluster has refused. */
+  private long failureCount;
+
   SimulatedClient(
       SimulatedCluster cluster,
       String host,
@@ -114,6 +117,12 @@ final class SimulatedClient {
     }
     return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> requests.stream().allMatch(each -> Boolean.TRUE.equals(each.join())));
+  }
+
+  /** As {@link #issueRequests}, but a write may be refused because the cluster is full. */
+  CompletableFuture<Boolean> issueRequestsToFullCluster(int count) {
+    long previousFailureCount = failureCount;
+    return issueRequests(count).thenApply(unused -> failureCount == previousFailureCount);
   }
 
   /** Kills the process with its writes in flight, and starts a new session. */
@@ -187,7 +196,18 @@ final class SimulatedClient {
 
   private <T> CompletableFuture<T> recordFailure(CompletableFuture<T> call) {
     return call.whenComplete(
-        (result, failure) -> lastFailure = failure == null ? lastFailure : failure);
+        (result, failure) -> {
+          if (failure != null) {
+            lastFailure = failure;
+            failureCount += isRefusalOfFullCluster(failure) ? 0 : 1;
+          }
+        });
+  }
+
+  private static boolean isRefusalOfFullCluster(Throwable failure) {
+    return failure instanceof WriteException refusal
+        && refusal.getStatus() == WriteStatus.NOT_APPLIED
+        && String.valueOf(refusal.getMessage()).contains("the cluster is full");
   }
 
   private final class CoreStore implements AsyncStore {

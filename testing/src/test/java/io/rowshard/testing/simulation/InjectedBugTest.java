@@ -149,7 +149,8 @@ final class InjectedBugTest {
 
   private static Set<Kind> getExpectedViolations(InjectedBug bug) {
     return switch (bug) {
-      case COMMIT_AFTER_TWO_REPLICAS,
+      case NO_LOG_SYNC,
+          COMMIT_AFTER_TWO_REPLICAS,
           REPLY_BEFORE_COMMIT,
           NO_FENCE,
           APPEND_AFTER_FINAL_RECORD,
@@ -183,8 +184,6 @@ final class InjectedBugTest {
       case UNKNOWN_REPORTED_AS_NOT_APPLIED -> Set.of(Kind.NOT_APPLIED_VISIBLE);
 
       case NO_RUN_SYNC, NO_DIRECTORY_SYNC -> Set.of(Kind.NO_RECOVERY);
-      // If a later group survives, recovery detects the gap and keeps the range closed.
-      case NO_LOG_SYNC -> Set.of(Kind.LOST_WRITE, Kind.NO_RECOVERY);
       // A flipped bit mostly breaks the decoding of a block, so that its rows stay unreadable.
       case NO_RUN_CHECKSUM, WRONG_PARITY -> Set.of(Kind.CORRUPT_ROW, Kind.NO_RECOVERY);
       case SHARDS_NOT_REPAIRED -> Set.of(Kind.NO_RECOVERY);

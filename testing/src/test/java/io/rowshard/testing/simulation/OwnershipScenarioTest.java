@@ -13,6 +13,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -105,11 +106,7 @@ class OwnershipScenarioTest {
 
   @Test
   void unansweredLookupsStayFewAndCachedRangesContinue() {
-    simulation.await(scenario.startSplit());
-    simulation.await(scenario.startMove(scenario.findOtherServer()));
-    Put lowerPut = new Put(TABLE, toBytes("a")).add("value", toBytes("lower"));
-    scenario.save(lowerPut);
-    scenario.save(createPut("upper"));
+    Put lowerPut = cacheRangesOfTwoServers();
     scenario.network.setFrameFilter(
         (source, target, content) ->
             source == scenario.clientMachine
@@ -133,8 +130,49 @@ class OwnershipScenarioTest {
     assertThat(scenario.client.getMetrics().getLocationRequestCount() - lookupCount)
         .isBetween(1L, 15L);
     scenario.network.setFrameFilter(null);
-    for (int index = 0; index < upperWrites.size(); index++) {
-      assertThat(simulation.await(upperWrites.get(index)).getLong("count")).isEqualTo(index + 1);
+    assertIncrementsApplyInOrder(upperWrites);
+  }
+
+  /** Only the client cannot reach the owner. The map stays, so the servers hold each lookup. */
+  @Test
+  void heldLookupsStayFewAndDelayNoCachedRange() {
+    Put lowerPut = cacheRangesOfTwoServers();
+    SimulatedMachine upperOwner = scenario.getOwner().getMachine();
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            source == scenario.clientMachine && target == upperOwner
+                ? Verdict.RESET
+                : Verdict.DELIVER);
+    long lookupCount = scenario.client.getMetrics().getLocationRequestCount();
+
+    List<CompletableFuture<WriteResult>> upperWrites = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      upperWrites.add(scenario.client.write(createIncrement(1)));
+      CompletableFuture<WriteResult> lowerWrite = scenario.client.write(lowerPut);
+      simulation.runFor(Duration.ofMillis(100));
+      assertThat(lowerWrite).as("the put of round %d", round).isCompleted();
+    }
+
+    assertThat(upperWrites).noneMatch(CompletableFuture::isDone);
+    assertThat(scenario.client.getMetrics().getLocationRequestCount() - lookupCount)
+        .isBetween(1L, 15L);
+    scenario.network.setFrameFilter(null);
+    assertIncrementsApplyInOrder(upperWrites);
+  }
+
+  /** Splits the table, moves its upper range, and returns a put for the lower one. */
+  private Put cacheRangesOfTwoServers() {
+    simulation.await(scenario.startSplit());
+    simulation.await(scenario.startMove(scenario.findOtherServer()));
+    Put lowerPut = new Put(TABLE, toBytes("a")).add("value", toBytes("lower"));
+    scenario.save(lowerPut);
+    scenario.save(createPut("upper"));
+    return lowerPut;
+  }
+
+  private void assertIncrementsApplyInOrder(List<CompletableFuture<WriteResult>> increments) {
+    for (int index = 0; index < increments.size(); index++) {
+      assertThat(simulation.await(increments.get(index)).getLong("count")).isEqualTo(index + 1);
     }
   }
 

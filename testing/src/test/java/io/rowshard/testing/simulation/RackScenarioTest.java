@@ -131,7 +131,9 @@ class RackScenarioTest {
         new Scenario(seed, List.of("a", "a", "a", "a", ""), server -> server.segment(config));
     // Without ranges, the server's own log cannot stall and cause its eviction.
     scenario.simulation.await(
-        scenario.getAdmin().drainServer(SimulatedCluster.getClientAddress(scenario.cluster.getServers().get(4))));
+        scenario
+            .getAdmin()
+            .drainServer(SimulatedCluster.getClientAddress(scenario.cluster.getServers().get(4))));
     injectFaultIntoSecondRack(scenario, LastingFault.HUNG_DISK);
     long startNanos = scenario.simulation.getNowNanos();
 
