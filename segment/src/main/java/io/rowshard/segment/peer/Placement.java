@@ -1,5 +1,7 @@
 package io.rowshard.segment.peer;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Replicas;
@@ -13,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,11 @@ public final class Placement {
   private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * SUSPECT_PENALTY;
 
   /** What is derived from one version of the map. */
-  private record View(Topology topology, @Nullable ServerInfo local, List<ServerInfo> successors) {}
+  private record View(
+      Topology topology,
+      @Nullable ServerInfo local,
+      List<ServerInfo> successors,
+      Set<String> availableRacks) {}
 
   private final SegmentContext context;
   private final ClusterMap map;
@@ -223,8 +230,7 @@ public final class Placement {
     return server != null
         && !server.getRack().isEmpty()
         && !needsEvacuation(serverId, Long.MAX_VALUE)
-        && listAvailableServers().stream()
-            .noneMatch(each -> each.getRack().equals(server.getRack()));
+        && !getView().availableRacks.contains(server.getRack());
   }
 
   public boolean hasDiskSpaceForRun() {
@@ -296,7 +302,8 @@ public final class Placement {
           new View(
               new Topology(map.getServers()),
               local != null && Topology.isAvailable(local) ? local : null,
-              successors);
+              successors,
+              available.stream().map(ServerInfo::getRack).collect(toSet()));
     }
     return view;
   }
