@@ -36,7 +36,9 @@ import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.write.GroupCommitter;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +87,10 @@ public final class MapService {
               (Query query, byte[] update) -> estimateHeapBytes(query.tableNames()) + update.length)
           .build(CacheLoader.from(this::encodeUpdate));
 
-  /** The version of the latest change to the entry of any server. */
+  /** The entries of the servers at the previous change of the map. Not iterated. */
+  private final Map<Integer, ServerInfo> serversById = new HashMap<>();
+
+  /** The version of the latest change to a server's entry, apart from returns after evictions. */
   private long serverChangeVersion;
 
   /** Everything that a response depends on, apart from the clock. */
@@ -237,12 +242,21 @@ public final class MapService {
 
   public void onMapChanged() {
     encodedUpdates.invalidateAll();
-    serverChangeVersion =
-        map.getServers().stream().mapToLong(ServerInfo::getMapVersion).max().orElse(0);
+    map.getServers().forEach(this::updateServerChangeVersion);
     for (Poll poll : List.copyOf(polls)) {
       if (isAnswerable(poll.request)) {
         poll.finish();
       }
+    }
+  }
+
+  /** An evicted server has no ranges, so its return cannot help a client that waits for an owner. */
+  private void updateServerChangeVersion(ServerInfo server) {
+    ServerInfo previous = serversById.put(server.getServerId(), server);
+    if (previous == null
+        || (server.getMapVersion() != previous.getMapVersion()
+            && (previous.getLive() || !server.getLive()))) {
+      serverChangeVersion = Math.max(serverChangeVersion, server.getMapVersion());
     }
   }
 

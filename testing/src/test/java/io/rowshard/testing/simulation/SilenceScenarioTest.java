@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMapRequest;
+import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
 import io.rowshard.protocol.rpc.ClusterNetwork;
@@ -85,6 +87,40 @@ class SilenceScenarioTest {
     return new RpcChannel(
             caller, ClusterNetwork.createForClient(caller.getNetwork()), getPeerAddress(witness))
         .call(Methods.PROBE, request, SECONDS.toNanos(1));
+  }
+
+  @Test
+  void pollForAnEvictionIgnoresTheReturnOfAnEvictedServer() {
+    Node owner = scenario.getOwner();
+    RpcChannel channel = scenario.openChannel(scenario.findOtherServer());
+    CompletableFuture<GetMapResponse> firstPoll = startEvictionPoll(channel);
+    owner.kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(firstPoll).isCompleted();
+
+    CompletableFuture<GetMapResponse> secondPoll = startEvictionPoll(channel);
+    owner.start();
+    simulation.runUntil(() -> scenario.cluster.isReady(owner));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(secondPoll).isNotDone();
+
+    owner.kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(secondPoll).isCompleted();
+  }
+
+  private CompletableFuture<GetMapResponse> startEvictionPoll(RpcChannel channel) {
+    long timeoutNanos = SECONDS.toNanos(60);
+    GetMapResponse current =
+        simulation.await(
+            channel.call(Methods.GET_MAP, GetMapRequest.getDefaultInstance(), timeoutNanos));
+    GetMapRequest poll =
+        GetMapRequest.newBuilder()
+            .setVersion(current.getMap().getVersion())
+            .setWaitMillis(30_000)
+            .setWaitsForServerChange(true)
+            .build();
+    return channel.call(Methods.GET_MAP, poll, timeoutNanos);
   }
 
   private static Address getPeerAddress(Node server) {
