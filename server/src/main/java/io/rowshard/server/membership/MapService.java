@@ -38,9 +38,9 @@ import io.rowshard.server.write.GroupCommitter;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -250,7 +250,9 @@ public final class MapService {
     }
   }
 
-  /** An evicted server has no ranges, so its return cannot help a client that waits for an owner. */
+  /**
+   * An evicted server has no ranges, so its return cannot help a client that waits for an owner.
+   */
   private void updateServerChangeVersion(ServerInfo server) {
     ServerInfo previous = serversById.put(server.getServerId(), server);
     if (previous == null

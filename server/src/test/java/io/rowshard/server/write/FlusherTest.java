@@ -49,6 +49,43 @@ class FlusherTest {
     assertThat(pending.getLogPosition().getMemtableLogBytes()).as("unflushed bytes").isZero();
   }
 
+  @Test
+  void replayDefersFlushesUntilItEndsOrARangeIsOverdue() throws IOException {
+    Flusher flusher =
+        new Flusher(loop, 1_000, 1 << 20, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+    flusher.setReplaying(true);
+    log.requiredFlushLsn = Long.MAX_VALUE;
+    Range older = appendRecord(flusher, 1, 600);
+    Range newer = appendRecord(flusher, 2, 600);
+    assertThat(List.of(older, newer)).noneMatch(FlusherTest::hasStartedFlush);
+
+    Range newest = appendRecord(flusher, 3, 100);
+    assertThat(List.of(older, newer, newest))
+        .filteredOn(FlusherTest::hasStartedFlush)
+        .containsExactly(older);
+
+    flusher.setReplaying(false);
+    flusher.poll();
+    assertThat(newer).matches(FlusherTest::hasStartedFlush);
+  }
+
+  /**
+   * Returns a new open range with one record, after which the log has grown by {@code byteCount}.
+   */
+  private Range appendRecord(Flusher flusher, long rangeId, int byteCount) throws IOException {
+    Range range = createOpeningRange(rangeId);
+    range.enterState(Range.State.OPEN);
+    flusher.addRecord(range, 10, 0);
+    groups.getGroup().writeZero(byteCount);
+    groups.appendGroup();
+    flusher.poll();
+    return range;
+  }
+
+  private static boolean hasStartedFlush(Range range) {
+    return range.getLogPosition().getMemtableLogBytes() == 0;
+  }
+
   private static Range createOpeningRange(long rangeId) throws IOException {
     Range range = new Range(RangeRecord.newBuilder().setRangeId(rangeId).build(), new ClusterMap());
     range.setStore(new FakeStore());
