@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.client.ColumnPage;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * One read of a large row: a merge of a snapshot that pauses after each page. It reserves its
  * memory before it starts, and merges on a background thread. Confined to the event loop. See
  * journal/large-rows.md.
+ *
+ * <p>The merge holds its input buffers for one round trip per page. While reads wait for memory,
+ * pages therefore grow to half the size of those buffers, which at most doubles a reservation and
+ * shortens it in proportion to the page.
  */
 final class PagedRowRead {
   /** Live cells of the row, and the request that continues after them. See {@link ColumnPage}. */
@@ -63,12 +68,19 @@ final class PagedRowRead {
   /** A large cell is held as it is stored, decompressed, and in a page. */
   private static final int CELL_COPY_COUNT = 3;
 
+  /** A page is held as the merge's output and as a response. */
+  private static final int PAGE_COPY_COUNT = 2;
+
+  /** A page is copied in one step of the event loop, and must fit in a frame with a large cell. */
+  private static final int MAX_CONTENDED_PAGE_BYTES = 8 << 20;
+
   private final EventLoop loop;
   private final SlicedExecutor pageCompletions;
   private final StorageMetrics metrics;
   private final long rangeId;
   private final long id;
-  private final int pageBytes;
+  private final int firstPageBytes;
+  private final int contendedPageBytes;
   private final FragmentMerger merger;
   private final ReadQueue queue;
   private final ReadQueue.Reservation reservation;
@@ -78,6 +90,7 @@ final class PagedRowRead {
   private CompletableFuture<Page> page = new CompletableFuture<>();
 
   private int pageIndex;
+  private int laterPageBytes;
   private EventLoop.@Nullable Timer timer;
   private boolean isCancelled;
 
@@ -99,22 +112,34 @@ final class PagedRowRead {
     this.rangeId = rangeId;
     this.id = id;
     this.onEnd = onEnd;
-    pageBytes = engine.config().rowPageBytes();
+    int pageBytes = engine.config().rowPageBytes();
+    firstPageBytes = pageBytes;
+    laterPageBytes = pageBytes;
     merger = new FragmentMerger(versions, VersionMerger.Mode.READ, cutoffMillis);
     Footprint total = Footprint.sum(versions);
     // A read of one page never waits for a read whose duration depends on its client.
     queue = total.versionBytes() <= pageBytes ? engine.singlePageReads() : engine.multiPageReads();
+    long inputBytes = total.bufferBytes() + (long) CELL_COPY_COUNT * total.maxDeferredBytes();
+    contendedPageBytes =
+        (int) Longs.min(inputBytes / PAGE_COPY_COUNT, total.versionBytes(), MAX_CONTENDED_PAGE_BYTES);
     reservation =
         queue.reserve(
-            rangeId,
-            total.bufferBytes()
-                + (long) CELL_COPY_COUNT * total.maxDeferredBytes()
-                + 2 * Math.min(total.versionBytes(), pageBytes));
+            rangeId, inputBytes + PAGE_COPY_COUNT * Math.min(total.versionBytes(), pageBytes));
+  }
+
+  /** The first page keeps its size, because it competes for the server's response memory. */
+  private void growPagesIfContended() {
+    if (laterPageBytes < contendedPageBytes
+        && queue.getWaitingCount() > 0
+        && reservation.tryGrow((long) PAGE_COPY_COUNT * (contendedPageBytes - laterPageBytes))) {
+      laterPageBytes = contendedPageBytes;
+    }
   }
 
   /** Returns the first page. Once it is complete, the read no longer uses any memtable. */
   CompletableFuture<Page> start() {
     CompletableFuture<Page> firstPage = page;
+    growPagesIfContended();
     if (!reservation.awaitGrant().isDone()) {
       long timeoutNanos =
           queue.getWaitingCount(rangeId) > MAX_WAITING_COUNT_PER_RANGE ? 0 : QUEUE_TIMEOUT_NANOS;
@@ -130,6 +155,7 @@ final class PagedRowRead {
       metrics.continuedPages.increment();
       pageIndex = index;
       page = new CompletableFuture<>();
+      growPagesIfContended();
       mergeCells();
     }
     return index == pageIndex ? page : null;
@@ -137,6 +163,7 @@ final class PagedRowRead {
 
   private void mergeCells() {
     cancelTimer();
+    int pageBytes = pageIndex == 0 ? firstPageBytes : laterPageBytes;
     loop.observe(
         loop.submit(
             EventLoop.Pool.READ,

@@ -15,7 +15,7 @@ public final class ReadQueue {
   /** One read's claim on memory. */
   public final class Reservation {
     private final long ownerId;
-    private final long byteCount;
+    private long byteCount;
     private final CompletableFuture<Void> grant = new CompletableFuture<>();
     private boolean isGranted;
 
@@ -27,6 +27,21 @@ public final class ReadQueue {
     /** Completes when the read may use the memory, or fails if it is released before that. */
     public CompletableFuture<Void> awaitGrant() {
       return grant;
+    }
+
+    /**
+     * Adds {@code extraBytes} to the claim, and returns whether it could. A granted reservation
+     * takes free memory ahead of the waiting ones.
+     */
+    public boolean tryGrow(long extraBytes) {
+      if (isGranted) {
+        if (reservedBytes > byteCount && reservedBytes + extraBytes > capacityBytes) {
+          return false;
+        }
+        reservedBytes += extraBytes;
+      }
+      byteCount += extraBytes;
+      return true;
     }
 
     /** Frees the memory, or leaves the queue. Later calls have no effect. */
