@@ -23,6 +23,8 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
+import io.rowshard.server.read.ReadGate;
+import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.write.CreditService;
 import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
@@ -31,6 +33,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One storage server. It runs until its process or simulated node ends. */
 public final class StorageServer {
@@ -131,16 +134,11 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getAcknowledgements().handleRequest(request, responder)));
-    clientRpc.register(
-        Methods.GET,
-        (request, responder) ->
-            server.dispatchRequest(
-                responder, host -> host.getReads().handleGet(request, responder)));
-    clientRpc.register(
-        Methods.SCAN,
-        (request, responder) ->
-            server.dispatchRequest(
-                responder, host -> host.getReads().handleScan(request, responder)));
+    ReadGate reads =
+        new ReadGate(loop, map, context.admission(), context.metrics(), server::findReadProcessor);
+    membership.setRangeListener(reads::scheduleCheck);
+    clientRpc.register(Methods.GET, reads::handleGet);
+    clientRpc.register(Methods.SCAN, reads::handleScan);
     clientRpc.register(
         Methods.CANCEL_READ,
         (request, responder) ->
@@ -230,6 +228,11 @@ public final class StorageServer {
     } else {
       host.getWrites().handleRequest(request, responder);
     }
+  }
+
+  private @Nullable ReadProcessor findReadProcessor() {
+    RangeHost host = membership.getHost();
+    return host == null ? null : host.getReads();
   }
 
   private void dispatchRequest(Responder<?> responder, Consumer<RangeHost> handler) {

@@ -121,7 +121,8 @@ final class PagedRowRead {
     queue = total.versionBytes() <= pageBytes ? engine.singlePageReads() : engine.multiPageReads();
     long inputBytes = total.bufferBytes() + (long) CELL_COPY_COUNT * total.maxDeferredBytes();
     contendedPageBytes =
-        (int) Longs.min(inputBytes / PAGE_COPY_COUNT, total.versionBytes(), MAX_CONTENDED_PAGE_BYTES);
+        (int)
+            Longs.min(inputBytes / PAGE_COPY_COUNT, total.versionBytes(), MAX_CONTENDED_PAGE_BYTES);
     reservation =
         queue.reserve(
             rangeId, inputBytes + PAGE_COPY_COUNT * Math.min(total.versionBytes(), pageBytes));

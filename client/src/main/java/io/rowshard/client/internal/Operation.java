@@ -66,6 +66,10 @@ public final class Operation<T> {
     return retries.getRequestTimeoutNanos();
   }
 
+  public long getRemainingNanos() {
+    return Math.max(0, deadlineNanos - context.getNowNanos());
+  }
+
   public void startAttempt() {
     attemptCount++;
     forgetRange();
@@ -93,6 +97,12 @@ public final class Operation<T> {
 
   /** Continues this attempt with the value of {@code future}, or handles its failure. */
   public <R> void await(CompletableFuture<R> future, Consumer<R> continuation) {
+    await(future, continuation, this::handleFailure);
+  }
+
+  /** Passes the outcome of {@code future} to a handler, unless this attempt has ended by then. */
+  public <R> void await(
+      CompletableFuture<R> future, Consumer<R> continuation, Consumer<IOException> failureHandler) {
     int awaitingGeneration = generation;
     context
         .loop()
@@ -105,7 +115,7 @@ public final class Operation<T> {
             },
             failure -> {
               if (generation == awaitingGeneration) {
-                handleFailure(failure);
+                failureHandler.accept(failure);
               }
             });
   }
@@ -139,15 +149,16 @@ public final class Operation<T> {
     }
     Code code = RpcException.getCode(failure);
     scheduleAttempt(retries.recordFailure(failure, startNanos));
-    if (rangeId == null) {
-      return;
-    }
-    // The health monitor forgets a lost connection while all its reads wait for their retries.
-    if (code != Code.OVERLOADED && code != Code.UNAVAILABLE && code != Code.TIMEOUT) {
-      locator.watchMap(startNanos);
-    } else if (code == Code.TIMEOUT || retries.isOwnerSuspect()) {
+    if (rangeId != null && (code == Code.TIMEOUT || retries.isOwnerSuspect())) {
       locator.watchEviction(startNanos);
     }
+  }
+
+  /** Ends an attempt whose route is obsolete. Only a change of its range starts the next one. */
+  public void awaitRangeChange(IOException failure) {
+    lastFailure = String.valueOf(failure.getMessage());
+    scheduleAttempt(Long.MAX_VALUE);
+    locator.watchMap(startNanos);
   }
 
   /**

@@ -36,6 +36,7 @@ public final class RpcChannel {
   private int nextCallId;
   private long responseCount;
   private long keepAliveCount;
+  private long lastExtensionNanos;
 
   // One timer serves all calls and is left to expire, so a timely response costs no timer
   // operation.
@@ -219,7 +220,10 @@ public final class RpcChannel {
             && getPendingBytes() >= extension.pendingBytes)) {
       return false;
     }
-    requestKeepAlive();
+    if (nowNanos != lastExtensionNanos) { // Calls that expire together share a keep-alive.
+      lastExtensionNanos = nowNanos;
+      requestKeepAlive();
+    }
     extension.frameCount = getReceivedFrameCount();
     extension.pendingBytes = getPendingBytes();
     call.deadlineNanos = Math.min(nowNanos + extension.intervalNanos, extension.finalDeadlineNanos);

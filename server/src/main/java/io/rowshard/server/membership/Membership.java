@@ -43,6 +43,7 @@ public final class Membership {
   private final long incarnation;
   private final Runnable onMapChanged;
   private final CompletableFuture<Void> firstRegistration = new CompletableFuture<>();
+  private Runnable rangeListener = () -> {};
   private @Nullable Registration registration;
   private volatile @Nullable RangeHost host;
 
@@ -70,6 +71,7 @@ public final class Membership {
       pendingAssignments = null;
       context.clock().advanceExpiryTime(assignments.getExpiryTimeMillis());
       requireNonNull(host).applyAssignments(assignments);
+      rangeListener.run();
     }
   }
 
@@ -78,6 +80,16 @@ public final class Membership {
    */
   public CompletableFuture<Void> getFirstRegistration() {
     return firstRegistration;
+  }
+
+  /** Sets the task that runs after the map or the assignments change, and after a range opens. */
+  public void setRangeListener(Runnable rangeListener) {
+    this.rangeListener = rangeListener;
+  }
+
+  private void handleMapChange() {
+    onMapChanged.run();
+    rangeListener.run();
   }
 
   /** Returns the ranges of the current log, or null between logs. */
@@ -130,7 +142,7 @@ public final class Membership {
             context.identity(),
             context.metrics(),
             network,
-            onMapChanged);
+            Membership.this::handleMapChange);
     private final HeartbeatSender heartbeats = senderFactory.apply(this::applyHeartbeatResponse);
     private long assignmentTag;
 
@@ -199,7 +211,9 @@ public final class Membership {
       if (response.getMap().getComplete()) {
         if (host == null) {
           LOG.info("Serving as server {} with log {}", serverId, logId);
-          host = new RangeHost(context, serverId, logId, heartbeats, this::handleLogClosed);
+          host =
+              new RangeHost(
+                  context, serverId, logId, heartbeats, rangeListener, this::handleLogClosed);
         }
         if (response.hasAssignments()) {
           assignmentTag = response.getAssignments().getTag();

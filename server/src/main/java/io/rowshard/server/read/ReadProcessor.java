@@ -23,7 +23,6 @@ import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
-import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
 import java.util.Objects;
@@ -55,8 +54,7 @@ public final class ReadProcessor {
    * @param readId the paged read that it continues
    */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
-  private record Target(
-      long rangeId, int epoch, byte[] key, long rowMask, long operationId, long readId) {}
+  private record Target(byte[] key, long rowMask, long operationId, long readId) {}
 
   private final EventLoop loop;
   private final Admission admission;
@@ -94,21 +92,19 @@ public final class ReadProcessor {
     operations = new ReadOperations(loop);
   }
 
-  public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
+  @Nullable Range findRange(long rangeId, int epoch) {
+    return ranges.find(rangeId, epoch);
+  }
+
+  void startGet(Range range, GetRequest request, Responder<ByteBuf> responder) {
     byte[] key = request.getRowKey().toByteArray();
     long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-    Target target =
-        new Target(
-            request.getRangeId(),
-            request.getEpoch(),
-            key,
-            rowMask,
-            request.getOperationId(),
-            request.getReadId());
+    Target target = new Target(key, rowMask, request.getOperationId(), request.getReadId());
     int pageHash = Objects.hash(request.getRangeId(), request.getRowKey(), request.getPageIndex());
     int estimatedBytes =
         Objects.requireNonNullElse(largeResponseBytes.getIfPresent(pageHash), GET_COST_BYTES);
     submitRead(
+        range,
         target,
         responder,
         request.getSerializedSize(),
@@ -126,7 +122,7 @@ public final class ReadProcessor {
                     }));
   }
 
-  public void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
+  void startScan(Range range, ScanRequest request, Responder<ByteBuf> responder) {
     if (request.getRowLimit() <= 0 || request.getByteLimit() <= 0) {
       responder.fail(
           Code.INVALID_ARGUMENT,
@@ -138,15 +134,9 @@ public final class ReadProcessor {
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
     ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
-    Target target =
-        new Target(
-            request.getRangeId(),
-            request.getEpoch(),
-            startKey,
-            ALL_ROWS,
-            request.getOperationId(),
-            ColumnPage.NO_READ_ID);
+    Target target = new Target(startKey, ALL_ROWS, request.getOperationId(), ColumnPage.NO_READ_ID);
     submitRead(
+        range,
         target,
         responder,
         request.getSerializedSize(),
@@ -167,23 +157,18 @@ public final class ReadProcessor {
   }
 
   private void submitRead(
+      Range range,
       Target target,
       Responder<ByteBuf> responder,
       int requestBytes,
       int costBytes,
       Evaluator evaluator) {
-    metrics.reads.increment();
     ClientAccount client = admission.getAccount(responder.getPeer());
-    Range range = ranges.find(target.rangeId, target.epoch);
-    if (range == null) {
-      responder.fail(Code.WRONG_OWNER, describeWrongOwner(target));
-    } else {
-      new Read(client, range, target, responder, requestBytes, costBytes, evaluator).start();
-    }
+    new Read(client, range, target, responder, requestBytes, costBytes, evaluator).start();
   }
 
-  private static String describeWrongOwner(Target target) {
-    return "this server does not own range " + target.rangeId + " in epoch " + target.epoch;
+  static String describeWrongOwner(long rangeId, int epoch) {
+    return "this server does not own range " + rangeId + " in epoch " + epoch;
   }
 
   /** One read, whose evaluation and barrier run concurrently. */
@@ -240,7 +225,7 @@ public final class ReadProcessor {
     @Override
     protected Status runStep(long deadlineNanos) {
       if (range.getState() == Range.State.DROPPED) {
-        failAtOnce(Code.WRONG_OWNER, describeWrongOwner(target));
+        failAtOnce(Code.WRONG_OWNER, describeWrongOwner(range.getId(), range.getEpoch()));
         return Status.DONE;
       }
       String denial = Grants.findReadDenial(responder.getCaller(), range.getTable());
@@ -250,7 +235,6 @@ public final class ReadProcessor {
       if (!range.containsKey(target.key)) {
         failAtOnce(Code.INVALID_ARGUMENT, "the row key is outside " + range);
       } else if (!range.isReadable()) {
-        range.raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
         failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (tracked.isAbandoned()) {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");

@@ -138,6 +138,15 @@ final class Scenario {
     return frame.remaining() < FRAME_HEADER_BYTES ? -1 : frame.get(frame.position() + 1);
   }
 
+  /** Starts a client on a new machine. */
+  ClientCore addClient(String host, Duration deliveryTimeout) {
+    return SimulatedCluster.createClient(
+        simulation.addMachine(host).startProcess(),
+        cluster.getServers(),
+        ClientConfig.builder().deliveryTimeout(deliveryTimeout),
+        ClientTuning.defaults());
+  }
+
   private ClientCore createClient(SimulatedProcess process) {
     ClientConfig.Builder config =
         ClientConfig.builder().linger(Duration.ZERO).deliveryTimeout(DELIVERY_TIMEOUT);

@@ -26,6 +26,11 @@ final class PagedRow {
     return key;
   }
 
+  /** Returns whether the server holds a snapshot for the next page. */
+  boolean isOpen() {
+    return readId != ColumnPage.NO_READ_ID;
+  }
+
   /** Returns the request for the next page, without its range. */
   GetRequest.Builder createNextRequest() {
     return GetRequest.newBuilder()

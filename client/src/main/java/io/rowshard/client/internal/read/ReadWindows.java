@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,9 +28,33 @@ import org.jspecify.annotations.Nullable;
  * Limits the reads in flight to each server. It sends none to a server that is down, or to an
  * overloaded one until the time that it named. The excess waits here, where it costs the server
  * nothing.
+ *
+ * <p>The ranges with reads share a server's window equally, so reads that the server holds for a
+ * recovering range do not block the others.
  */
 final class ReadWindows {
   static final int MAX_IN_FLIGHT_COUNT = 64;
+
+  /**
+   * Where a request goes.
+   *
+   * @param owner null while the range is unassigned
+   * @param isContinuation whether it continues a large row. It then skips the queue, whose reads
+   *     may be waiting for the server memory that this row holds.
+   */
+  record Destination(@Nullable Address owner, long rangeId, boolean isContinuation) {}
+
+  /** The reads of one range on one server. */
+  private static final class RangeReads {
+    final long rangeId;
+    final Map<Operation<?>, Function<RpcChannel, CompletableFuture<?>>> queue =
+        new LinkedHashMap<>();
+    int inFlightCount;
+
+    RangeReads(long rangeId) {
+      this.rangeId = rangeId;
+    }
+  }
 
   private final ClientContext context;
   private final HealthMonitor monitor;
@@ -42,28 +67,41 @@ final class ReadWindows {
     this.monitor = monitor;
   }
 
-  /**
-   * Runs {@code send} when the window of {@code owner} has capacity, unless the attempt has ended
-   * by then.
-   */
+  /** Runs {@code send} when the window has capacity, unless the attempt has ended by then. */
   void submit(
-      @Nullable Address owner,
+      Destination destination,
       Operation<?> operation,
       Function<RpcChannel, CompletableFuture<?>> send) {
-    Window window = windows.computeIfAbsent(owner, key -> new Window(monitor.getServer(owner)));
-    window.queue.put(operation, send);
-    window.attemptCount++;
-    operation.setQueue(() -> window.endAttempt(operation), () -> window.describeWait(operation));
-    window.server.recordWork();
-    window.sendQueuedReads();
+    Window window = getWindow(destination.owner);
+    RangeReads range = window.rangesById.computeIfAbsent(destination.rangeId, RangeReads::new);
+    window.startAttempt(operation, range);
+    if (destination.isContinuation && window.server.acceptsRequests()) {
+      window.sendRead(range, send);
+    } else {
+      range.queue.put(operation, send);
+      window.sendQueuedReads(range);
+    }
+  }
+
+  /** Counts {@code operation} as work for {@code owner} until its next attempt starts. */
+  void countWaitingRead(@Nullable Address owner, Operation<?> operation) {
+    getWindow(owner).startAttempt(operation, new RangeReads(0));
+  }
+
+  private Window getWindow(@Nullable Address owner) {
+    return windows.computeIfAbsent(owner, key -> new Window(monitor.getServer(owner)));
   }
 
   private final class Window implements RequestQueue {
     final MonitoredServer server;
-    final Map<Operation<?>, Function<RpcChannel, CompletableFuture<?>>> queue =
-        new LinkedHashMap<>();
+
+    /** The ranges with a read that is queued or in flight. */
+    final Map<Long, RangeReads> rangesById = new LinkedHashMap<>();
+
     private final RetrySchedule retries = new RetrySchedule(context);
-    private final StepTimer timer = new StepTimer(context.loop(), this::sendQueuedReads);
+    private final StepTimer timer =
+        new StepTimer(
+            context.loop(), () -> List.copyOf(rangesById.values()).forEach(this::sendQueuedReads));
 
     /** When each read in flight was sent, in ascending order. */
     private final LongArrayList inFlightNanos = new LongArrayList();
@@ -71,7 +109,7 @@ final class ReadWindows {
     private long pauseEndNanos;
 
     /** The attempts that are queued or in flight. A read whose range has moved no longer counts. */
-    int attemptCount;
+    private int attemptCount;
 
     Window(MonitoredServer server) {
       this.server = server;
@@ -90,63 +128,82 @@ final class ReadWindows {
 
     @Override
     public void handleStateChange() {
-      if (!queue.isEmpty()) {
+      if (!rangesById.isEmpty()) {
         timer.runBy(context.getNowNanos());
       }
     }
 
-    void endAttempt(Operation<?> operation) {
-      queue.remove(operation);
+    void startAttempt(Operation<?> operation, RangeReads range) {
+      attemptCount++;
+      operation.setQueue(() -> endAttempt(operation, range), () -> describeWait(operation, range));
+      server.recordWork();
+    }
+
+    private void endAttempt(Operation<?> operation, RangeReads range) {
+      range.queue.remove(operation);
+      removeIfIdle(range);
       attemptCount--;
     }
 
-    String describeWait(Operation<?> operation) {
+    private void removeIfIdle(RangeReads range) {
+      if (range.queue.isEmpty() && range.inFlightCount == 0) {
+        rangesById.remove(range.rangeId, range);
+      }
+    }
+
+    private String describeWait(Operation<?> operation, RangeReads range) {
       return requireNonNullElse(
           server.getLastFailure(),
-          queue.containsKey(operation)
+          range.queue.containsKey(operation)
               ? "earlier reads of server=" + server + " have not finished"
               : "no reply from server=" + server);
     }
 
-    void sendQueuedReads() {
-      long nowNanos = context.getNowNanos();
-      if (nowNanos < pauseEndNanos) {
+    void sendQueuedReads(RangeReads range) {
+      if (context.getNowNanos() < pauseEndNanos) {
         timer.runBy(pauseEndNanos);
         return;
       }
-      while (!queue.isEmpty()
+      while (!range.queue.isEmpty()
           && server.acceptsRequests()
-          && inFlightNanos.size() < MAX_IN_FLIGHT_COUNT) {
-        var send = requireNonNull(queue.remove(queue.keySet().iterator().next()));
-        inFlightNanos.add(nowNanos);
-        monitor.recordRequest(nowNanos);
-        context
-            .loop()
-            .observe(
-                send.apply(server.getChannel()),
-                response -> handleResponse(nowNanos),
-                failure -> handleFailure(failure, nowNanos));
+          && range.inFlightCount * rangesById.size() < MAX_IN_FLIGHT_COUNT) {
+        sendRead(range, requireNonNull(range.queue.remove(range.queue.keySet().iterator().next())));
       }
     }
 
-    private void handleResponse(long sendNanos) {
-      retries.recordProgress();
-      server.recordReply();
-      finishCall(sendNanos);
+    void sendRead(RangeReads range, Function<RpcChannel, CompletableFuture<?>> send) {
+      long nowNanos = context.getNowNanos();
+      range.inFlightCount++;
+      inFlightNanos.add(nowNanos);
+      monitor.recordRequest(nowNanos);
+      context
+          .loop()
+          .observe(
+              send.apply(server.getChannel()),
+              response -> {
+                retries.recordProgress();
+                server.recordReply();
+                finishCall(range, nowNanos);
+              },
+              failure -> {
+                recordFailure(failure);
+                finishCall(range, nowNanos);
+              });
     }
 
-    private void handleFailure(IOException failure, long sendNanos) {
+    private void recordFailure(IOException failure) {
       long nowNanos = context.getNowNanos();
       if (RpcException.getCode(failure) == Code.OVERLOADED && nowNanos >= pauseEndNanos) {
         pauseEndNanos = retries.recordFailure(failure, nowNanos);
       }
       server.recordFailure(failure);
-      finishCall(sendNanos);
     }
 
-    private void finishCall(long sendNanos) {
+    private void finishCall(RangeReads range, long sendNanos) {
+      range.inFlightCount--;
       inFlightNanos.rem(sendNanos);
-      sendQueuedReads();
+      sendQueuedReads(range);
+      removeIfIdle(range);
     }
   }
 }

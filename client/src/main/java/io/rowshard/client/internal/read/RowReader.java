@@ -1,5 +1,8 @@
 package io.rowshard.client.internal.read;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.ErrorCode;
@@ -10,6 +13,7 @@ import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.Operations;
 import io.rowshard.client.internal.health.HealthMonitor;
+import io.rowshard.client.internal.read.ReadWindows.Destination;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Keys;
@@ -17,12 +21,15 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Method;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Gets and scan pages. Each goes to the owner of one range, and follows the range if it moves. */
@@ -73,13 +80,19 @@ public final class RowReader {
                         .formatted(maxRowBytes));
                 return;
               }
-              GetRequest request =
+              GetRequest.Builder request =
                   row.createNextRequest()
                       .setOperationId(handle.getOperationId())
                       .setRangeId(routes.getRangeId(index))
                       .setEpoch(routes.getEpoch(index))
-                      .build();
-              call(handle, operation, owner, Methods.GET, request, row::addPage);
+                      .setMapVersion(routes.getVersion());
+              call(
+                  handle,
+                  operation,
+                  new Destination(owner, routes.getRangeId(index), row.isOpen()),
+                  Methods.GET,
+                  waitMillis -> request.setWaitMillis(waitMillis).build(),
+                  row::addPage);
             });
     return nextPage.thenCompose(
         isComplete ->
@@ -109,7 +122,7 @@ public final class RowReader {
                 return;
               }
               byte[] rangeEndKey = routes.getEndKey(index);
-              ScanRequest request =
+              ScanRequest.Builder request =
                   ScanRequest.newBuilder()
                       .setRangeId(routes.getRangeId(index))
                       .setEpoch(routes.getEpoch(index))
@@ -119,13 +132,13 @@ public final class RowReader {
                       .setScanId(scanId)
                       .setOperationId(handle.getOperationId())
                       .setByteLimit(Math.min(byteLimit, context.tuning().maxScanPageBytes()))
-                      .build();
+                      .setMapVersion(routes.getVersion());
               call(
                   handle,
                   operation,
-                  owner,
+                  new Destination(owner, routes.getRangeId(index), /* isContinuation= */ false),
                   Methods.SCAN,
-                  request,
+                  waitMillis -> request.setWaitMillis(waitMillis).build(),
                   body -> decodePage(body, rangeEndKey, endKey));
             });
     return handle.cancelOnFailure(
@@ -180,24 +193,61 @@ public final class RowReader {
     rangeCall.send(operation, cluster.cache().getAddress(routes.getServerId(index)), routes, index);
   }
 
+  /** {@code requestFactory} takes the milliseconds for which the server may hold the request. */
   private <Q, T> void call(
       ReadHandle handle,
       Operation<T> operation,
-      @Nullable Address owner,
+      Destination destination,
       Method<Q, ByteBuf> method,
-      Q request,
+      IntFunction<Q> requestFactory,
       Function<ByteBuf, T> decoder) {
     windows.submit(
-        owner,
+        destination,
         operation,
         channel -> {
           context.counters().readRequestCount.incrementAndGet();
           handle.setChannel(channel);
           CompletableFuture<ByteBuf> response =
-              channel.call(method, request, operation.getRequestTimeoutNanos());
-          operation.await(response, body -> decodeResponse(operation, owner, body, decoder));
+              sendRequest(channel, operation, method, requestFactory);
+          operation.await(
+              response,
+              body -> decodeResponse(operation, destination.owner(), body, decoder),
+              failure -> handleFailure(operation, channel, failure));
           return response;
         });
+  }
+
+  /**
+   * Sends a request that is not repeated while its server responds to keep-alives. The server's
+   * wait ends before the deadline, so that a timeout can name the reason for it.
+   */
+  private <Q> CompletableFuture<ByteBuf> sendRequest(
+      RpcChannel channel,
+      Operation<?> operation,
+      Method<Q, ByteBuf> method,
+      IntFunction<Q> requestFactory) {
+    long nowNanos = context.getNowNanos();
+    long waitNanos = operation.getRemainingNanos() / 8 * 7;
+    long timeoutNanos = operation.getRequestTimeoutNanos();
+    return channel.callWhileResponsive(
+        method,
+        requestFactory.apply(Ints.saturatedCast(NANOSECONDS.toMillis(waitNanos))),
+        context.alignTimeout(nowNanos + timeoutNanos / 2) - nowNanos,
+        timeoutNanos / 2,
+        waitNanos + timeoutNanos);
+  }
+
+  /** A read that stays counted makes the health monitor watch the map, or probe its server. */
+  private void handleFailure(Operation<?> operation, RpcChannel channel, IOException failure) {
+    if (RpcException.getCode(failure) == RpcException.Code.WRONG_OWNER) {
+      operation.awaitRangeChange(failure);
+      windows.countWaitingRead(null, operation);
+      return;
+    }
+    operation.handleFailure(failure);
+    if (!channel.isOpen() && !operation.getResult().isDone()) {
+      windows.countWaitingRead(channel.getAddress(), operation);
+    }
   }
 
   private static <T> void decodeResponse(

@@ -88,6 +88,10 @@ public final class TableRoutes {
     return rangeIds[index];
   }
 
+  public long getVersion() {
+    return version;
+  }
+
   public int getEpoch(int index) {
     return epochs[index];
   }
