@@ -23,6 +23,7 @@ public final class CoordinatorMetrics {
   public final Counter moves;
   public final Counter failedOpenMoves;
   public final Counter splits;
+  public final Counter merges;
   public final Counter invalidCommits;
   private final Counter writtenRecords;
   private final Timer transactions;
@@ -52,6 +53,7 @@ public final class CoordinatorMetrics {
         createCounter(
             registry, "moves.unopened", "Moves of ranges that their owner could not open");
     splits = createCounter(registry, "splits", "Ranges split");
+    merges = createCounter(registry, "merges", "Pairs of ranges merged");
     invalidCommits =
         createCounter(registry, "commits.invalid", "Commits refused as a defect of the server");
     writtenRecords = createCounter(registry, "records", "Metadata records written or deleted");

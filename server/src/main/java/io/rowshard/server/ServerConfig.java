@@ -1,6 +1,7 @@
 package io.rowshard.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,8 @@ import java.util.Optional;
  *     most a sixth of {@code memoryBytes} applies.
  * @param splitBytes the least stored size at which a range splits
  * @param splitRowsPerSecond the write rate at which a range splits, if a key divides its load
+ * @param mergeIdleMillis how long a small range has no write before it merges, unless its table's
+ *     time to live is shorter
  * @param tickNanos the interval of heartbeats and maintenance
  * @param commitIntervalNanos how long a manifest update waits for others to share its transaction
  */
@@ -38,6 +41,7 @@ public record ServerConfig(
     long maxLogBytes,
     long splitBytes,
     double splitRowsPerSecond,
+    long mergeIdleMillis,
     long tickNanos,
     long commitIntervalNanos,
     long garbageScanIntervalNanos,
@@ -76,6 +80,8 @@ public record ServerConfig(
         .maxLogBytes(256L << 20)
         .splitBytes(4L << 30)
         .splitRowsPerSecond(2_000)
+        // A daily batch keeps the ranges that its load has split.
+        .mergeIdleMillis(HOURS.toMillis(25))
         .tickNanos(MILLISECONDS.toNanos(250))
         .commitIntervalNanos(SECONDS.toNanos(1))
         .garbageScanIntervalNanos(SECONDS.toNanos(60))
@@ -108,6 +114,8 @@ public record ServerConfig(
     public abstract Builder splitBytes(long value);
 
     public abstract Builder splitRowsPerSecond(double value);
+
+    public abstract Builder mergeIdleMillis(long value);
 
     public abstract Builder tickNanos(long value);
 

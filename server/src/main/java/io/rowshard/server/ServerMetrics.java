@@ -30,6 +30,7 @@ public final class ServerMetrics {
   public final Counter replayedRecords;
   public final Counter releasedRanges;
   public final Counter splitRanges;
+  public final Counter startedMerges;
   public final Counter closedLogs;
   public final Counter peerMapPages;
   public final Counter expiredSessions;
@@ -69,6 +70,7 @@ public final class ServerMetrics {
     replayedRecords = createCounter("range.replayed.records", "Log records replayed in recovery");
     releasedRanges = createCounter("range.releases", "Ranges released for a move");
     splitRanges = createCounter("range.splits", "Ranges released for a split");
+    startedMerges = createCounter("range.merges", "Pairs of ranges closed for a merge");
     closedLogs = createCounter("log.closures", "Times that this server lost its log and ranges");
     peerMapPages = createCounter("map.peer.pages", "Pages of the map fetched from other servers");
     expiredSessions = createCounter("session.expirations", "Session entries dropped");

@@ -141,6 +141,21 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public long getNewestTimestampMillis() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean hasInheritedRuns() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void trimInheritedRuns() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<byte @Nullable []> findSplitKey() {
     throw new UnsupportedOperationException();
   }

@@ -21,7 +21,8 @@ final class CompactionScheduler {
     SMALL_MERGE,
     LARGE_MERGE,
     /**
-     * The move of an intact run that is misplaced, or cold but not coded. It waits for all repairs.
+     * The move of an intact run that is misplaced, cold but not coded, or to be trimmed. It waits
+     * for all repairs.
      */
     RELOCATION
   }

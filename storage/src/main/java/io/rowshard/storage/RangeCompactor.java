@@ -72,6 +72,9 @@ final class RangeCompactor {
   /** Cold runs that were replicated for want of holders, or that no merge has rewritten. */
   private final List<Run> uncodedRuns = new ArrayList<>();
 
+  /** Inherited runs that keep the range from merging with a neighbor. */
+  private final List<Run> untrimmedRuns = new ArrayList<>();
+
   private @Nullable Merge dueMerge;
   private int overdueRunCount;
   private @Nullable CompletableFuture<Void> idle;
@@ -130,6 +133,12 @@ final class RangeCompactor {
     }
   }
 
+  void trimInheritedRuns() {
+    untrimmedRuns.clear();
+    state.getRuns().stream().filter(state::isInherited).forEach(untrimmedRuns::add);
+    startDueJobs();
+  }
+
   void measureInheritedRuns() {
     if (measurementCount > 0) {
       return;
@@ -174,7 +183,9 @@ final class RangeCompactor {
                 summarizeRange(run -> inputRuns.contains(run) || failures.containsKey(run)),
                 config);
     boolean hasWork =
-        merge != null || !running.isEmpty() || getRepairBacklogRunCount() + uncodedRuns.size() > 0;
+        merge != null
+            || !running.isEmpty()
+            || getRepairBacklogRunCount() + uncodedRuns.size() + untrimmedRuns.size() > 0;
     scheduler.setActive(this, hasWork && !isClosed);
     if (state.getRuns().size() < runCount) {
       onRunsChanged.run();
@@ -238,6 +249,7 @@ final class RangeCompactor {
     damagedRuns.removeAll(runs);
     misplacedRuns.removeAll(runs);
     uncodedRuns.removeAll(runs);
+    untrimmedRuns.removeAll(runs);
   }
 
   /** Returns whether a job is rewriting {@code run}, or will try again later. */
@@ -254,7 +266,9 @@ final class RangeCompactor {
           queue == Queue.REPAIR
               ? damagedRuns.stream()
               : Stream.concat(
-                  misplacedRuns.stream(), uncodedRuns.stream().filter(run -> dueMerge == null));
+                  misplacedRuns.stream(),
+                  Stream.concat(uncodedRuns.stream(), untrimmedRuns.stream())
+                      .filter(run -> dueMerge == null));
       return runs.filter(run -> !isBusy(run)).limit(1).toList();
     }
     if (dueMerge == null) {
@@ -329,6 +343,9 @@ final class RangeCompactor {
     StorageMetrics metrics = state.engine.metrics();
     if (queue == Queue.RELOCATION && uncodedRuns.contains(run) && files.canCode(file)) {
       return new Compaction(List.of(run), WriteClass.CODED, metrics.compaction, onEnd);
+    }
+    if (queue == Queue.RELOCATION && untrimmedRuns.contains(run)) {
+      return new Compaction(List.of(run), WriteClass.MERGE, metrics.compaction, onEnd);
     }
     if (!files.needsRepair(file)) {
       return null;

@@ -32,6 +32,8 @@ final class RangeState {
   /** Empty means unbounded. */
   final byte[] endKey;
 
+  private final boolean isMerged;
+
   Memtable active;
   @Nullable Memtable frozen;
 
@@ -51,6 +53,7 @@ final class RangeState {
     this.runContext = runContext;
     this.runs = ImmutableList.copyOf(runs);
     rangeId = range.getRangeId();
+    isMerged = range.getMerged();
     startKey = range.getStartKey().toByteArray();
     endKey = range.getEndKey().toByteArray();
     tasks = new TaskScope(rangeId, () -> getMemtables().forEach(Memtable::release));
@@ -122,8 +125,13 @@ final class RangeState {
     }
   }
 
+  /** Returns whether {@code run} is from before a split, so that it may exceed the bounds. */
+  boolean isInherited(Run run) {
+    return !isMerged && run.getSummary().rangeId() != rangeId;
+  }
+
   boolean isMeasured(Run run) {
-    return run.getSummary().rangeId() == rangeId || inheritedBytes.containsKey(run);
+    return !isInherited(run) || inheritedBytes.containsKey(run);
   }
 
   void setInheritedBytes(Run run, long byteCount) {
@@ -137,9 +145,9 @@ final class RangeState {
    * until it is measured, so that its whole size cannot cause another split.
    */
   long getStoredBytes(Run run) {
-    return run.getSummary().rangeId() == rangeId
-        ? run.getInfo().getFile().getLength()
-        : inheritedBytes.getOrDefault(run, 0L);
+    return isInherited(run)
+        ? inheritedBytes.getOrDefault(run, 0L)
+        : run.getInfo().getFile().getLength();
   }
 
   long getStoredBytes(List<Run> someRuns) {

@@ -13,6 +13,7 @@ import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -29,7 +30,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses owners, and carries out assignments, moves and splits. */
+/** Chooses owners, and carries out assignments, moves, splits and merges. */
 public final class Assigner {
   /** A server that holds a range's runs may exceed the others by this share of its ranges. */
   private static final double RUN_HOLDER_TOLERANCE = 0.03;
@@ -59,7 +60,7 @@ public final class Assigner {
     return listServers(this::isHealthy);
   }
 
-  private boolean isHealthy(Server server) {
+  boolean isHealthy(Server server) {
     return canOwnRanges(server)
         && server.health.isEligible(loop.getMonotonicNanos())
         && !server.info.getDiskFull();
@@ -209,15 +210,40 @@ public final class Assigner {
   }
 
   /** Replaces a released range with two that share its runs and its owner. */
-  public void splitReleasedRange(Range range, RangeRecord record, ByteString splitKey) {
+  public void splitReleasedRange(
+      Range range, RangeRecord record, ByteString splitKey, boolean isAutomatic) {
     for (RangeRecord.Builder half :
-        List.of(record.toBuilder().setEndKey(splitKey), record.toBuilder().setStartKey(splitKey))) {
-      Range created = metadata.createRange(half, range.getOwner());
+        List.of(
+            record.toBuilder().setEndKey(splitKey).setAutomaticEnd(isAutomatic),
+            record.toBuilder().setStartKey(splitKey).setAutomaticStart(isAutomatic))) {
+      Range created = metadata.createRange(half.clearMerged(), range.getOwner());
       created.rowsPerSecond = range.rowsPerSecond / 2;
       created.storedBytes = range.storedBytes / 2;
     }
     deleteRange(range);
     metrics.splits.increment();
+  }
+
+  /** Replaces two open neighbors of one owner with a range whose data is in {@code manifest}. */
+  public void mergeRanges(Range lower, Range upper, RangeManifest manifest) {
+    RangeRecord lowerRecord = lower.decodeRecord();
+    RangeRecord upperRecord = upper.decodeRecord();
+    Range merged =
+        metadata.createRange(
+            RangeRecord.newBuilder()
+                .setTableId(lowerRecord.getTableId())
+                .setStartKey(lowerRecord.getStartKey())
+                .setAutomaticStart(lowerRecord.getAutomaticStart())
+                .setEndKey(upperRecord.getEndKey())
+                .setAutomaticEnd(upperRecord.getAutomaticEnd())
+                .setMerged(true)
+                .setCoversRemovedBounds(true)
+                .setManifest(manifest),
+            lower.getOwner());
+    merged.storedBytes = lower.storedBytes + upper.storedBytes;
+    deleteRange(lower);
+    deleteRange(upper);
+    metrics.merges.increment();
   }
 
   private void assignRange(Range range, RangeRecord.Builder record, Server target) {

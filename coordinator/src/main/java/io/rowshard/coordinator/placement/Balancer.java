@@ -47,6 +47,7 @@ public final class Balancer {
   private final CoordinatorConfig config;
   private final Metadata metadata;
   private final Assigner assigner;
+  private final MergePlanner mergePlanner;
   private long nextRoundNanos;
   private boolean balancingCounts;
 
@@ -97,6 +98,7 @@ public final class Balancer {
     this.config = config;
     this.metadata = metadata;
     this.assigner = assigner;
+    this.mergePlanner = new MergePlanner(metadata, assigner);
     this.nextRoundNanos = config.balanceIntervalNanos();
   }
 
@@ -110,6 +112,7 @@ public final class Balancer {
     if (!config.balancingEnabled()) {
       return;
     }
+    mergePlanner.colocateNeighbors();
     List<Share> shares =
         assigner.listHealthyServers().stream()
             .filter(server -> server.contact.isEstablished())
@@ -268,7 +271,8 @@ public final class Balancer {
       Share source, ToDoubleFunction<Range> metric, double targetValue, Predicate<Range> filter) {
     long nowNanos = loop.getMonotonicNanos();
     return source.server.getRanges().stream()
-        .filter(range -> range.isOpen() && range.request == null && filter.test(range))
+        .filter(range -> range.isOpen() && range.request == null && !range.isMergeDue)
+        .filter(filter)
         .min(
             Comparator.<Range, Boolean>comparing(range -> range.pinnedUntilNanos > nowNanos)
                 .thenComparingDouble(range -> Math.abs(metric.applyAsDouble(range) - targetValue))

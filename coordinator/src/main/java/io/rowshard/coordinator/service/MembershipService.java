@@ -166,6 +166,7 @@ public final class MembershipService {
       if (range != null && range.getOwner() == log && Float.isFinite(load.getRowsPerSecond())) {
         range.rowsPerSecond += LOAD_SMOOTHING * (load.getRowsPerSecond() - range.rowsPerSecond);
         range.storedBytes = load.getStoredBytes();
+        range.isMergeable = load.getMergeable();
       }
     }
     log.server.busiestRanges = ClusterReport.selectBusiestRanges(log.ranges.stream());

@@ -63,7 +63,7 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(tables.values());
   }
 
-  /** Returns the route of a range, or null if it has been split or dropped. */
+  /** Returns the route of a range, or null if it has been split, merged or dropped. */
   public @Nullable RangeRoute findRoute(long rangeId) {
     return routes.findRoute(rangeId);
   }
@@ -77,7 +77,7 @@ public final class ClusterMap {
     if (routes.getFreeRowCount() < update.getRoutesCount()) {
       routes = routes.copy(update.getRoutesCount(), tableId -> true);
     }
-    update.getRoutesList().forEach(routes::put);
+    routes.putAll(update.getRoutesList());
     for (TableInfo table : update.getTablesList()) {
       TableInfo previous = tables.put(table.getTableId(), table);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);

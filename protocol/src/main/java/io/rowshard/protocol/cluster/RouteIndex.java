@@ -1,11 +1,18 @@
 package io.rowshard.protocol.cluster;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.protocol.proto.RangeRoute;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +39,9 @@ final class RouteIndex {
   // Hash tables of row indexes, with linear probing. An entry is overwritten but never removed.
   private final int[] rowsByKey;
   private final int[] rowsByRangeId;
+
+  /** By row, for the few routes that have one. Not iterated. */
+  private final Int2ObjectMap<ByteString> endKeys = new Int2ObjectOpenHashMap<>();
 
   private final BitSet replacedRows = new BitSet();
   private byte[] keys;
@@ -71,8 +81,50 @@ final class RouteIndex {
     return isSorted;
   }
 
-  /** Replaces the route with the same table and start key, if any. A row must be free. */
-  void put(RangeRoute route) {
+  /** Puts {@code routes}, which are in order of version. A row must be free for each. */
+  void putAll(List<RangeRoute> routes) {
+    RangeMap<RouteKey, Long> coveringVersions = TreeRangeMap.create();
+    for (RangeRoute route : routes) {
+      // A move keeps the bounds, so only a new range can cover another route.
+      if (route.hasEndKey() && findRoute(route.getRangeId()) == null) {
+        coveringVersions.put(
+            Range.open(
+                new RouteKey(route.getTableId(), route.getStartKey()),
+                RouteKey.ofEnd(route.getTableId(), route.getEndKey())),
+            route.getMapVersion());
+      }
+      put(route);
+    }
+    if (!coveringVersions.asMapOfRanges().isEmpty()) {
+      removeCoveredRoutes(coveringVersions);
+    }
+  }
+
+  /** Visits every row. Merges are too rare to pay for an index in key order. */
+  private void removeCoveredRoutes(RangeMap<RouteKey, Long> coveringVersions) {
+    for (int row = 0; row < rowCount; row++) {
+      ByteString startKey =
+          UnsafeByteOperations.unsafeWrap(keys, keyOffsets[row], getKeyLength(row));
+      Long coveringVersion = coveringVersions.get(new RouteKey(tableIds[row], startKey));
+      if (coveringVersion != null && coveringVersion > versions[row]) {
+        markReplaced(row);
+      }
+    }
+  }
+
+  private void markReplaced(int row) {
+    if (!isReplaced(row)) {
+      replacedRows.set(row);
+      replacedRowCount++;
+    }
+  }
+
+  private int getKeyLength(int row) {
+    return keyOffsets[row + 1] - keyOffsets[row];
+  }
+
+  /** Replaces the route with the same table and start key, if any. */
+  private void put(RangeRoute route) {
     int row = rowCount++;
     versions[row] = route.getMapVersion();
     rangeIds[row] = route.getRangeId();
@@ -84,13 +136,15 @@ final class RouteIndex {
       keys = Arrays.copyOf(keys, Math.max(keyOffsets[row + 1], keys.length + keys.length / 2));
     }
     route.getStartKey().copyTo(keys, keyOffsets[row]);
+    if (route.hasEndKey()) {
+      endKeys.put(row, route.getEndKey());
+    }
     isSorted &= row == 0 || versions[row - 1] < versions[row];
 
     long keyHash = ((long) route.getTableId() << Integer.SIZE) + hashKey(row);
     int slot = findSlot(rowsByKey, keyHash, other -> hasSameKey(row, other));
     if (rowsByKey[slot] != EMPTY_SLOT) {
-      replacedRows.set(rowsByKey[slot]);
-      replacedRowCount++;
+      markReplaced(rowsByKey[slot]);
     }
     rowsByKey[slot] = row;
     rowsByRangeId[findRangeSlot(route.getRangeId())] = row;
@@ -120,10 +174,13 @@ final class RouteIndex {
   }
 
   RangeRoute getRoute(int row) {
-    return RangeRoute.newBuilder()
+    RangeRoute.Builder route = RangeRoute.newBuilder();
+    if (endKeys.containsKey(row)) {
+      route.setEndKey(endKeys.get(row));
+    }
+    return route
         .setTableId(tableIds[row])
-        .setStartKey(
-            ByteString.copyFrom(keys, keyOffsets[row], keyOffsets[row + 1] - keyOffsets[row]))
+        .setStartKey(ByteString.copyFrom(keys, keyOffsets[row], getKeyLength(row)))
         .setRangeId(rangeIds[row])
         .setEpoch(epochs[row])
         .setServerId(serverIds[row])

@@ -150,6 +150,7 @@ public final class Heartbeater {
         .setRowsPerSecond((float) range.getLoad().getRowsPerSecond())
         .setBytesPerSecond((float) range.getLoad().getBytesPerSecond())
         .setStoredBytes(range.getStore().getStoredBytes())
+        .setMergeable(range.isMergeable())
         .build();
   }
 

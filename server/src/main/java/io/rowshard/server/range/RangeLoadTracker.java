@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures one range's write rate, and finds a key that divides a high one.
+ * Measures one range's request rates, and finds a key that divides a high write rate.
  *
  * <p>The median key of one window is only a candidate. It must also divide the next window's load,
  * so neither one hot row nor ascending keys cause a split that would not help.
@@ -19,8 +19,10 @@ public final class RangeLoadTracker {
 
   private long rowCount;
   private long byteCount;
+  private long readCount;
   private double rowsPerSecond;
   private double bytesPerSecond;
+  private double readsPerSecond;
 
   /** Every this many rows, a key is sampled. Zero while the range is not busy. */
   private long sampleStride;
@@ -38,10 +40,15 @@ public final class RangeLoadTracker {
     }
   }
 
+  public void addRead() {
+    readCount++;
+  }
+
   /** Ends a window, and returns a split key if the rate is at least {@code splitRowsPerSecond}. */
   public byte @Nullable [] endWindow(double windowSeconds, double splitRowsPerSecond) {
     rowsPerSecond = rowCount / windowSeconds;
     bytesPerSecond = byteCount / windowSeconds;
+    readsPerSecond = readCount / windowSeconds;
     boolean busy = rowsPerSecond >= splitRowsPerSecond;
     byte[] splitKey =
         busy && candidateKey != null && dividesSample(candidateKey) ? candidateKey : null;
@@ -51,6 +58,7 @@ public final class RangeLoadTracker {
     sampledKeys.clear();
     rowCount = 0;
     byteCount = 0;
+    readCount = 0;
     return splitKey;
   }
 
@@ -62,6 +70,10 @@ public final class RangeLoadTracker {
 
   public double getRowsPerSecond() {
     return rowsPerSecond;
+  }
+
+  public double getReadsPerSecond() {
+    return readsPerSecond;
   }
 
   public double getBytesPerSecond() {

@@ -197,6 +197,7 @@ public final class ReadProcessor {
         int estimatedBytes,
         Evaluator evaluator) {
       super(client, client.getReadFlow(), range.getReadFlow());
+      range.getLoad().addRead();
       this.range = range;
       this.target = target;
       this.responder = responder;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a manifest holds about a run: enough to open and expire it without reading it.
  *
- * @param rangeId the range that wrote the run; another range inherited it in a split
+ * @param rangeId the range that wrote the run; another range got it in a split or merge
  * @param footerBytes the length of the file's last section, or 0 if it has no footer
  * @param newestRowMillis the newest timestamp of a row, or {@link #NO_TIMESTAMP}
  * @param newestIdempotencyKeyMillis likewise, of an idempotency key
@@ -37,6 +37,11 @@ public record RunSummary(
 
   public boolean hasRows() {
     return newestRowMillis != NO_TIMESTAMP;
+  }
+
+  /** Returns the newest timestamp of any entry, or {@link #NO_TIMESTAMP}. */
+  public long getNewestMillis() {
+    return Math.max(newestRowMillis, newestIdempotencyKeyMillis);
   }
 
   public boolean hasEntries() {

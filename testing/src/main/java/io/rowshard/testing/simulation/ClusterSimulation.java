@@ -68,6 +68,7 @@ public final class ClusterSimulation {
   private final WorkloadContext context;
   private final Operator operator;
   private final List<FaultType> faultTypes;
+  private final boolean hasIdlePeriod;
   private final FaultInjector faults;
   private final List<String> tables;
   private final List<TableWorkload> tableWorkloads = new ArrayList<>();
@@ -77,7 +78,10 @@ public final class ClusterSimulation {
   private ClusterSimulation(long seed, List<FaultType> allowedFaultTypes) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     choices = new Choices(simulation.getRandom());
-    cluster = new SimulatedCluster(simulation, RandomSettings.chooseClusterSettings(choices));
+    hasIdlePeriod = choices.isChosen(0.3);
+    cluster =
+        new SimulatedCluster(
+            simulation, RandomSettings.chooseClusterSettings(choices, hasIdlePeriod));
     recorder = new HistoryRecorder(simulation::getNowNanos);
     tables =
         IntStream.range(0, choices.chooseCount(1, 2)).mapToObj(index -> "table" + index).toList();
@@ -229,9 +233,26 @@ public final class ClusterSimulation {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void runFaultyLoad() {
-    Duration period = choices.chooseDuration(4_000, 40_000);
+    Duration period = choices.chooseDuration(hasIdlePeriod ? 12_000 : 4_000, 40_000);
     double requestsPerSecond = choices.chooseCount(1_700, 2_600) * 1e9 / period.toNanos();
+    runLoadPeriod(period, requestsPerSecond);
+    if (hasIdlePeriod) {
+      clients.forEach(SimulatedClient::stopLoad);
+      new MergeFaults(cluster, faults, faultTypes).runIdlePeriod();
+      clients.forEach(client -> client.issueRequests(PROBE_REQUEST_COUNT));
+      runLoadPeriod(choices.chooseDuration(1_000, 5_000), requestsPerSecond);
+    }
+    if (faults.getFaultCount() == 0) {
+      faults.injectFault(FaultType.SERVER_POWER_LOSS);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    clients.forEach(SimulatedClient::stopLoad);
+    faults.heal();
+  }
+
+  private void runLoadPeriod(Duration period, double requestsPerSecond) {
     clients.forEach(client -> client.startLoad(requestsPerSecond / clients.size()));
     faults.scheduleFaults(faultTypes, period, 40);
     administrator.scheduleCommands(period, 24);
@@ -242,12 +263,6 @@ public final class ClusterSimulation {
       }
     }
     simulation.runFor(period);
-    if (faults.getFaultCount() == 0) {
-      faults.injectFault(FaultType.SERVER_POWER_LOSS);
-      simulation.runFor(Duration.ofSeconds(2));
-    }
-    clients.forEach(SimulatedClient::stopLoad);
-    faults.heal();
   }
 
   private void verifyLiveness() {

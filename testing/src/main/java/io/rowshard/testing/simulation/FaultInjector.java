@@ -140,11 +140,22 @@ final class FaultInjector {
 
   /** Injects a fault, unless no server runs or it would exceed the fault model. */
   void injectFault(FaultType type) {
-    List<Node> runningServers = cluster.getServers().stream().filter(Node::isRunning).toList();
-    if (schedule.isHealed() || runningServers.isEmpty()) {
+    List<Node> runningServers = listRunningServers();
+    if (!runningServers.isEmpty()) {
+      injectFault(type, choices.chooseElement(runningServers));
+    }
+  }
+
+  private List<Node> listRunningServers() {
+    return cluster.getServers().stream().filter(Node::isRunning).toList();
+  }
+
+  /** Likewise, with {@code server} as the target if the fault has one. */
+  void injectFault(FaultType type, Node server) {
+    List<Node> runningServers = listRunningServers();
+    if (schedule.isHealed() || !runningServers.contains(server)) {
       return;
     }
-    Node server = choices.chooseElement(runningServers);
     SimulatedMachine machine = server.getMachine();
     SimulatedDisk disk = machine.getDisk();
     SimulatedMetadataStore store = cluster.getStore();

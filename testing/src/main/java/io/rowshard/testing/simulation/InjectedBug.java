@@ -42,6 +42,11 @@ enum InjectedBug {
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
   RELEASE_WITHOUT_FLUSH,
+  MERGE_WITH_SESSIONS,
+  MERGE_WITH_INHERITED_RUNS,
+  MERGE_KEEPS_ONE_FLOOR,
+  MERGE_WITHOUT_FLUSH,
+  MERGE_REMOVES_USER_BOUND,
   FLUSH_REPORTED_EARLY,
   FLUSHED_RECORDS_REPLAYED,
   LOG_RELEASED_EARLY,
@@ -165,6 +170,16 @@ enum InjectedBug {
           prependCode("client.internal.write.WriteLedger", "fail", "$1.unansweredCount = 0;");
       case RELEASE_WITHOUT_FLUSH ->
           replaceUses("server.lifecycle.RangeReleaser", "close", "flush", "$2.run();");
+      case MERGE_WITH_SESSIONS ->
+          replaceBody("server.session.RangeSessions", "isEmpty", "return true;");
+      case MERGE_WITH_INHERITED_RUNS ->
+          replaceBody("storage.LsmRangeStore", "hasInheritedRuns", "return false;");
+      case MERGE_KEEPS_ONE_FLOOR ->
+          replaceBody("server.session.RangeSessions", "raiseFloors", "{}");
+      case MERGE_WITHOUT_FLUSH ->
+          replaceUses("server.lifecycle.RangeMerger", "closeRanges", "flush", "$2.run();");
+      case MERGE_REMOVES_USER_BOUND ->
+          prependCode("coordinator.placement.Assigner", "splitReleasedRange", "$4 = true;");
       case FLUSH_REPORTED_EARLY ->
           prependCode("server.range.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
       case FLUSHED_RECORDS_REPLAYED ->

@@ -91,6 +91,11 @@ final class Node {
     machine.getDisk().erase();
   }
 
+  /** Returns a counter of the latest process. */
+  long getProcessCount(String counterName) {
+    return (long) registry.counter(counterName).count();
+  }
+
   /** Returns the counters of all processes so far. */
   Counts getCounts() {
     Counts counts = new Counts();

@@ -15,12 +15,17 @@ import java.util.SplittableRandom;
 final class RandomSettings {
   private RandomSettings() {}
 
-  /** Returns settings that are the same on all nodes of a role. */
-  static SimulatedCluster.Settings chooseClusterSettings(Choices choices) {
+  /**
+   * Returns settings that are the same on all nodes of a role.
+   *
+   * @param favorsMerges whether even a light load splits ranges, which then are small
+   */
+  static SimulatedCluster.Settings chooseClusterSettings(Choices choices, boolean favorsMerges) {
     long seed = choices.random().nextLong();
     return new SimulatedCluster.Settings(
         builder -> configureCoordinator(builder, new Choices(new SplittableRandom(seed))),
-        builder -> configureServer(builder, new Choices(new SplittableRandom(~seed))));
+        builder ->
+            configureServer(builder, new Choices(new SplittableRandom(~seed)), favorsMerges));
   }
 
   static ClientTuning chooseClientTuning(Choices choices) {
@@ -47,15 +52,18 @@ final class RandomSettings {
         .mapBytesPerSecond(choices.chooseInt(1, 64 << 10));
   }
 
-  private static void configureServer(ServerConfig.Builder builder, Choices choices) {
+  private static void configureServer(
+      ServerConfig.Builder builder, Choices choices, boolean favorsMerges) {
     builder
         .memoryBytes(choices.chooseLong(512 << 10, 8 << 20))
         .groupIntervalNanos(choices.chooseNanos(1, 30))
         .timeSliceNanos(choices.chooseLong(10_000, 4_000_000))
         .maxLogBytes(choices.chooseLong(8 << 10, 256 << 10))
         .splitBytes(choices.chooseLong(24 << 10, 1 << 20))
-        .splitRowsPerSecond(choices.chooseInt(10, 1_000))
-        .tickNanos(choices.chooseNanos(100, 250))
+        .splitRowsPerSecond(
+            favorsMerges ? choices.chooseInt(2, 20) / 4.0 : choices.chooseInt(10, 1_000))
+        .mergeIdleMillis(choices.chooseLong(1, 5_000))
+        .tickNanos(choices.chooseNanos(100, favorsMerges ? 125 : 250))
         .commitIntervalNanos(choices.chooseNanos(20, 1_000))
         .garbageScanIntervalNanos(choices.chooseNanos(500, 10_000))
         .segment(chooseSegmentConfig(choices))

@@ -27,6 +27,7 @@ final class ClusterSimulationTest {
           "history.writes.resolved",
           "metadata.unknown_results.applied",
           "rowshard.coordinator.evictions",
+          "rowshard.coordinator.merges",
           "rowshard.coordinator.moves",
           "rowshard.coordinator.splits",
           "rowshard.segment.log.recycled",

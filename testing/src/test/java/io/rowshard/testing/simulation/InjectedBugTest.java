@@ -112,6 +112,7 @@ final class InjectedBugTest {
   /** Returns the test for a bug that most random seeds miss. */
   private static @Nullable ScenarioTest findExposingScenario(InjectedBug bug) {
     Class<?> pending = PendingWriteScenarioTest.class;
+    Class<?> merge = RangeMergeScenarioTest.class;
     return switch (bug) {
       case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
           new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
@@ -128,6 +129,12 @@ final class InjectedBugTest {
           new ScenarioTest(pending, "ownerThatCannotOpenTheRangePassesItsPendingRecordsOn");
       case RELEASE_WITHOUT_FLUSH ->
           new ScenarioTest(FlushScenarioTest.class, "moveKeepsTheWritesThatFollowItsFirstFlush");
+      case MERGE_WITH_SESSIONS -> new ScenarioTest(merge, "markOfOneRangeHidesNoPutOfTheOther");
+      case MERGE_WITHOUT_FLUSH ->
+          new ScenarioTest(merge, "unflushedIdempotencyKeyOutlivesTheMerge");
+      case MERGE_WITH_INHERITED_RUNS -> new ScenarioTest(merge, "deletedRowDoesNotReturn");
+      case MERGE_KEEPS_ONE_FLOOR -> new ScenarioTest(merge, "requestOlderThanEitherFloorIsRefused");
+      case MERGE_REMOVES_USER_BOUND -> new ScenarioTest(merge, "boundsThatAUserChoseStay");
       case FLUSHED_RECORDS_REPLAYED ->
           new ScenarioTest(FlushScenarioTest.class, "flushedPutIsNotReplayedOverALaterOne");
       case CLOCK_VOTE_AMONG_RESPONDERS ->

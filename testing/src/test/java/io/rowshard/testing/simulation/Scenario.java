@@ -81,13 +81,21 @@ final class Scenario {
 
   /** {@code overrides} changes the settings of every server. */
   Scenario(long seed, List<String> racks, Consumer<ServerConfig.Builder> overrides) {
+    this(seed, racks, overrides, /* isBalancing= */ false);
+  }
+
+  Scenario(
+      long seed,
+      List<String> racks,
+      Consumer<ServerConfig.Builder> overrides,
+      boolean isBalancing) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     network = simulation.getNetwork();
     cluster =
         new SimulatedCluster(
             simulation,
             new SimulatedCluster.Settings(
-                coordinator -> coordinator.balancingEnabled(false),
+                coordinator -> coordinator.balancingEnabled(isBalancing),
                 server ->
                     overrides.accept(
                         server

@@ -3,18 +3,21 @@ package io.rowshard.client.internal.routing;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.RangeRoute;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /** One table's ranges in key order, as parallel arrays: 20 bytes per range plus its start key. */
 public final class TableRoutes {
   private static final byte[] UNBOUNDED = new byte[0];
-  private static final Comparator<RangeRoute> KEY_ORDER =
-      Comparator.comparing(RangeRoute::getStartKey, ByteString.unsignedLexicographicalComparator());
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
 
   public final int tableId;
   private final LongConsumer rangeListener;
@@ -110,7 +113,8 @@ public final class TableRoutes {
   }
 
   /**
-   * Moves a range ahead of {@link #version}. Returns false if that has been done, or it has split.
+   * Moves a range ahead of {@link #version}. Returns false if that has been done, or it has been
+   * replaced.
    */
   boolean applyRedirect(int index, long rangeId, Redirect redirect) {
     if (rangeIds[index] != rangeId || epochs[index] >= redirect.epoch()) {
@@ -122,63 +126,75 @@ public final class TableRoutes {
     return true;
   }
 
-  /** Applies routes in version order. A move costs one search; new ranges cost one array copy. */
+  /**
+   * Applies routes in version order. A move costs one search; new or removed ranges cost one array
+   * copy. Pages of one update may repeat or cover a key, and then the last entry counts.
+   */
   public void apply(List<RangeRoute> routes) {
-    List<RangeRoute> added = new ArrayList<>();
+    NavigableMap<ByteString, RangeRoute> added = new TreeMap<>(KEY_ORDER);
+    BitSet removedIndexes = new BitSet();
     for (RangeRoute route : routes) {
       byte[] startKey = route.getStartKey().toByteArray();
       int index = findRange(startKey);
       if (index >= 0 && Arrays.equals(startKey, getStartKey(index))) {
         replaceRoute(index, route);
+        removedIndexes.clear(index);
       } else {
-        added.add(route);
+        added.put(route.getStartKey(), route);
+      }
+      if (route.hasEndKey()) {
+        removedIndexes.set(index + 1, countRangesBelow(route.getEndKey().toByteArray()));
+        NavigableMap<ByteString, RangeRoute> later = added.tailMap(route.getStartKey(), false);
+        (route.getEndKey().isEmpty() ? later : later.headMap(route.getEndKey())).clear();
       }
     }
-    if (!added.isEmpty()) {
-      insertRoutes(sortDistinct(added));
+    if (!added.isEmpty() || !removedIndexes.isEmpty()) {
+      removedIndexes.stream().forEach(index -> rangeListener.accept(rangeIds[index]));
+      rebuildArrays(added.values(), removedIndexes);
     }
   }
 
-  /** Sorts by key. Pages of one update may repeat a key, and then the last entry counts. */
-  private static List<RangeRoute> sortDistinct(List<RangeRoute> routes) {
-    routes.sort(KEY_ORDER);
-    List<RangeRoute> distinct = new ArrayList<>(routes.size());
-    for (int i = 0; i < routes.size(); i++) {
-      if (i + 1 == routes.size()
-          || !routes.get(i).getStartKey().equals(routes.get(i + 1).getStartKey())) {
-        distinct.add(routes.get(i));
-      }
+  /** Returns the number of ranges that start below {@code endKey}, which may be unbounded. */
+  private int countRangesBelow(byte[] endKey) {
+    if (endKey.length == 0) {
+      return getRangeCount();
     }
-    return distinct;
+    int index = findRange(endKey);
+    return index >= 0 && Arrays.equals(endKey, getStartKey(index)) ? index : index + 1;
   }
 
-  private void insertRoutes(List<RangeRoute> added) {
-    int rangeCount = getRangeCount() + added.size();
-    TableRoutes merged = new TableRoutes(tableId, rangeListener);
-    merged.keys =
-        new byte[keys.length + added.stream().mapToInt(route -> route.getStartKey().size()).sum()];
-    merged.keyOffsets = new int[rangeCount + 1];
-    merged.rangeIds = new long[rangeCount];
-    merged.epochs = new int[rangeCount];
-    merged.serverIds = new int[rangeCount];
-    int sourceIndex = 0;
+  /** Inserts {@code added}, which are in key order, and removes {@code removedIndexes}. */
+  private void rebuildArrays(Collection<RangeRoute> added, BitSet removedIndexes) {
+    int rangeCount = getRangeCount() + added.size() - removedIndexes.cardinality();
+    int keyBytes =
+        keys.length
+            + added.stream().mapToInt(route -> route.getStartKey().size()).sum()
+            - removedIndexes.stream().map(index -> getStartKey(index).length).sum();
+    TableRoutes target = new TableRoutes(tableId, rangeListener);
+    target.keys = new byte[keyBytes];
+    target.keyOffsets = new int[rangeCount + 1];
+    target.rangeIds = new long[rangeCount];
+    target.epochs = new int[rangeCount];
+    target.serverIds = new int[rangeCount];
+    int sourceIndex = removedIndexes.nextClearBit(0);
     int targetIndex = 0;
     for (RangeRoute route : added) {
       byte[] startKey = route.getStartKey().toByteArray();
-      for (int last = findRange(startKey); sourceIndex <= last; sourceIndex++) {
-        merged.copyRange(targetIndex++, this, sourceIndex);
+      int lastIndex = findRange(startKey);
+      for (; sourceIndex <= lastIndex; sourceIndex = removedIndexes.nextClearBit(sourceIndex + 1)) {
+        target.copyRange(targetIndex++, this, sourceIndex);
       }
-      merged.setStartKey(targetIndex, startKey, 0, startKey.length);
-      merged.setRoute(targetIndex++, route);
+      target.setStartKey(targetIndex, startKey, 0, startKey.length);
+      target.setRoute(targetIndex++, route);
     }
-    while (sourceIndex < getRangeCount()) {
-      merged.copyRange(targetIndex++, this, sourceIndex++);
+    for (; targetIndex < rangeCount; sourceIndex = removedIndexes.nextClearBit(sourceIndex + 1)) {
+      target.copyRange(targetIndex++, this, sourceIndex);
     }
-    keys = merged.keys;
-    keyOffsets = merged.keyOffsets;
-    rangeIds = merged.rangeIds;
-    epochs = merged.epochs;
-    serverIds = merged.serverIds;
+    keys = target.keys;
+    keyOffsets = target.keyOffsets;
+    rangeIds = target.rangeIds;
+    epochs = target.epochs;
+    serverIds = target.serverIds;
   }
 
   private void copyRange(int index, TableRoutes source, int sourceIndex) {

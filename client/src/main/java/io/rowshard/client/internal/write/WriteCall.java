@@ -74,7 +74,8 @@ final class WriteCall {
         write.deadlineMillis =
             clock.assignDeadline(context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
       }
-      predecessorMillis = write.deadlineMillis;
+      // The fixed deadlines of two ranges that have merged may be out of order.
+      predecessorMillis = Math.max(predecessorMillis, write.deadlineMillis);
       writes.add(write);
       queue.sentCount++;
       sizeBytes += write.getEncoding().length;
