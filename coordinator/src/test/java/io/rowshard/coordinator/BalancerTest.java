@@ -32,6 +32,35 @@ class BalancerTest {
   }
 
   @Test
+  void serverWithLateReplicasTakesItsShareOnlyOnceItRecovers() {
+    ControlPlane cluster = new ControlPlane(5, 120);
+    cluster.addServer();
+    cluster.runForSeconds(0.5);
+    int lateServerId = cluster.servers.get(5).getServerId();
+    List<ModelServer> reporters = cluster.servers.subList(0, 2);
+    reporters.forEach(server -> server.health.addLateServerIds(lateServerId));
+    cluster.runForSeconds(5);
+    int rangeCount = cluster.countOpenRanges().get(5);
+    cluster.runForSeconds(30);
+    assertThat(cluster.countOpenRanges().get(5)).isEqualTo(rangeCount).isLessThan(3);
+
+    reporters.forEach(server -> server.health.clearLateServerIds());
+    cluster.runForSeconds(30);
+    assertThat(cluster.countOpenRanges()).containsOnly(20);
+  }
+
+  @Test
+  void noRangeMovesFromAServerWithALateDisk() {
+    ControlPlane cluster = new ControlPlane(5, 100);
+    ModelServer lateServer = cluster.servers.get(0);
+    lateServer.health.addLateServerIds(lateServer.getServerId());
+    cluster.runForSeconds(1);
+    cluster.addServer();
+    cluster.runForSeconds(30);
+    assertThat(cluster.countOpenRanges()).containsExactly(20, 16, 16, 16, 16, 16);
+  }
+
+  @Test
   void busyRangesSpreadAndThenStay() {
     ControlPlane cluster = new ControlPlane(6, 120);
     List<Long> busyIds =

@@ -22,7 +22,7 @@ import io.rowshard.segment.format.RunFormat;
  * @param lateLogNanos the least that a log replica may lag its peers before the log leaves it
  * @param hedgeNanos how long a foreground read waits before it also asks another replica
  * @param rpcTimeoutNanos how long a holder may make no progress before the calls to it fail
- * @param avoidNanos how long a late or failed server is avoided
+ * @param avoidNanos how long a server is avoided after it last failed or was late
  * @param reprotectDelayNanos the time from the loss of a log replica to the request for a flush
  * @param repairDelayNanos how long a server may be down before its runs are copied
  * @param shardRepairDelayNanos likewise, before a shard is replaced whose file lacks no other

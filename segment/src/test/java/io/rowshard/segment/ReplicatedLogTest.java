@@ -94,6 +94,23 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void avoidsAServerWithASlowNetworkUntilItRecovers() {
+    Server slowServer = holders.get(1);
+    slowServer.machine.setSendDelay(ofMillis(700));
+
+    for (int round = 0; round < 6; round++) {
+      log.commitGroups(100);
+      cluster.simulation.runFor(ofSeconds(11));
+      assertThat(log.owner.service.getLateServerIds()).containsExactly(slowServer.serverId);
+    }
+    assertThat(log.owner.getCounter("log.switches.late")).isEqualTo(1);
+
+    slowServer.machine.setSendDelay(Duration.ZERO);
+    cluster.simulation.runFor(ofSeconds(11));
+    assertThat(log.owner.service.getLateServerIds()).isEmpty();
+  }
+
+  @Test
   void waitsForAThirdMachine() {
     TestCluster small = new TestCluster(3);
     small.getServer(3).publish(info -> info.setMachine("server2"));

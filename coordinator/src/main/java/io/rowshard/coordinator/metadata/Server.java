@@ -71,8 +71,14 @@ public final class Server {
     return getRanges().size() + incomingMoveCount - outgoingMoveCount;
   }
 
+  /** Returns whether a move should choose another target. */
   public boolean isAtRangeCountLimit() {
-    return getPlannedRangeCount() >= rangeCountLimit;
+    return getPlannedRangeCount() >= rangeCountLimit || isReportedSlow();
+  }
+
+  /** Returns whether the server finds its own disk late, which every commit of a move waits for. */
+  public boolean isDiskLate() {
+    return contact.getHeartbeat().getLateServerIdsList().contains(id);
   }
 
   /** Returns whether the server has an open log and sends heartbeats. */
@@ -81,8 +87,8 @@ public final class Server {
   }
 
   /**
-   * Returns whether an operator should see the server as slow. Late replicas alone move no range,
-   * because every writer, the server included, already avoids them.
+   * Returns whether the server's latency is high or its replicas are late. The latter alone moves
+   * no range, because every writer, the server included, already avoids them.
    */
   public boolean isReportedSlow() {
     return log != null && (health.slowness().isSlow() || lateReportCount >= MIN_LATE_REPORT_COUNT);

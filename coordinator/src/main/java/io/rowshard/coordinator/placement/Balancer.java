@@ -115,7 +115,7 @@ public final class Balancer {
     mergePlanner.colocateNeighbors();
     List<Share> shares =
         assigner.listHealthyServers().stream()
-            .filter(server -> server.contact.isEstablished())
+            .filter(server -> server.contact.isEstablished() && !server.isDiskLate())
             .map(Share::new)
             .toList();
     if (shares.size() < 2) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,19 @@ public final class Placement {
   public void reportLate(int serverId) {
     lateServers.add(serverId);
     recordRackFailure(serverId);
+  }
+
+  /** Reports a late probe, which says nothing new about the server's rack. */
+  public void renewSuspicion(int serverId) {
+    lateServers.add(serverId);
+  }
+
+  /** Returns the live servers that were late or failed recently. */
+  public List<Integer> listLiveSuspectIds() {
+    return Stream.concat(lateServers.getServerIds().stream(), failedServers.getServerIds().stream())
+        .distinct()
+        .filter(this::isLive)
+        .toList();
   }
 
   public void reportFailure(int serverId) {

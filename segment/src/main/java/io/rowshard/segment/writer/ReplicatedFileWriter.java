@@ -28,6 +28,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final LogWriter log;
   private final RunFiles runFiles = new ReplicatedRunFiles();
   private final LatenessPolicy latenessPolicy;
+  private final SuspectProber suspectProber;
   private final List<RunWriter> runWriters = new ArrayList<>();
   private int runCount;
   private boolean closed;
@@ -43,6 +44,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.shardRepairPolicy =
         new ShardRepairPolicy(context.config(), writer.placement(), shardPlacement, healthMonitor);
     this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
+    this.suspectProber = new SuspectProber(context, writer, latenessPolicy);
   }
 
   @Override
@@ -64,6 +66,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   public void close() {
     closed = true;
     log.close();
+    suspectProber.close();
     runWriters.forEach(ReplicatedFileWriter::abortRun);
   }
 
