@@ -67,7 +67,7 @@ public final class Coordinator {
     this.loop = loop;
     this.network = ClusterNetwork.createForNode(network, "");
     this.store = store;
-    this.loader = new MetadataLoader(loop, config.heapBytes());
+    this.loader = new MetadataLoader(loop, config.heapBytes(), store::readLocalEntries);
     this.metrics = new CoordinatorMetrics(registry);
     this.rpcServer = new RpcServer(this.network, MAX_PENDING_RESPONSE_BYTES);
     this.listener =
@@ -85,7 +85,7 @@ public final class Coordinator {
       throws IOException {
     Coordinator coordinator = new Coordinator(config, loop, network, store, registry);
     coordinator.registerMethods(registry);
-    store.setElectionListener(coordinator.loader);
+    store.setReplicaListener(coordinator.loader);
     coordinator.acquireTerm();
     return coordinator;
   }
@@ -168,6 +168,7 @@ public final class Coordinator {
     if (closed) {
       return;
     }
+    loader.startPreload();
     loop.observe(
         store.acquireTerm(),
         this::loadMetadata,
@@ -225,6 +226,7 @@ public final class Coordinator {
   /** Closes the port and ends the term. */
   public void close() {
     closed = true;
+    loader.stopPreload();
     endTerm();
     listener.close();
   }

@@ -32,10 +32,18 @@ final class InMemoryMetadata {
   private MemoryTerm currentTerm;
 
   MetadataStore connect(SimulatedProcess process) {
-    return () -> {
-      CompletableFuture<MetadataStore.Activation> activation = new CompletableFuture<>();
-      pollForTerm(process, activation);
-      return activation;
+    return new MetadataStore() {
+      @Override
+      public CompletableFuture<Activation> acquireTerm() {
+        CompletableFuture<Activation> activation = new CompletableFuture<>();
+        pollForTerm(process, activation);
+        return activation;
+      }
+
+      @Override
+      public Map<String, ByteString> readLocalEntries() {
+        return new HashMap<>(entries);
+      }
     };
   }
 

@@ -9,10 +9,12 @@ import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +36,12 @@ public final class FileReferences {
   private final ReferenceCounts references = new ReferenceCounts();
   private final ReferenceCounts pins = new ReferenceCounts();
   private final Int2IntOpenHashMap replicaCountsByServer = new Int2IntOpenHashMap();
-  private final MisplacedFiles misplacedFiles;
+  private final MisplacedFiles misplacedFiles = new MisplacedFiles();
   private @Nullable Listener listener;
   private List<ReplicaId> unreferencedReplicas = new ArrayList<>();
   private long runBytes;
 
-  FileReferences(MisplacedFiles misplacedFiles) {
-    this.misplacedFiles = misplacedFiles;
-  }
+  FileReferences() {}
 
   public static List<FileInfo> listFiles(LogManifest manifest) {
     return Lists.transform(
@@ -154,6 +154,11 @@ public final class FileReferences {
     this.listener = listener;
   }
 
+  /** Must follow each change of a server. */
+  void setServers(Collection<ServerInfo> servers) {
+    misplacedFiles.setServers(servers);
+  }
+
   public Topology getTopology() {
     return misplacedFiles.getTopology();
   }
@@ -180,6 +185,10 @@ public final class FileReferences {
   /** Returns the number of replicas and shards that a server must hold. */
   public int getFileCount(int serverId) {
     return replicaCountsByServer.get(serverId);
+  }
+
+  void discardUnreferencedReplicas() {
+    unreferencedReplicas.clear();
   }
 
   /** Returns the replicas that have lost their last reference since the previous call. */

@@ -3,6 +3,7 @@ package io.rowshard.coordinator.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.rowshard.protocol.proto.ClusterRecord;
@@ -17,9 +18,14 @@ public final class MetadataCodec {
 
   private MetadataCodec() {}
 
+  /** The result's byte fields share the memory of {@code value}. */
   public static <T> T decode(Parser<T> parser, ByteString value) {
     try {
-      return parser.parseFrom(value);
+      CodedInputStream input = value.newCodedInput();
+      input.enableAliasing(true);
+      T record = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return record;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(
           "a metadata record of " + value.size() + " bytes is corrupt", e);

@@ -1,9 +1,11 @@
 package io.rowshard.coordinator.metadata;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
 import io.rowshard.runtime.EventLoop;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,67 +13,135 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a term's {@link Metadata}. That takes as long as the election, so it starts speculatively
- * with the election, from the local replica. The result is used only if the term starts with
- * exactly those entries. Confined to the event loop.
+ * Builds a term's {@link Metadata}, most of it before the term starts. A standby keeps the file
+ * references current, which take time in proportion to all files. It builds the rest speculatively
+ * during each election. Confined to the event loop.
  */
-public final class MetadataLoader implements MetadataStore.ElectionListener {
+public final class MetadataLoader implements MetadataStore.ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLoader.class);
-
-  private record Preload(Map<String, ByteString> entries, Metadata metadata) {}
+  private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final long heapBytes;
-  private @Nullable CompletableFuture<Optional<Preload>> preload;
+  private final Supplier<Map<String, ByteString>> localEntries;
 
-  /** The heap holds one {@link Metadata}, so a load waits even for a discarded one to end. */
+  /** Null from the start of a load until its term has ended. */
+  private @Nullable Preload preload;
+
+  /** The heap holds one {@link Metadata}, so a task waits even for that of a discarded preload. */
   private CompletableFuture<Void> lastTask = CompletableFuture.completedFuture(null);
 
-  public MetadataLoader(EventLoop loop, long heapBytes) {
+  private CompletableFuture<Void> electionTask = lastTask;
+
+  /** See {@link MetadataStore#readLocalEntries} for {@code localEntries}. */
+  public MetadataLoader(
+      EventLoop loop, long heapBytes, Supplier<Map<String, ByteString>> localEntries) {
     this.loop = loop;
     this.heapBytes = heapBytes;
+    this.localEntries = localEntries;
   }
 
-  /** Starts to load the local replica, unless an earlier preload is still running. */
-  @Override
-  public void onElectionStart(Supplier<Map<String, ByteString>> localEntries) {
-    if (lastTask.isDone()) {
-      preload = loop.submit(EventLoop.Pool.READ, () -> preloadEntries(localEntries));
-      lastTask = preload.thenRun(() -> {});
+  /** Follows the local replica until {@link #loadMetadata} or {@link #stopPreload}. Idempotent. */
+  public void startPreload() {
+    if (preload == null) {
+      preload = new Preload();
+      refreshPeriodically(preload);
+    }
+  }
+
+  public void stopPreload() {
+    preload = null;
+  }
+
+  private void refreshPeriodically(Preload current) {
+    if (current.equals(preload)) {
+      loop.observe(
+          submitTask(() -> current.refreshEntries(/* buildsMetadata= */ false)),
+          unused -> loop.schedule(REFRESH_INTERVAL_NANOS, () -> refreshPeriodically(current)));
     }
   }
 
   @Override
-  public void onElectionLoss() {
-    preload = null;
+  public void onElectionStart() {
+    Preload current = preload;
+    if (current != null && electionTask.isDone()) {
+      electionTask = submitTask(() -> current.refreshEntries(/* buildsMetadata= */ true));
+    }
   }
 
-  /** Returns the metadata of a term that starts with {@code entries}. */
+  @Override
+  public void onReplicaDiscarded() {
+    if (preload != null) {
+      stopPreload();
+      startPreload();
+    }
+  }
+
+  /** Returns the metadata of a term that starts with {@code entries}, and ends the preload. */
   public CompletableFuture<Metadata> loadMetadata(Map<String, ByteString> entries) {
-    CompletableFuture<Optional<Preload>> candidate =
-        preload != null ? preload : lastTask.thenApply(unused -> Optional.empty());
-    preload = null;
-    // The second stage is a separate task, in which a preload that differs is already garbage.
-    return candidate
-        .thenApply(result -> result.filter(each -> each.entries.equals(entries)))
-        .thenApplyAsync(
-            match ->
-                match
-                    .map(Preload::metadata)
-                    .orElseGet(() -> new Metadata(entries, loop.getRandom(), heapBytes)),
-            loop);
+    Preload current = preload == null ? new Preload() : preload;
+    stopPreload();
+    // Only a new cluster draws random numbers, and the loop's generator is not thread-safe.
+    return entries.isEmpty()
+        ? CompletableFuture.completedFuture(new Metadata(entries, loop.getRandom(), heapBytes))
+        : submitTask(() -> current.takeMetadata(entries));
   }
 
-  private Optional<Preload> preloadEntries(Supplier<Map<String, ByteString>> localEntries) {
-    try {
+  private <T> CompletableFuture<T> submitTask(Callable<T> task) {
+    CompletableFuture<T> result =
+        lastTask.thenCompose(unused -> loop.submit(EventLoop.Pool.READ, task));
+    lastTask = result.thenRun(() -> {});
+    return result;
+  }
+
+  /** What has been built from one replica's entries. One background task at a time uses it. */
+  private final class Preload {
+    private ManifestIndex index = new ManifestIndex();
+
+    /** Built from exactly the entries of {@link #index}. */
+    private @Nullable Metadata metadata;
+
+    @Nullable Void refreshEntries(boolean buildsMetadata) {
       Map<String, ByteString> entries = localEntries.get();
-      // Only a new cluster draws random numbers, and the loop's generator is not thread-safe.
-      return entries.isEmpty()
-          ? Optional.empty()
-          : Optional.of(new Preload(entries, new Metadata(entries, () -> 0, heapBytes)));
-    } catch (RuntimeException e) {
-      LOG.debug("Cannot preload the local replica, which may be damaged or within a batch", e);
-      return Optional.empty();
+      try {
+        replaceEntries(entries);
+      } catch (RuntimeException e) {
+        LOG.warn("Cannot index the local replica of the metadata, which may be damaged", e);
+        clearState();
+        return null;
+      }
+      try {
+        if (buildsMetadata && !entries.isEmpty()) {
+          metadata = getOrBuildMetadata(entries);
+        }
+      } catch (RuntimeException e) {
+        LOG.debug("Cannot preload the local replica, which may be damaged or within a batch", e);
+      }
+      return null;
+    }
+
+    Metadata takeMetadata(Map<String, ByteString> entries) {
+      replaceEntries(entries);
+      Metadata result = getOrBuildMetadata(entries);
+      clearState();
+      return result;
+    }
+
+    private void replaceEntries(Map<String, ByteString> entries) {
+      if (index.replaceEntries(entries)) {
+        metadata = null;
+      }
+    }
+
+    private Metadata getOrBuildMetadata(Map<String, ByteString> entries) {
+      return metadata != null
+          ? metadata
+          : new Metadata(entries, index.getFiles(), () -> 0, heapBytes);
+    }
+
+    private void clearState() {
+      index = new ManifestIndex();
+      metadata = null;
     }
   }
 }

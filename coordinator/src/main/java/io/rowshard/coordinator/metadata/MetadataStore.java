@@ -5,7 +5,6 @@ import io.rowshard.protocol.proto.ElectionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,15 +53,22 @@ public interface MetadataStore {
     void close();
   }
 
-  /** Receives hints, on which only the duration of a failover depends. */
-  interface ElectionListener {
-    /** {@code localEntries} is thread-safe, and may return old, inconsistent or damaged entries. */
-    void onElectionStart(Supplier<Map<String, ByteString>> localEntries);
+  /** Learns of the events that concern {@link #readLocalEntries}. */
+  interface ReplicaListener {
+    /** A hint, on which only the duration of a failover depends. */
+    void onElectionStart();
 
-    void onElectionLoss();
+    /** The entries read so far may be damaged, or from a history that the store has abandoned. */
+    void onReplicaDiscarded();
   }
 
-  default void setElectionListener(ElectionListener listener) {}
+  default void setReplicaListener(ReplicaListener listener) {}
+
+  /**
+   * Returns the entries of this coordinator's replica, each of which may be from another version.
+   * Thread-safe.
+   */
+  Map<String, ByteString> readLocalEntries();
 
   /**
    * Reports that a server has acted on {@code version}. If a restored disk has removed that version

@@ -1,14 +1,15 @@
 package io.rowshard.coordinator.metadata;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,20 +18,18 @@ import org.jspecify.annotations.Nullable;
  * which each server has few, so a recount takes time in proportion to the servers, not the files.
  */
 final class MisplacedFiles {
-  private final ClusterMap map;
   private final Object2IntOpenHashMap<List<Integer>> dataFileCounts = new Object2IntOpenHashMap<>();
   private final Object2IntOpenHashMap<List<Integer>> spareCounts = new Object2IntOpenHashMap<>();
+
+  private Collection<ServerInfo> servers = List.of();
 
   /** The topology for which {@link #misplacedCount} is current, or null after a server's change. */
   private @Nullable Topology topology;
 
   private int misplacedCount;
 
-  MisplacedFiles(ClusterMap map) {
-    this.map = map;
-  }
-
-  void onServersChanged() {
+  void setServers(Collection<ServerInfo> servers) {
+    this.servers = servers;
     topology = null;
   }
 
@@ -56,7 +55,7 @@ final class MisplacedFiles {
   @CanIgnoreReturnValue
   Topology getTopology() {
     if (topology == null) {
-      Topology current = new Topology(map.getServers());
+      Topology current = new Topology(servers);
       topology = current;
       misplacedCount =
           countMisplaced(dataFileCounts, true, current)

@@ -1,7 +1,9 @@
 package io.rowshard.coordinator.zookeeper;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.MemberSummary;
 import java.io.IOException;
+import java.util.Map;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -25,15 +27,20 @@ final class VerifiedDatabase extends ZKDatabase {
 
   private final DurableSnapLog files;
   private final Runnable snapshotListener;
+  private final Runnable clearListener;
   private volatile boolean synchronizedWithLeader;
   private volatile boolean damaged;
   private boolean truncationRefused;
 
-  /** {@code snapshotListener} runs after each snapshot that is sent to a follower. */
-  VerifiedDatabase(DurableSnapLog files, Runnable snapshotListener) {
+  /**
+   * {@code snapshotListener} runs after each snapshot that is sent to a follower, and {@code
+   * clearListener} after the state in memory was discarded.
+   */
+  VerifiedDatabase(DurableSnapLog files, Runnable snapshotListener, Runnable clearListener) {
     super(files);
     this.files = files;
     this.snapshotListener = snapshotListener;
+    this.clearListener = clearListener;
     commitLogCount = CACHED_TRANSACTION_COUNT;
   }
 
@@ -43,6 +50,18 @@ final class VerifiedDatabase extends ZKDatabase {
 
   MetadataTree getMetadataTree() {
     return new MetadataTree(getDataTree());
+  }
+
+  /** Returns the entries, or none while a snapshot is being read. Thread-safe. */
+  Map<String, ByteString> readEntries() {
+    MetadataTree tree = getMetadataTree();
+    return super.isInitialized() ? MetadataTree.selectEntries(tree.readNodes()) : Map.of();
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    clearListener.run();
   }
 
   MemberSummary readSummary() {

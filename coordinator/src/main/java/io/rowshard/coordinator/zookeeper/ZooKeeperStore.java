@@ -43,7 +43,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable ZooKeeperTerm currentTerm;
   private CompletableFuture<Void> leadership = new CompletableFuture<>();
-  private @Nullable ElectionListener electionListener;
+  private @Nullable ReplicaListener replicaListener;
 
   private interface BlockingCall<T> {
     T call() throws IOException, KeeperException, InterruptedException;
@@ -56,7 +56,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     this.reportedVersions = new ReportedVersions(config.serverRetryCycleNanos());
     VerifiedDatabase database =
         new VerifiedDatabase(
-            new DurableSnapLog(directory, this::onFatalFailure), this::onSnapshotSent);
+            new DurableSnapLog(directory, this::onFatalFailure), this::onSnapshotSent, this::onDatabaseCleared);
     this.peer =
         new GuardedQuorumPeer(
             database,
@@ -135,25 +135,32 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
           if (term != null) {
             term.endFuture.complete(null);
           }
-          notifyElectionListener(state);
+          if (state == ServerState.LOOKING && replicaListener != null) {
+ replicaListener.onElectionStart();
+}
         });
   }
 
-  private void notifyElectionListener(ServerState state) {
-    if (electionListener == null) {
+  private void onDatabaseCleared() {
+    if (closed) {
       return;
     }
-    if (state == ServerState.LOOKING) {
-      electionListener.onElectionStart(
-          () -> MetadataTree.selectEntries(peer.getDatabase().getMetadataTree().readNodes()));
-    } else if (state == ServerState.FOLLOWING) {
-      electionListener.onElectionLoss();
-    }
+    loop.execute(
+        () -> {
+          if (replicaListener != null) {
+            replicaListener.onReplicaDiscarded();
+          }
+        });
   }
 
   @Override
-  public void setElectionListener(ElectionListener listener) {
-    electionListener = listener;
+  public void setReplicaListener(ReplicaListener listener) {
+    replicaListener = listener;
+  }
+
+  @Override
+  public Map<String, ByteString> readLocalEntries() {
+    return peer.getDatabase().readEntries();
   }
 
   @Override

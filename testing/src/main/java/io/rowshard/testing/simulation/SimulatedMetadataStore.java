@@ -58,10 +58,18 @@ final class SimulatedMetadataStore {
   }
 
   MetadataStore connect(SimulatedProcess process) {
-    return () -> {
-      Candidate candidate = new Candidate(process, new CompletableFuture<>());
-      candidates.add(candidate);
-      return candidate.activation;
+    return new MetadataStore() {
+      @Override
+      public CompletableFuture<Activation> acquireTerm() {
+        Candidate candidate = new Candidate(process, new CompletableFuture<>());
+        candidates.add(candidate);
+        return candidate.activation;
+      }
+
+      @Override
+      public Map<String, ByteString> readLocalEntries() {
+        return new HashMap<>(entries);
+      }
     };
   }
 
