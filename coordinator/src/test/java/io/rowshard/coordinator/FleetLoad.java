@@ -39,7 +39,7 @@ final class FleetLoad {
   private static final int RANGES_PER_SERVER = 200;
   private static final int MANIFESTS_PER_SECOND = 6;
   private static final int REPORT_SECONDS = 5;
-  private static final int THREAD_COUNT = 4;
+  private static final int THREAD_COUNT = 16;
 
   private final List<NettyRuntime> runtimes =
       IntStream.range(0, THREAD_COUNT)

@@ -61,19 +61,16 @@ public final class FileReferences {
   }
 
   void replaceManifest(RangeManifest oldManifest, RangeManifest newManifest) {
-    replaceFiles(
-        Manifests.listRunFiles(oldManifest),
-        Manifests.listRunFiles(newManifest),
-        file -> {
-          if (addFile(file)) {
-            misplacedFiles.addRun(file);
-          }
-        },
-        file -> {
-          if (removeFile(file)) {
-            misplacedFiles.removeRun(file);
-          }
-        });
+    for (FileInfo file : Manifests.subtractRunFiles(newManifest, oldManifest)) {
+      if (addFile(file)) {
+        misplacedFiles.addRun(file);
+      }
+    }
+    for (FileInfo file : Manifests.subtractRunFiles(oldManifest, newManifest)) {
+      if (removeFile(file)) {
+        misplacedFiles.removeRun(file);
+      }
+    }
     replaceFiles(
         oldManifest.getPinnedFilesList(),
         newManifest.getPinnedFilesList(),

@@ -57,6 +57,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           Map.entry("zookeeper.cnxTimeout", "1000"),
           // A snapshot follows at most this much log beyond the margin of DurableSnapLog.
           Map.entry("zookeeper.snapSizeLimitInKb", "2048"),
+          // Before each election, a member reads its newest log file from the start.
+          Map.entry("zookeeper.txnLogSizeLimitInKb", "8192"),
           // Preallocation ignores unsynced transactions, and can write a zero into one of them.
           Map.entry("zookeeper.preAllocSize", "0"),
           Map.entry("zookeeper.digest.enabled", "false"),

@@ -3,6 +3,7 @@ package io.rowshard.protocol.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -12,10 +13,13 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RunInfo;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Packs and unpacks the runs of a range's manifest, without loss. A malformed manifest or summary
@@ -53,7 +57,7 @@ public final class Manifests {
       return manifest.getUnpackedRunsList();
     }
     try {
-      List<FileInfo> files = PackedFiles.decode(manifest.getPackedFiles());
+      List<FileInfo> files = listRunFiles(manifest);
       long[][] columns = decodeSummaryColumns(manifest, files.size());
       List<RunInfo> runs = new ArrayList<>(files.size());
       for (int row = 0; row < files.size(); row++) {
@@ -73,26 +77,55 @@ public final class Manifests {
 
   /** Returns the files of {@link #listRuns}, at a fraction of its cost. */
   public static List<FileInfo> listRunFiles(RangeManifest manifest) {
-    try {
-      return manifest.getPackedFiles().isEmpty()
-          ? Lists.transform(manifest.getUnpackedRunsList(), RunInfo::getFile)
-          : PackedFiles.decode(manifest.getPackedFiles());
-    } catch (IOException e) {
-      throw createFailure(e);
+    return listRunFiles(manifest, fileId -> true);
+  }
+
+  /**
+   * Returns the run files of {@code manifest} that {@code other} lacks, at a fraction of the cost
+   * of listing all. Each repetition of a file within {@code manifest} counts as lacking.
+   */
+  public static List<FileInfo> subtractRunFiles(RangeManifest manifest, RangeManifest other) {
+    if (!hasRuns(manifest) || !hasRuns(other)) {
+      return listRunFiles(manifest);
+    }
+    LongSet otherIds = new LongOpenHashSet(listRunFileIds(other));
+    return listRunFiles(manifest, fileId -> !otherIds.remove(fileId));
+  }
+
+  /** Throws the exception that {@link #listRuns} would throw. */
+  public static void validateEncoding(RangeManifest manifest) {
+    if (!manifest.getPackedFiles().isEmpty()) {
+      try {
+        decodeSummaryColumns(manifest, listRunFileIds(manifest).size());
+      } catch (IOException e) {
+        throw createFailure(e);
+      }
     }
   }
 
-  /** Returns the run files and the pinned files, and fails if {@link #listRuns} would. */
-  public static List<FileInfo> validateAndListFiles(RangeManifest manifest) throws IOException {
-    List<FileInfo> files;
-    if (manifest.getPackedFiles().isEmpty()) {
-      files = new ArrayList<>(listRunFiles(manifest));
-    } else {
-      files = PackedFiles.decode(manifest.getPackedFiles());
-      decodeSummaryColumns(manifest, files.size());
+  private static LongList listRunFileIds(RangeManifest manifest) {
+    LongList fileIds = new LongArrayList();
+    listRunFiles(
+        manifest,
+        fileId -> {
+          fileIds.add(fileId);
+          return false;
+        });
+    return fileIds;
+  }
+
+  @CanIgnoreReturnValue
+  private static List<FileInfo> listRunFiles(RangeManifest manifest, LongPredicate filter) {
+    try {
+      return manifest.getPackedFiles().isEmpty()
+          ? manifest.getUnpackedRunsList().stream()
+              .map(RunInfo::getFile)
+              .filter(file -> filter.test(file.getFileId()))
+              .toList()
+          : PackedFiles.decode(manifest.getPackedFiles(), filter);
+    } catch (IOException e) {
+      throw createFailure(e);
     }
-    files.addAll(manifest.getPinnedFilesList());
-    return files;
   }
 
   private static ByteString packSummaries(List<RunInfo> runs) throws IOException {

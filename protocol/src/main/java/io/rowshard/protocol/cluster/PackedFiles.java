@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** A compact encoding of a list of files. docs/formats/metadata.md specifies it. */
 final class PackedFiles {
@@ -50,7 +51,8 @@ final class PackedFiles {
     return bytes.toByteString();
   }
 
-  static List<FileInfo> decode(ByteString bytes) throws IOException {
+  /** Passes each ID to {@code filter}, in order, and builds only the files that it accepts. */
+  static List<FileInfo> decode(ByteString bytes, LongPredicate filter) throws IOException {
     CodedInputStream input = bytes.newCodedInput();
     List<FileInfo> files = new ArrayList<>();
     // Files with the same holders share a builder, and thus one list of server IDs.
@@ -60,6 +62,11 @@ final class PackedFiles {
       fileId += input.readSInt64();
       long length = input.readUInt64();
       int tag = readAtMost(input, "holdersTag", FIRST_REPETITION + repeatableHolders.size() - 1);
+      boolean isSelected = filter.test(fileId);
+      if (!isSelected && (tag == CONSECUTIVE_SHARDS || tag == LISTED_SHARDS)) {
+        skipShards(input, tag, bytes.size());
+        continue;
+      }
       FileInfo.Builder file =
           tag >= FIRST_REPETITION
               ? repeatableHolders.get(tag - FIRST_REPETITION)
@@ -74,9 +81,25 @@ final class PackedFiles {
           file.addShardIds(expectedId++);
         }
       }
+if (isSelected) {
       files.add(file.setFileId(fileId).setLength(length).build());
+}
     }
     return files;
+  }
+
+  private static void skipShards(CodedInputStream input, int tag, int maxCount)
+      throws IOException {
+    int count = readAtMost(input, "holderCount", maxCount);
+    skipVarints(input, count);
+    input.skipRawBytes(Integer.BYTES);
+    skipVarints(input, 1 + (tag == LISTED_SHARDS ? count : 0));
+  }
+
+  private static void skipVarints(CodedInputStream input, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      input.readRawVarint64();
+    }
   }
 
   private static void writeShards(FileInfo file, CodedOutputStream output) throws IOException {

@@ -8,9 +8,12 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RunInfo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ManifestsTest {
@@ -26,6 +29,24 @@ class ManifestsTest {
       assertThat(Manifests.hasRuns(manifest)).isEqualTo(!runs.isEmpty());
       assertThat(Manifests.listRunFiles(manifest))
           .isEqualTo(runs.stream().map(RunInfo::getFile).toList());
+    }
+  }
+
+  @Test
+  void subtractionListsTheFilesThatOnlyTheFirstManifestHas() throws IOException {
+    for (int round = 0; round < 2000; round++) {
+      List<RunInfo> runs = createRuns(random.nextInt(12));
+      Set<Long> fileIds = new HashSet<>();
+      runs.removeIf(run -> !fileIds.add(run.getFile().getFileId()));
+      List<RunInfo> firstRuns = runs.stream().filter(run -> random.nextBoolean()).toList();
+      List<RunInfo> otherRuns = runs.stream().filter(run -> random.nextBoolean()).toList();
+
+      assertThat(Manifests.subtractRunFiles(createManifest(firstRuns), createManifest(otherRuns)))
+          .isEqualTo(
+              firstRuns.stream()
+                  .filter(run -> !otherRuns.contains(run))
+                  .map(RunInfo::getFile)
+                  .toList());
     }
   }
 
@@ -46,13 +67,20 @@ class ManifestsTest {
               ? builder.setPackedFiles(changeByte(builder.getPackedFiles())).build()
               : builder.setPackedSummaries(changeByte(builder.getPackedSummaries())).build();
       try {
-        int fileCount = Manifests.validateAndListFiles(manifest).size();
-        assertThat(Manifests.listRuns(manifest)).hasSize(fileCount);
-      } catch (IOException expected) {
+        Manifests.validateEncoding(manifest);
+      } catch (UncheckedIOException expected) {
         refusedCount++;
+        continue;
       }
+      assertThat(Manifests.listRuns(manifest)).hasSameSizeAs(Manifests.listRunFiles(manifest));
     }
     assertThat(refusedCount).isPositive();
+  }
+
+  private RangeManifest createManifest(List<RunInfo> runs) {
+    return random.nextInt(4) == 0
+        ? RangeManifest.newBuilder().addAllUnpackedRuns(runs).build()
+        : Manifests.createManifest(runs).build();
   }
 
   private ByteString changeByte(ByteString original) {
