@@ -25,7 +25,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -39,34 +38,32 @@ final class FleetLoad {
   private static final int RANGES_PER_SERVER = 200;
   private static final int MANIFESTS_PER_SECOND = 6;
   private static final int REPORT_SECONDS = 5;
-  private static final int THREAD_COUNT = 16;
 
-  private final List<NettyRuntime> runtimes =
-      IntStream.range(0, THREAD_COUNT)
-          .mapToObj(index -> NettyRuntime.create("fleet", NettyRuntime::halt))
-          .toList();
+  /** One for each server, so that no server's heartbeats wait for the work of another. */
+  private final List<NettyRuntime> runtimes;
+
   private final List<ModelServer> servers = new ArrayList<>();
   private final List<MatureRuns> runs = new ArrayList<>();
   private final Queue<Long> commitLatenciesNanos = new ConcurrentLinkedQueue<>();
   private final List<Address> coordinators;
   private final CoordinatorCaller operator;
 
-  private FleetLoad(List<Address> coordinators) {
+  private FleetLoad(List<Address> coordinators, int serverCount) {
+    this.runtimes = Stream.generate(() -> NettyRuntime.create("fleet", NettyRuntime::halt)).limit(serverCount).toList();
     this.coordinators = coordinators;
     this.operator =
         new CoordinatorCaller(getLoop(0), runtimes.get(0).createNetwork(), coordinators);
   }
 
   public static void main(String[] arguments) throws Exception {
-    FleetLoad load = new FleetLoad(Stream.of(arguments[0].split(",")).map(Address::parse).toList());
-    load.run(
-        Integer.parseInt(arguments[1]),
-        Integer.parseInt(arguments[2]),
-        Integer.parseInt(arguments[3]));
+    List<Address> coordinators = Stream.of(arguments[0].split(",")).map(Address::parse).toList();
+    FleetLoad load = new FleetLoad(coordinators, Integer.parseInt(arguments[2]));
+    load.run(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
     load.runtimes.forEach(NettyRuntime::close);
   }
 
-  private void run(int firstPort, int serverCount, int steadySeconds) throws Exception {
+  private void run(int firstPort, int steadySeconds) throws Exception {
+    int serverCount = runtimes.size();
     for (int index = 0; index < serverCount; index++) {
       startServer(index, new Address("127.0.0.1", firstPort + index));
     }
@@ -79,7 +76,7 @@ final class FleetLoad {
     for (int index = 0; index < serverCount; index++) {
       runs.add(new MatureRuns(servers.get(index), status, new SplittableRandom(index)));
       getLoop(index).execute(runs.get(index)::fillRanges);
-      Thread.sleep(200);
+      Thread.sleep(150);
     }
     Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
     for (int index = 0; index < serverCount; index++) {
@@ -98,11 +95,11 @@ final class FleetLoad {
   }
 
   private EventLoop getLoop(int serverIndex) {
-    return runtimes.get(serverIndex % THREAD_COUNT).getEventLoop();
+    return runtimes.get(serverIndex).getEventLoop();
   }
 
   private void startServer(int index, Address address) throws IOException {
-    NettyRuntime runtime = runtimes.get(index % THREAD_COUNT);
+    NettyRuntime runtime = runtimes.get(index);
     ModelServer server =
         runtime.call(
             () -> new ModelServer(getLoop(index), runtime.createNetwork(), address, coordinators));
