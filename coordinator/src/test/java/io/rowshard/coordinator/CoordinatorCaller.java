@@ -64,6 +64,15 @@ public final class CoordinatorCaller {
         });
   }
 
+  /** Redirects calls to the coordinator that {@code other} has found, and repeats pending ones. */
+  void followCaller(CoordinatorCaller other) {
+    if (activeIndex != other.activeIndex) {
+      RpcChannel previous = channels.get(activeIndex);
+      activeIndex = other.activeIndex;
+      previous.disconnect();
+    }
+  }
+
   public void close() {
     closed = true;
     channels.forEach(RpcChannel::disconnect);

@@ -49,7 +49,10 @@ final class FleetLoad {
   private final CoordinatorCaller operator;
 
   private FleetLoad(List<Address> coordinators, int serverCount) {
-    this.runtimes = Stream.generate(() -> NettyRuntime.create("fleet", NettyRuntime::halt)).limit(serverCount).toList();
+    this.runtimes =
+        Stream.generate(() -> NettyRuntime.create("fleet", NettyRuntime::halt))
+            .limit(serverCount)
+            .toList();
     this.coordinators = coordinators;
     this.operator =
         new CoordinatorCaller(getLoop(0), runtimes.get(0).createNetwork(), coordinators);

@@ -110,7 +110,9 @@ class MetadataLoaderTest {
             cluster.runCommand(
                 AdminRequests.splitRange(
                     range.getRangeId(),
-                    range.getStartKey().concat(ByteString.copyFrom(new byte[] {(byte) (60 - round)}))));
+                    range
+                        .getStartKey()
+                        .concat(ByteString.copyFrom(new byte[] {(byte) (60 - round)}))));
         default -> server.addRun(range.getRangeId(), List.of(1, 2, 3 + random.nextInt(2)));
       }
       cluster.runForSeconds(0.7);
@@ -138,7 +140,8 @@ class MetadataLoaderTest {
   }
 
   private List<Object> describeFiles(FileReferences files) {
-    List<Object> values = new ArrayList<>(List.of(files.getRunBytes(), files.countMisplacedFiles()));
+    List<Object> values =
+        new ArrayList<>(List.of(files.getRunBytes(), files.countMisplacedFiles()));
     for (ModelServer server : cluster.servers) {
       long firstFileId = FileIds.getFirstFileId(server.getLogId());
       values.add(files.getFileCount(server.getServerId()));

@@ -77,6 +77,10 @@ public final class ModelServer {
   private final EventLoop loop;
   private final ClusterNetwork network;
   private final CoordinatorCaller coordinator;
+
+  /** Heartbeats have their own connections, as on a real server. */
+  private final CoordinatorCaller heartbeatCaller;
+
   private final ServerInfo info;
   private final Network.Listener listener;
   private final Map<Long, RangeRecord> ranges = new TreeMap<>();
@@ -95,6 +99,7 @@ public final class ModelServer {
     this.loop = loop;
     this.network = ClusterNetwork.createForNode(network, "");
     this.coordinator = new CoordinatorCaller(loop, network, coordinators);
+    this.heartbeatCaller = new CoordinatorCaller(loop, network, coordinators);
     this.info =
         ServerInfo.newBuilder()
             .setClientAddress(address.toString())
@@ -206,7 +211,8 @@ public final class ModelServer {
       Method<Q, R> method, Q request, Duration timeout, Consumer<R> onResponse) {
     int logId = getLogId();
     loop.observe(
-        coordinator.call(method, request, timeout),
+        (method.equals(Methods.HEARTBEAT) ? heartbeatCaller : coordinator)
+            .call(method, request, timeout),
         response -> {
           if (logId == getLogId() && !closed) {
             onResponse.accept(response);
@@ -389,6 +395,7 @@ public final class ModelServer {
         request.build(),
         HEARTBEAT_TIMEOUT,
         response -> {
+          coordinator.followCaller(heartbeatCaller);
           hintedGarbage.addAll(response.getGarbageFileIdsList());
           lastHeartbeat = response;
           loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeat(logId));
@@ -400,5 +407,6 @@ public final class ModelServer {
     closed = true;
     listener.close();
     coordinator.close();
+    heartbeatCaller.close();
   }
 }

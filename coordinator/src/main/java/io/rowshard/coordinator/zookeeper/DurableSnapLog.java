@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,11 +42,13 @@ final class DurableSnapLog extends FileTxnSnapLog {
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
   /** Snapshots thus add at most a quarter to the bytes that the log writes. */
-  private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+  private static final double MIN_LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+
+  private static final double MAX_LOG_BYTES_PER_SNAPSHOT_BYTE = 6;
 
   private final Consumer<IOException> failureHandler;
   private final AtomicBoolean skipsSnapshot = new AtomicBoolean();
-  private volatile long snapshotBytes;
+  private volatile long logMarginBytes;
   private volatile long syncedLogBytes;
   private volatile @Nullable IOException failure;
 
@@ -56,7 +59,18 @@ final class DurableSnapLog extends FileTxnSnapLog {
     syncDirectory(directory.toFile());
     repairNewestLog();
     File snapshot = findMostRecentSnapshot();
-    snapshotBytes = snapshot == null ? 0 : snapshot.length();
+    logMarginBytes = snapshot == null ? 0 : chooseLogMarginBytes(snapshot);
+  }
+
+  /**
+   * A snapshot delays its member's syncs of the log. The margin is random, so that the other
+   * members commit meanwhile instead of writing their snapshots too.
+   */
+  private static long chooseLogMarginBytes(File snapshot) {
+    return (long)
+        (snapshot.length()
+            * ThreadLocalRandom.current()
+                .nextDouble(MIN_LOG_BYTES_PER_SNAPSHOT_BYTE, MAX_LOG_BYTES_PER_SNAPSHOT_BYTE));
   }
 
   /**
@@ -66,7 +80,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
    */
   @Override
   public long getTotalLogSize() {
-    return Math.max(0, syncedLogBytes - LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
+    return Math.max(0, syncedLogBytes - logMarginBytes);
   }
 
   @Override
@@ -101,7 +115,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
     }
     File snapshot = super.save(tree, sessionTimeouts, /* syncSnap= */ true);
     syncDirectory(getSnapDir());
-    snapshotBytes = snapshot.length();
+    logMarginBytes = chooseLogMarginBytes(snapshot);
     if (receivedFromLeader) {
       for (File file : listDatabaseFiles()) {
         if (!file.equals(snapshot)) {

@@ -56,7 +56,9 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     this.reportedVersions = new ReportedVersions(config.serverRetryCycleNanos());
     VerifiedDatabase database =
         new VerifiedDatabase(
-            new DurableSnapLog(directory, this::onFatalFailure), this::onSnapshotSent, this::onDatabaseCleared);
+            new DurableSnapLog(directory, this::onFatalFailure),
+            this::onSnapshotSent,
+            this::onDatabaseCleared);
     this.peer =
         new GuardedQuorumPeer(
             database,
@@ -136,8 +138,8 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
             term.endFuture.complete(null);
           }
           if (state == ServerState.LOOKING && replicaListener != null) {
- replicaListener.onElectionStart();
-}
+            replicaListener.onElectionStart();
+          }
         });
   }
 

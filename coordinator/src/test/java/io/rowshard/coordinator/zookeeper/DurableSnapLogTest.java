@@ -59,6 +59,23 @@ class DurableSnapLogTest {
     log.close();
   }
 
+  @Test
+  void readingTheLastTransactionSkipsAtMostOneBoundedLogFile() throws IOException {
+    EmbeddedZooKeeper.configureLibrary(null);
+    DurableSnapLog log = new DurableSnapLog(directory, failure -> {});
+    for (int zxid = 1; zxid <= 30; zxid++) {
+      log.append(createRequest(zxid, 1 << 20));
+      log.commit();
+    }
+
+    try (TxnIterator transactions = log.readTxnLog(30)) {
+      assertThat(transactions.getHeader().getZxid()).isEqualTo(30);
+      assertThat(transactions.getStorageSize()).isLessThan(10 << 20);
+    }
+    assertThat(log.getTotalLogSize()).isGreaterThan(30 << 20);
+    log.close();
+  }
+
   private static Request createRequest(long zxid, int dataBytes) {
     byte[] data = new byte[dataBytes];
     Arrays.fill(data, (byte) 1);

@@ -81,15 +81,14 @@ final class PackedFiles {
           file.addShardIds(expectedId++);
         }
       }
-if (isSelected) {
-      files.add(file.setFileId(fileId).setLength(length).build());
-}
+      if (isSelected) {
+        files.add(file.setFileId(fileId).setLength(length).build());
+      }
     }
     return files;
   }
 
-  private static void skipShards(CodedInputStream input, int tag, int maxCount)
-      throws IOException {
+  private static void skipShards(CodedInputStream input, int tag, int maxCount) throws IOException {
     int count = readAtMost(input, "holderCount", maxCount);
     skipVarints(input, count);
     input.skipRawBytes(Integer.BYTES);
