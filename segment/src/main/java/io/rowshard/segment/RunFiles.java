@@ -41,7 +41,9 @@ public interface RunFiles {
   enum Priority {
     /** A client waits for it, so a late replica is abandoned quickly. */
     FOREGROUND,
-    BACKGROUND
+    BACKGROUND,
+    /** As {@link #BACKGROUND}, but it does not share a holder's queue with merges. */
+    REPAIR
   }
 
   /** The purpose of a new file, which decides its share of each holder's I/O. */
@@ -54,7 +56,10 @@ public interface RunFiles {
      * A merge whose output is rarely read. It is stored as shards if {@link #canCode} would hold.
      */
     CODED,
-    /** The copy of a file that {@link #isDamaged}. */
+    /**
+     * The copy of a file that {@link #isDamaged}. A large one is stored as shards if it can be,
+     * because a lost server's replicas would otherwise be rewritten on its few copysets.
+     */
     REPAIR;
 
     /** Returns whether the file holds a memtable. Only such a file fails for a late replica. */
@@ -84,6 +89,12 @@ public interface RunFiles {
    * that {@link #needsRepair} only spans too few racks, and can wait.
    */
   boolean isDamaged(FileInfo file);
+
+  /**
+   * Returns how many more replicas or shards {@code file} can lose and stay readable. It is negative
+   * if too few are intact and on live servers.
+   */
+  int getRedundancy(FileInfo file);
 
   /**
    * Returns the repair of a file that {@link #needsRepair}, or null if it must be copied instead:

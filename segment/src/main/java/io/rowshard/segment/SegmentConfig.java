@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import io.rowshard.protocol.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -93,7 +94,7 @@ public record SegmentConfig(
         .avoidNanos(SECONDS.toNanos(10))
         .reprotectDelayNanos(SECONDS.toNanos(5))
         .repairDelayNanos(SECONDS.toNanos(60))
-        .shardRepairDelayNanos(MINUTES.toNanos(15))
+        .shardRepairDelayNanos(MINUTES.toNanos(10))
         .checkIntervalNanos(SECONDS.toNanos(30))
         .scrubBytesPerSecond(2 << 20)
         .reserveBytes(2L << 30)
@@ -103,6 +104,11 @@ public record SegmentConfig(
   /** Returns the size below which a run is replicated, because most reads would span shards. */
   public int getMinCodedBytes() {
     return cellBytes / 4 + 1;
+  }
+
+  /** Returns the content bytes of one cell on each data shard. */
+  public int getStripeBytes() {
+    return Limits.DATA_SHARD_COUNT * cellBytes;
   }
 
   public Builder toBuilder() {

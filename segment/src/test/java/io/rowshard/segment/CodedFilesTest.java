@@ -1,5 +1,8 @@
 package io.rowshard.segment;
 
+import static java.time.Duration.ofMillis;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.counting;
@@ -139,7 +142,7 @@ class CodedFilesTest {
     FileInfo repaired = repair(file);
 
     stopServer(getHolder(repaired, 3));
-    assertThat(needsRepairAfter(repaired, ofMinutes(14))).isFalse();
+    assertThat(needsRepairAfter(repaired, ofMinutes(9))).isFalse();
     assertThat(needsRepairAfter(repaired, ofMinutes(1))).isTrue();
   }
 
@@ -168,6 +171,53 @@ class CodedFilesTest {
       holderIds.addAll(serverIds);
     }
     assertThat(holderIds).hasSize(12);
+  }
+
+  @Test
+  void holdersAreChosenByFreeSpace() {
+    for (Server server : cluster.servers) {
+      server.getDisk().setCapacityBytes(server.serverId == 1 ? 200L << 20 : server.serverId == 2 ? 100L << 30 : 2L << 30);
+    }
+    simulation.runFor(ofSeconds(2));
+    Multiset<Integer> holderIds = HashMultiset.create();
+
+    for (int count = 0; count < 100; count++) {
+      FileInfo file = write(new byte[CELL_BYTES]);
+      assertThat(files.needsRepair(file)).isFalse();
+      simulation.runFor(ofMillis(200));
+      holderIds.addAll(file.getServerIdsList());
+    }
+
+    // A uniform choice gives each server 75 shards.
+    assertThat(holderIds.count(1)).isLessThan(30);
+    assertThat(holderIds.count(2)).isGreaterThan(90);
+  }
+
+  @Test
+  void redundancyCountsIntactReplicasAndShardsOnLiveServers() {
+    FileInfo coded = write(CONTENT);
+    assertThat(files.getRedundancy(coded)).isEqualTo(3);
+    stopServer(getHolder(coded, 0));
+    eraseHolder(coded, 1);
+    simulation.runFor(ofSeconds(20));
+    assertThat(needsRepair(coded)).isTrue();
+    assertThat(files.getRedundancy(coded)).isOne();
+
+    FileInfo replicated = writeReplicated(new byte[100]);
+    assertThat(files.getRedundancy(replicated)).isEqualTo(2);
+    stopServer(getHolder(replicated, 2));
+    assertThat(files.getRedundancy(replicated)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {STRIPE_BYTES - 1, STRIPE_BYTES})
+  void repairCodesItsCopyFromOneStripeOn(int length) {
+    RunFiles.Writer writer = files.createWriter(RunFiles.WriteClass.REPAIR);
+
+    FileInfo file = simulation.await(writer.finish(toBuffer(CONTENT, 0, length)));
+
+    assertThat(Replicas.isCoded(file)).isEqualTo(length == STRIPE_BYTES);
+    assertThat(read(file, 0, length)).isEqualTo(Arrays.copyOf(CONTENT, length));
   }
 
   @Test

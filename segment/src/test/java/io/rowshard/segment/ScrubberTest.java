@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +27,7 @@ class ScrubberTest implements Scrubber.Store {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedMachine machine = simulation.addMachine("server");
+  private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private final Set<ReplicaName> scrubbedNames = new HashSet<>();
 
   @Test
@@ -36,6 +38,16 @@ class ScrubberTest implements Scrubber.Store {
     assertThat(scrubbedNames).hasSizeLessThan(FILE_COUNT);
     simulation.runFor(ofDays(1).plusMinutes(1));
     assertThat(scrubbedNames).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void gaugesShowTheProgressAndAgeOfAPass() {
+    startScrubber();
+
+    simulation.runFor(ofDays(3));
+
+    assertThat(registry.get("rowshard.segment.scrub.progress").gauge().value()).isBetween(0.24, 0.26);
+    assertThat(registry.get("rowshard.segment.scrub.pass.age.seconds").gauge().value()).isCloseTo(ofDays(3).toSeconds(), withinPercentage(1));
   }
 
   @Test
@@ -51,14 +63,15 @@ class ScrubberTest implements Scrubber.Store {
   }
 
   private void startScrubber() {
+    registry.clear();
     SimulatedProcess process = machine.startProcess();
     SegmentContext context =
         new SegmentContext(
             SegmentConfig.defaults(),
             process,
             process.getNetwork().getAllocator(),
-            new SegmentMetrics(new SimpleMeterRegistry()));
-    new Scrubber(context, this).schedulePass();
+            new SegmentMetrics(registry));
+    new Scrubber(context, this, "runs").schedulePass();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import static java.util.Comparator.comparingInt;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.runtime.EventLoop;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the concurrent compactions and repairs of all ranges, and has the one timer for their
- * periodic checks. The range with the most runs goes first. Holders of the files pace the I/O.
+ * periodic checks. Holders of the files pace the I/O.
  */
 final class CompactionScheduler {
   /** Each has its own concurrency limit, so that long jobs do not delay short or urgent ones. */
@@ -99,13 +100,11 @@ final class CompactionScheduler {
   }
 
   private boolean startJob(Queue queue) {
-    RangeCompactor chosen = null;
-    for (RangeCompactor range : activeRanges) {
-      if ((chosen == null || range.getRunCount() > chosen.getRunCount())
-          && range.hasDueJob(queue)) {
-        chosen = range;
-      }
-    }
+    RangeCompactor chosen =
+        activeRanges.stream()
+            .filter(range -> range.hasDueJob(queue))
+            .max(comparingInt(range -> range.getJobPriority(queue)))
+            .orElse(null);
     if (chosen == null) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -64,6 +65,7 @@ final class RangeCompactor {
   /** Backoff is by run, so that an unreadable one does not hold up the rest of its range. */
   private final Map<Run, Failures> failures = new LinkedHashMap<>();
 
+  /** In ascending order of redundancy. */
   private final List<Run> damagedRuns = new ArrayList<>();
 
   /** Intact runs whose replicas span too few racks. */
@@ -102,6 +104,7 @@ final class RangeCompactor {
         (files.isDamaged(run.getInfo().getFile()) ? damagedRuns : misplacedRuns).add(run);
       }
     }
+    damagedRuns.sort(comparingInt(this::getRedundancy));
     measureInheritedRuns();
     // One at a time, so that a failover does not read the footers of all its ranges at once.
     estimator.loadEstimates(1);
@@ -287,8 +290,18 @@ final class RangeCompactor {
         && !state.runContext.files().isClusterFull();
   }
 
-  int getRunCount() {
-    return state.getRuns().size();
+  /**
+   * Ranks the job for which {@link #hasDueJob} holds; the highest starts first. That is the repair
+   * of the run with the least redundancy, and otherwise a job of the range with the most runs.
+   */
+  int getJobPriority(Queue queue) {
+    return queue == Queue.REPAIR
+        ? -getRedundancy(findDueInputs(queue).get(0))
+        : state.getRuns().size();
+  }
+
+  private int getRedundancy(Run run) {
+    return state.runContext.files().getRedundancy(run.getInfo().getFile());
   }
 
   /** Returns 0 up to twice the least fan-in of overdue runs, rising to 1 at eight times. */
@@ -464,6 +477,7 @@ final class RangeCompactor {
   /** Replaces consecutive runs with new ones. */
   private final class Compaction extends Job implements RunWriteJob.Plan {
     private final RunWriteJob job;
+    private final RunFiles.Priority readPriority;
 
     Compaction(
         List<Run> inputs,
@@ -471,6 +485,7 @@ final class RangeCompactor {
         StorageMetrics.JobCounters counters,
         Runnable onEnd) {
       super(inputs, onEnd);
+      readPriority = writeClass == WriteClass.REPAIR ? RunFiles.Priority.REPAIR : RunFiles.Priority.BACKGROUND;
       job =
           new RunWriteJob(
               state,
@@ -489,7 +504,7 @@ final class RangeCompactor {
       updateDueMerge();
       job.start(
           hasCheckpoint
-              ? newestInput.readCheckpoint(RunFiles.Priority.BACKGROUND)
+              ? newestInput.readCheckpoint(readPriority)
               : completedFuture(Bytes.EMPTY));
     }
 
@@ -515,7 +530,7 @@ final class RangeCompactor {
       return RangeState.selectLiveRuns(inputs, namespace, cutoffs).stream()
           .map(
               run ->
-                  run.openSource(start, end, fetchBytes, fetchBytes, RunFiles.Priority.BACKGROUND))
+                  run.openSource(start, end, fetchBytes, fetchBytes, readPriority))
           .toList();
     }
 

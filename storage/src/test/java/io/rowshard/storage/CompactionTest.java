@@ -365,6 +365,21 @@ class CompactionTest {
   }
 
   @Test
+  void repairsTheRunsWithTheLeastRedundancyFirst() {
+    for (int flushCount = 0; flushCount < 8; flushCount++) {
+      flushRandomRows();
+    }
+    List<RunInfo> damaged = fixture.store.getRuns();
+    damaged.forEach(run -> fixture.files.damagedFileIds.add(run.getFile().getFileId()));
+    List<RunInfo> endangered = damaged.subList(4, 8);
+    endangered.forEach(run -> fixture.files.redundancyByFileId.put(run.getFile().getFileId(), 0));
+
+    fixture.simulation.runUntil(() -> !fixture.store.getRuns().containsAll(damaged));
+
+    assertThat(fixture.store.getRuns()).containsAll(damaged.subList(0, 4));
+  }
+
+  @Test
   void raisesPressureGraduallyAndRecovers() {
     fixture.files.isClusterFull = true;
     List<Double> pressures = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -23,6 +24,7 @@ final class InMemoryRunFiles implements RunFiles {
 
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
+  final Map<Long, Integer> redundancyByFileId = new HashMap<>();
   final Set<Long> misplacedFileIds = new HashSet<>();
   final List<WriteClass> writeClasses = new ArrayList<>();
   double failureProbability;
@@ -71,6 +73,11 @@ final class InMemoryRunFiles implements RunFiles {
   @Override
   public boolean isDamaged(FileInfo file) {
     return damagedFileIds.contains(file.getFileId());
+  }
+
+  @Override
+  public int getRedundancy(FileInfo file) {
+    return redundancyByFileId.getOrDefault(file.getFileId(), isDamaged(file) ? 1 : 2);
   }
 
   @Override

@@ -56,6 +56,10 @@ final class BackgroundRate {
     return isCongested;
   }
 
+  double getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   void charge(long byteCount) {
     tokenBytes -= byteCount;
     intervalBytes += byteCount;

@@ -125,6 +125,11 @@ public final class IoScheduler {
     return rate.isCongested(loop.getMonotonicNanos());
   }
 
+  /** Returns the current limit of all background operations together. */
+  public double getBytesPerSecond() {
+    return rate.getBytesPerSecond();
+  }
+
   private void dispatchOperations() {
     if (isDispatching) {
       return;

@@ -1,5 +1,7 @@
 package io.rowshard.segment.context;
 
+import java.util.function.Supplier;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -23,6 +25,7 @@ public final class SegmentMetrics {
   public final Counter codedWrites;
   public final Counter reconstructedReads;
   public final Counter repairedShards;
+  public final Counter repairedShardBytes;
   public final Counter corruptReplicas;
   public final Counter scrubbedBytes;
 
@@ -57,8 +60,14 @@ public final class SegmentMetrics {
     codedWrites = registerCounter("run.writes.coded", "Runs started as shards");
     reconstructedReads = registerCounter("reads.reconstructed", "Reads computed from six shards");
     repairedShards = registerCounter("shards.repaired", "Shards written by repairs");
+    repairedShardBytes = registerCounter("shards.repaired.bytes", "Bytes of shards written by repairs");
     corruptReplicas = registerCounter("corrupt.replicas", "Local replicas found corrupt");
     scrubbedBytes = registerCounter("scrub.bytes", "Bytes of local replicas verified by the scrub");
+  }
+
+  /** Registers a gauge. {@code tags} alternates between names and values. */
+  public void registerGauge(String name, String description, Supplier<Number> value, String... tags) {
+    Gauge.builder("rowshard.segment." + name, value).description(description).tags(tags).register(registry);
   }
 
   private Counter registerCounter(String name, String description) {

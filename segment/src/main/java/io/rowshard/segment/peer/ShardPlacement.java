@@ -1,5 +1,8 @@
 package io.rowshard.segment.peer;
 
+import static java.util.Comparator.comparing;
+import java.util.function.IntFunction;
+import java.util.OptionalLong;
 import static io.rowshard.protocol.Limits.SHARD_COUNT;
 
 import io.rowshard.protocol.cluster.ShardHolders;
@@ -8,7 +11,6 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,10 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the holders of shards at random for each file, so that all servers share the repair of a
- * lost one.
+ * lost one. A server's chance is proportional to its free space, so disks fill evenly.
  */
 public final class ShardPlacement {
+  /** The highest weight over the mean one. It keeps a new, empty server from getting every file. */
+  private static final double MAX_WEIGHT_RATIO = 2;
+
+  private record Candidate(ServerInfo server, boolean isSuspect, double sortKey) {}
+
   private final Placement placement;
+  private final IntFunction<OptionalLong> freeBytesByServerId;
   private final RandomGenerator random;
 
   /** The topology for which {@link #hasEnoughServers} is current. */
@@ -29,7 +37,8 @@ public final class ShardPlacement {
 
   private boolean hasEnoughServers;
 
-  public ShardPlacement(Placement placement, RandomGenerator random) {
+  public ShardPlacement(Placement placement, IntFunction<OptionalLong> freeBytesByServerId, RandomGenerator random) {
+    this.freeBytesByServerId = freeBytesByServerId;
     this.placement = placement;
     this.random = random;
   }
@@ -79,24 +88,43 @@ public final class ShardPlacement {
     return ShardHolders.isMisplaced(file, placement.getTopology());
   }
 
-  /** Completes {@code holders}. A server that was late comes last, and one that failed never. */
+  /** Completes {@code holders}. */
   private List<SegmentReplica> chooseHolders(ShardHolders holders) {
-    List<ServerInfo> candidates = placement.listAvailableServers();
     List<SegmentReplica> chosen = new ArrayList<>();
-    for (boolean isSuspect : new boolean[] {false, true}) {
-      for (int index = 0; index < candidates.size() && !holders.isComplete(); index++) {
-        Collections.swap(candidates, index, random.nextInt(index, candidates.size()));
-        ServerInfo server = candidates.get(index);
-        int serverId = server.getServerId();
-        if (Topology.acceptsNewFiles(server)
-            && placement.isSuspect(serverId) == isSuspect
-            && !placement.hasFailed(serverId)
-            && !placement.getSilentRacks().containsServer(serverId)
-            && holders.tryAdd(serverId)) {
-          chosen.add(Placement.toReplica(server));
-        }
+    for (ServerInfo server : shuffleCandidates()) {
+      if (holders.tryAdd(server.getServerId())) {
+        chosen.add(Placement.toReplica(server));
       }
     }
     return holders.isComplete() ? chosen : List.of();
+  }
+
+  /**
+   * Returns a weighted random order, by exponential keys as in Efraimidis and Spirakis. A server
+   * that was late comes last, and one that failed is omitted.
+   */
+  private List<ServerInfo> shuffleCandidates() {
+    List<ServerInfo> servers =
+        placement.listAvailableServers().stream()
+            .filter(Topology::acceptsNewFiles)
+            .filter(server -> !placement.hasFailed(server.getServerId()))
+            .filter(server -> !placement.getSilentRacks().containsServer(server.getServerId()))
+            .toList();
+    long meanBytes = (long)
+        servers.stream()
+            .flatMapToLong(server -> freeBytesByServerId.apply(server.getServerId()).stream())
+            .average()
+            .orElse(0);
+    List<Candidate> candidates = new ArrayList<>();
+    for (ServerInfo server : servers) {
+      long freeBytes = freeBytesByServerId.apply(server.getServerId()).orElse(meanBytes);
+      double weight = 1 + Math.min((double) freeBytes, MAX_WEIGHT_RATIO * meanBytes);
+      double sortKey = -StrictMath.log1p(-random.nextDouble()) / weight;
+      candidates.add(new Candidate(server, placement.isSuspect(server.getServerId()), sortKey));
+    }
+    return candidates.stream()
+        .sorted(comparing(Candidate::isSuspect).thenComparingDouble(Candidate::sortKey))
+        .map(Candidate::server)
+        .toList();
   }
 }

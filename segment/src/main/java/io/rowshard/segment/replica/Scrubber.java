@@ -1,5 +1,7 @@
 package io.rowshard.segment.replica;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.rowshard.segment.context.SegmentMetrics;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -55,11 +57,20 @@ public final class Scrubber {
   /** The next part starts at this time at the latest. */
   private long deadlineNanos;
 
-  public Scrubber(SegmentContext context, Store store) {
+  private long passStartNanos;
+  private int passReplicaCount;
+
+  /** {@code storeName} labels the metrics. */
+  public Scrubber(SegmentContext context, Store store, String storeName) {
     this.context = context;
     this.store = store;
     this.startPosition =
         context.loop().getWallClockMillis() * Long.divideUnsigned(-1, POSITION_PERIOD_MILLIS);
+    SegmentMetrics metrics = context.metrics();
+    metrics.registerGauge("scrub.progress", "Share of the replicas that the current scrub pass has reached",
+        () -> 1 - (double) pendingNames.size() / Math.max(1, passReplicaCount), "store", storeName);
+    metrics.registerGauge("scrub.pass.age.seconds", "Time since the current scrub pass started",
+        () -> NANOSECONDS.toSeconds(context.getNowNanos() - passStartNanos), "store", storeName);
   }
 
   /** A pass covers only the replicas that exist now, so it ends however fast new ones arrive. */
@@ -70,7 +81,9 @@ public final class Scrubber {
         .forEach(pendingNames::add);
     long passBytes = pendingNames.stream().mapToLong(store::getFileBytes).sum();
     maxNanosPerByte = (double) MAX_PASS_NANOS / Math.max(1, passBytes);
-    deadlineNanos = context.getNowNanos();
+    passReplicaCount = pendingNames.size();
+    passStartNanos = context.getNowNanos();
+    deadlineNanos = passStartNanos;
     context.loop().schedule(context.config().checkIntervalNanos(), this::scrubNextReplica);
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a run as nine shards, one stripe at a time. A shard that fails fails the whole file. A run
- * that is small, or for which there are too few holders, is replicated instead.
+ * that is shorter than {@code minCodedBytes}, which is at most a stripe, or for which there are too few holders, is replicated instead.
  */
 final class CodedWriter implements RunFiles.Writer {
   private static final List<Integer> DATA_INDEXES =
@@ -39,6 +39,7 @@ final class CodedWriter implements RunFiles.Writer {
   private final SegmentContext context;
   private final ShardPlacement placement;
   private final Supplier<RunWriter> writerFactory;
+  private final int minCodedBytes;
   private final int stripeBytes;
   private final ArrayDeque<ByteBuf> unsentChunks = new ArrayDeque<>();
   private CompletableFuture<Void> lastAppend = completedFuture(null);
@@ -51,11 +52,12 @@ final class CodedWriter implements RunFiles.Writer {
   private int unsentBytes;
   private boolean isClosed;
 
-  CodedWriter(SegmentContext context, ShardPlacement placement, Supplier<RunWriter> writerFactory) {
+  CodedWriter(SegmentContext context, ShardPlacement placement, int minCodedBytes, Supplier<RunWriter> writerFactory) {
     this.context = context;
     this.placement = placement;
     this.writerFactory = writerFactory;
-    this.stripeBytes = DATA_SHARD_COUNT * context.config().cellBytes();
+    this.minCodedBytes = minCodedBytes;
+    this.stripeBytes = context.config().getStripeBytes();
   }
 
   @Override
@@ -123,7 +125,7 @@ final class CodedWriter implements RunFiles.Writer {
   private void openWriters() {
     if (shardWriters == null && replicaWriter == null) {
       List<SegmentReplica> holders =
-          length < context.config().getMinCodedBytes() ? List.of() : placement.chooseHolders();
+          length < minCodedBytes ? List.of() : placement.chooseHolders();
       if (holders.isEmpty()) {
         replicaWriter = writerFactory.get();
       } else {

@@ -1,5 +1,8 @@
 package io.rowshard.segment.writer;
 
+import io.rowshard.segment.RunFiles;
+import io.rowshard.protocol.Limits;
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
@@ -23,7 +26,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Learns which replicas of the local log's segments and the local ranges' runs are missing or
- * corrupt. It asks each holder in batches, periodically and after each of the holder's restarts. It
+ * corrupt, and their holders' free space. It asks each holder in batches, periodically and after each of the holder's restarts. It
  * keeps no list of files: callers name them repeatedly, and what they stop naming is removed.
  */
 final class ReplicaHealthMonitor {
@@ -38,6 +41,7 @@ final class ReplicaHealthMonitor {
     LongList nextBatch = new LongArrayList();
     long incarnation;
     long intervalEndNanos;
+    OptionalLong freeBytes = OptionalLong.empty();
   }
 
   private final SegmentContext context;
@@ -68,6 +72,24 @@ final class ReplicaHealthMonitor {
               || isDamaged(file.getFileId(), serverId);
     }
     return damaged;
+  }
+
+  /** See {@link RunFiles#getRedundancy}. */
+  int getRedundancy(FileInfo file) {
+    boolean isCoded = Replicas.isCoded(file);
+    int intactCount = 0;
+    for (int index = 0; index < file.getServerIdsCount(); index++) {
+      int serverId = file.getServerIds(index);
+      long fileId = isCoded ? file.getShardIds(index) : file.getFileId();
+      intactCount += placement.isLive(serverId) && !isDamaged(fileId, serverId) ? 1 : 0;
+    }
+    return intactCount - (isCoded ? Limits.DATA_SHARD_COUNT : 1);
+  }
+
+  /** Returns the free disk space in a server's last response, if it has been asked. */
+  OptionalLong getFreeBytes(int serverId) {
+    Holder holder = holders.get(serverId);
+    return holder == null ? OptionalLong.empty() : holder.freeBytes;
   }
 
   /** Returns whether a flush would protect the groups of a sealed segment better than it does. */
@@ -149,9 +171,11 @@ final class ReplicaHealthMonitor {
         Traffic.BULK,
         Methods.CHECK_REPLICAS,
         CheckReplicasRequest.newBuilder().addAllFileIds(batch).build(),
-        response ->
+        response -> {
+          holder.freeBytes = OptionalLong.of(response.getDiskFreeBytes());
             Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
-                .forEach(fileId -> reportDamage(fileId, serverId)),
+                .forEach(fileId -> reportDamage(fileId, serverId));
+        },
         failure -> batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId)));
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.segment.writer;
 
+import io.rowshard.segment.SegmentConfig;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
@@ -40,7 +41,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
-    this.shardPlacement = new ShardPlacement(writer.placement(), context.loop().getRandom());
+    this.shardPlacement = new ShardPlacement(writer.placement(), healthMonitor::getFreeBytes, context.loop().getRandom());
     this.shardRepairPolicy =
         new ShardRepairPolicy(context.config(), writer.placement(), shardPlacement, healthMonitor);
     this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
@@ -90,9 +91,16 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final class ReplicatedRunFiles implements RunFiles {
     @Override
     public RunFiles.Writer createWriter(WriteClass writeClass) {
-      return writeClass == WriteClass.CODED
-          ? new CodedWriter(context, shardPlacement, () -> createRunWriter(WriteClass.MERGE))
-          : createRunWriter(writeClass);
+      SegmentConfig config = context.config();
+      return switch (writeClass) {
+        case RECOVERY, FLUSH, MERGE -> createRunWriter(writeClass);
+        case CODED -> createCodedWriter(WriteClass.MERGE, config.getMinCodedBytes());
+        case REPAIR -> createCodedWriter(WriteClass.REPAIR, config.getStripeBytes());
+      };
+    }
+
+    private CodedWriter createCodedWriter(WriteClass writeClass, int minCodedBytes) {
+      return new CodedWriter(context, shardPlacement, minCodedBytes, () -> createRunWriter(writeClass));
     }
 
     private RunWriter createRunWriter(WriteClass writeClass) {
@@ -124,6 +132,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
       return Replicas.isCoded(file)
           ? shardRepairPolicy.isDamaged(file)
           : healthMonitor.isDamaged(file);
+    }
+
+    @Override
+    public int getRedundancy(FileInfo file) {
+      return healthMonitor.getRedundancy(file);
     }
 
     @Override

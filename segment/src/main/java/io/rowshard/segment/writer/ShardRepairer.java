@@ -58,9 +58,10 @@ final class ShardRepairer implements RunFiles.ShardRepair {
         .loop()
         .observe(
             reader
-                .readShards(file, shardIndexes, offset, length, RunFiles.Priority.BACKGROUND)
+                .readShards(file, shardIndexes, offset, length, RunFiles.Priority.REPAIR)
                 .thenCompose(cells -> writers.appendCells(cells, isLast)),
             appended -> {
+              context.metrics().repairedShardBytes.increment((double) length * shardIndexes.size());
               if (isLast) {
                 context.metrics().repairedShards.increment(shardIndexes.size());
                 result.complete(buildRepairedFile());
