@@ -146,6 +146,19 @@ class CommitTest {
   }
 
   @Test
+  void discardedFileIsHintedAsGarbageUnlessItIsPinned() {
+    FileInfo discarded = FileInfo.newBuilder().setFileId(unusedFileId + 1).addServerIds(owner.getServerId()).build();
+    FileInfo pinned = discarded.toBuilder().setFileId(unusedFileId + 2).build();
+    CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);
+    request.getRangesBuilder(0).addDiscardedFiles(discarded).addDiscardedFiles(pinned).getManifestBuilder().addPinnedFiles(pinned);
+
+    sendCommit(request);
+    cluster.runForSeconds(1);
+
+    assertThat(owner.hintedGarbage).containsExactly(discarded.getFileId());
+  }
+
+  @Test
   void runSharedByASplitIsGarbageOnlyWhenBothHalvesDropIt() {
     long fileId = owner.addRun(rangeId, List.of(owner.getServerId()));
     ByteString splitKey =

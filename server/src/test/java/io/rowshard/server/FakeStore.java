@@ -126,6 +126,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public List<FileInfo> takeDiscardedFiles() {
+    return List.of();
+  }
+
+  @Override
   public List<FileInfo> getPinnedFiles() {
     throw new UnsupportedOperationException();
   }

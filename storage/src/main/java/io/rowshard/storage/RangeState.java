@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.proto.FileInfo;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
@@ -39,6 +42,10 @@ final class RangeState {
 
   /** Oldest first. */
   private ImmutableList<Run> runs;
+
+  // Both cover the time since takeDiscardedFiles. The set is not iterated.
+  private final Set<Run> addedRuns = new HashSet<>();
+  private final List<FileInfo> discardedFiles = new ArrayList<>();
 
   /** For runs inherited in a split: their bytes within the bounds, once measured. Not iterated. */
   private final Map<Run, Long> inheritedBytes = new HashMap<>();
@@ -108,6 +115,7 @@ final class RangeState {
 
   void addRun(Run run) {
     runs = ImmutableList.<Run>builder().addAll(runs).add(run).build();
+    addedRuns.add(run);
   }
 
   /** Replaces consecutive runs. */
@@ -119,15 +127,27 @@ final class RangeState {
             .addAll(outputs)
             .addAll(runs.subList(index + inputs.size(), runs.size()))
             .build();
+    addedRuns.addAll(outputs);
     for (Run input : inputs) {
       inheritedBytes.remove(input);
       input.evictPartitions();
+      if (addedRuns.remove(input)) {
+        discardedFiles.add(input.getInfo().getFile());
+      }
     }
   }
 
   /** Returns whether {@code run} is from before a split, so that it may exceed the bounds. */
   boolean isInherited(Run run) {
     return !isMerged && run.getSummary().rangeId() != rangeId;
+  }
+
+  /** See {@link RangeStore#takeDiscardedFiles}. */
+  List<FileInfo> takeDiscardedFiles() {
+    List<FileInfo> files = List.copyOf(discardedFiles);
+    discardedFiles.clear();
+    addedRuns.clear();
+    return files;
   }
 
   boolean isMeasured(Run run) {

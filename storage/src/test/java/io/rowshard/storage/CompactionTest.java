@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.proto.FileInfo;
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
 import static io.rowshard.storage.TestMutation.put;
@@ -377,6 +378,21 @@ class CompactionTest {
     fixture.simulation.runUntil(() -> !fixture.store.getRuns().containsAll(damaged));
 
     assertThat(fixture.store.getRuns()).containsAll(damaged.subList(0, 4));
+  }
+
+  @Test
+  void reportsOnlyTheReplacedRunsThatNoManifestListed() {
+    flushRandomRows();
+    assertThat(fixture.store.takeDiscardedFiles()).isEmpty();
+    flushRandomRows();
+    List<FileInfo> files = fixture.store.getRuns().stream().map(RunInfo::getFile).toList();
+
+    files.forEach(file -> fixture.files.damagedFileIds.add(file.getFileId()));
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.store.getRuns()).extracting(RunInfo::getFile).doesNotContainAnyElementsOf(files);
+    assertThat(fixture.store.takeDiscardedFiles()).containsExactly(files.get(1));
+    assertThat(fixture.store.takeDiscardedFiles()).isEmpty();
   }
 
   @Test

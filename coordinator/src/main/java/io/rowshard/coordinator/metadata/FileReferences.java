@@ -147,6 +147,11 @@ public final class FileReferences {
     }
   }
 
+  /** Reports a file that no manifest has listed as if it had lost its last reference. */
+  public void discardFile(FileInfo file) {
+    unreferencedReplicas.addAll(Replicas.listReplicas(file));
+  }
+
   public void setListener(Listener listener) {
     this.listener = listener;
   }

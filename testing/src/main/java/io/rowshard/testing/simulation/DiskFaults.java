@@ -68,7 +68,7 @@ final class DiskFaults {
 
   void loseServer(Node server) {
     if (canLoseServer(server)) {
-      schedule.recordFault(FaultType.SERVER_LOSS, "server=" + server);
+      schedule.recordFault(FaultType.SERVER_LOSS, server, "");
       hasLostServer = true;
       server.retire();
     }
@@ -76,7 +76,7 @@ final class DiskFaults {
 
   void eraseDisk(Node server) {
     if (canLoseDisk(server)) {
-      schedule.recordFault(FaultType.EMPTY_DISK, "server=" + server);
+      schedule.recordFault(FaultType.EMPTY_DISK, server, "");
       schedule.cutPower(server);
       getDisk(server).erase();
     }
@@ -90,7 +90,7 @@ final class DiskFaults {
     SimulatedDisk.Snapshot snapshot = getDisk(server).createSnapshot();
     return () -> {
       if (canLoseDisk(server)) {
-        schedule.recordFault(FaultType.OLD_DISK, "server=" + server);
+        schedule.recordFault(FaultType.OLD_DISK, server, "");
         schedule.cutPower(server);
         getDisk(server).restore(snapshot);
         getDisk(server).listFiles().stream()
@@ -106,7 +106,7 @@ final class DiskFaults {
     if (hiddenDirectories.containsKey(server)) {
       return;
     }
-    schedule.recordFault(FaultType.BIT_FLIPS, "server=" + server);
+    schedule.recordFault(FaultType.BIT_FLIPS, server, "");
     List<String> lastCopies = listLastCopies(server);
     for (String name : choices.chooseSubset(ReplicaFiles.listFileNames(server.getMachine()), 0.7)) {
       int length = getDisk(server).readFile(name).length;
@@ -174,7 +174,7 @@ final class DiskFaults {
     if (hiddenDirectories.containsKey(server) || schedule.isHealed()) {
       return false;
     }
-    schedule.recordFault(type, "server=" + server + " duration=" + duration);
+    schedule.recordFault(type, server, " duration=" + duration);
     server.getMachine().cutPower();
     hiddenDirectories.put(
         server,

@@ -175,7 +175,7 @@ final class FaultInjector {
           FOREIGN_DISK,
           CLOCK_JUMP,
           WRONG_CLOCK -> {}
-      default -> schedule.recordFault(type, "server=" + server + " duration=" + duration);
+      default -> schedule.recordFault(type, server, " duration=" + duration);
     }
     switch (type) {
       case SERVER_KILL -> {
@@ -512,7 +512,7 @@ final class FaultInjector {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
   private void readAndCrash(Node server) {
-    schedule.recordFault(FaultType.CRASH_AFTER_READ, "server=" + server);
+    schedule.recordFault(FaultType.CRASH_AFTER_READ, server, "");
     crashingServers.add(server.getMachine());
     Duration interval = choices.chooseDuration(1, 4);
     for (int index = 0; index < READ_BURST_COUNT; index++) {
@@ -553,7 +553,7 @@ final class FaultInjector {
   private void countDiskOperation(SimulatedMachine machine) {
     Node node = cluster.findNode(machine.getHost());
     if (node != null && countDown(diskOperationsUntilCrash, machine)) {
-      schedule.recordFault(FaultType.CRASH_IN_DISK_TASK, "server=" + node);
+      schedule.recordFault(FaultType.CRASH_IN_DISK_TASK, node, "");
       crash(node);
     }
   }
@@ -561,7 +561,7 @@ final class FaultInjector {
   private void countFlushCommit(RangeRecord range) {
     Node owner = cluster.findNode(cluster.getMetadata().findOwnerHost(range));
     if (owner != null && countDown(flushCommitsUntilCrash, owner)) {
-      schedule.recordFault(FaultType.CRASH_AFTER_FLUSH_COMMIT, "server=" + owner);
+      schedule.recordFault(FaultType.CRASH_AFTER_FLUSH_COMMIT, owner, "");
       simulation.schedule(Duration.ZERO, () -> crash(owner));
     }
   }

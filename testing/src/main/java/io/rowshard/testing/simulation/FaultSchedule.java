@@ -39,6 +39,14 @@ final class FaultSchedule {
     cluster.getCounts().increment("fault." + type.name().toLowerCase(Locale.ROOT));
   }
 
+  /** Also counts the fault separately if it strikes a holder of a committed shard. */
+  void recordFault(FaultType type, Node server, String details) {
+    recordFault(type, "server=" + server + details);
+    if (cluster.getMetadata().holdsShard(server.getMachine().getHost())) {
+      cluster.getCounts().increment("shard_holder_fault." + type.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
   Duration chooseFaultDuration() {
     return choices.isChosen(0.3)
         ? choices.chooseDuration(5, 500)
