@@ -147,10 +147,16 @@ class CommitTest {
 
   @Test
   void discardedFileIsHintedAsGarbageUnlessItIsPinned() {
-    FileInfo discarded = FileInfo.newBuilder().setFileId(unusedFileId + 1).addServerIds(owner.getServerId()).build();
+    FileInfo discarded =
+        FileInfo.newBuilder().setFileId(unusedFileId + 1).addServerIds(owner.getServerId()).build();
     FileInfo pinned = discarded.toBuilder().setFileId(unusedFileId + 2).build();
     CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);
-    request.getRangesBuilder(0).addDiscardedFiles(discarded).addDiscardedFiles(pinned).getManifestBuilder().addPinnedFiles(pinned);
+    request
+        .getRangesBuilder(0)
+        .addDiscardedFiles(discarded)
+        .addDiscardedFiles(pinned)
+        .getManifestBuilder()
+        .addPinnedFiles(pinned);
 
     sendCommit(request);
     cluster.runForSeconds(1);

@@ -91,8 +91,8 @@ public interface RunFiles {
   boolean isDamaged(FileInfo file);
 
   /**
-   * Returns how many more replicas or shards {@code file} can lose and stay readable. It is negative
-   * if too few are intact and on live servers.
+   * Returns how many more replicas or shards {@code file} can lose and stay readable. It is
+   * negative if too few are intact and on live servers.
    */
   int getRedundancy(FileInfo file);
 

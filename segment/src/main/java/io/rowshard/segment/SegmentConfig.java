@@ -1,12 +1,12 @@
 package io.rowshard.segment;
 
-import io.rowshard.protocol.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
+import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.format.RunFormat;
 

@@ -1,8 +1,6 @@
 package io.rowshard.segment;
 
 import static java.time.Duration.ofMillis;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.counting;
@@ -10,6 +8,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -176,7 +176,10 @@ class CodedFilesTest {
   @Test
   void holdersAreChosenByFreeSpace() {
     for (Server server : cluster.servers) {
-      server.getDisk().setCapacityBytes(server.serverId == 1 ? 200L << 20 : server.serverId == 2 ? 100L << 30 : 2L << 30);
+      server
+          .getDisk()
+          .setCapacityBytes(
+              server.serverId == 1 ? 200L << 20 : server.serverId == 2 ? 100L << 30 : 2L << 30);
     }
     simulation.runFor(ofSeconds(2));
     Multiset<Integer> holderIds = HashMultiset.create();

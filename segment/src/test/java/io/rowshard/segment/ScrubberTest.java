@@ -1,9 +1,9 @@
 package io.rowshard.segment;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.segment.context.SegmentContext;
@@ -46,8 +46,10 @@ class ScrubberTest implements Scrubber.Store {
 
     simulation.runFor(ofDays(3));
 
-    assertThat(registry.get("rowshard.segment.scrub.progress").gauge().value()).isBetween(0.24, 0.26);
-    assertThat(registry.get("rowshard.segment.scrub.pass.age.seconds").gauge().value()).isCloseTo(ofDays(3).toSeconds(), withinPercentage(1));
+    assertThat(registry.get("rowshard.segment.scrub.progress").gauge().value())
+        .isBetween(0.24, 0.26);
+    assertThat(registry.get("rowshard.segment.scrub.pass.age.seconds").gauge().value())
+        .isCloseTo((double) ofDays(3).toSeconds(), withinPercentage(1));
   }
 
   @Test

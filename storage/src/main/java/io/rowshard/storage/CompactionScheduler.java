@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import static java.util.Comparator.comparingInt;
+
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.runtime.EventLoop;

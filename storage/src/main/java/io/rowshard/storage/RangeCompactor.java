@@ -485,7 +485,8 @@ final class RangeCompactor {
         StorageMetrics.JobCounters counters,
         Runnable onEnd) {
       super(inputs, onEnd);
-      readPriority = writeClass == WriteClass.REPAIR ? RunFiles.Priority.REPAIR : RunFiles.Priority.BACKGROUND;
+      readPriority =
+          writeClass == WriteClass.REPAIR ? RunFiles.Priority.REPAIR : RunFiles.Priority.BACKGROUND;
       job =
           new RunWriteJob(
               state,
@@ -503,9 +504,7 @@ final class RangeCompactor {
       boolean hasCheckpoint = newestInput.equals(state.getRuns().reverse().get(0));
       updateDueMerge();
       job.start(
-          hasCheckpoint
-              ? newestInput.readCheckpoint(readPriority)
-              : completedFuture(Bytes.EMPTY));
+          hasCheckpoint ? newestInput.readCheckpoint(readPriority) : completedFuture(Bytes.EMPTY));
     }
 
     @Override
@@ -528,9 +527,7 @@ final class RangeCompactor {
       byte[] end = namespace.getUpperBound(isRow ? state.endKey : Bytes.EMPTY);
       int fetchBytes = config.getMergeFetchBytes(inputs.size());
       return RangeState.selectLiveRuns(inputs, namespace, cutoffs).stream()
-          .map(
-              run ->
-                  run.openSource(start, end, fetchBytes, fetchBytes, readPriority))
+          .map(run -> run.openSource(start, end, fetchBytes, fetchBytes, readPriority))
           .toList();
     }
 

@@ -1,9 +1,7 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.proto.FileInfo;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.ImmutableList;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
@@ -14,8 +12,10 @@ import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunContext;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

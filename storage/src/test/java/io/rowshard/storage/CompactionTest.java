@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.proto.FileInfo;
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
 import static io.rowshard.storage.TestMutation.put;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.RunFiles.WriteClass;
 import java.time.Duration;
@@ -390,7 +390,9 @@ class CompactionTest {
     files.forEach(file -> fixture.files.damagedFileIds.add(file.getFileId()));
     fixture.simulation.runFor(Duration.ofMinutes(1));
 
-    assertThat(fixture.store.getRuns()).extracting(RunInfo::getFile).doesNotContainAnyElementsOf(files);
+    assertThat(fixture.store.getRuns())
+        .extracting(RunInfo::getFile)
+        .doesNotContainAnyElementsOf(files);
     assertThat(fixture.store.takeDiscardedFiles()).containsExactly(files.get(1));
     assertThat(fixture.store.takeDiscardedFiles()).isEmpty();
   }

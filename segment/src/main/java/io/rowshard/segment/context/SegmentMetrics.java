@@ -1,9 +1,9 @@
 package io.rowshard.segment.context;
 
-import java.util.function.Supplier;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Supplier;
 
 /** The counters of this module. */
 public final class SegmentMetrics {
@@ -60,14 +60,19 @@ public final class SegmentMetrics {
     codedWrites = registerCounter("run.writes.coded", "Runs started as shards");
     reconstructedReads = registerCounter("reads.reconstructed", "Reads computed from six shards");
     repairedShards = registerCounter("shards.repaired", "Shards written by repairs");
-    repairedShardBytes = registerCounter("shards.repaired.bytes", "Bytes of shards written by repairs");
+    repairedShardBytes =
+        registerCounter("shards.repaired.bytes", "Bytes of shards written by repairs");
     corruptReplicas = registerCounter("corrupt.replicas", "Local replicas found corrupt");
     scrubbedBytes = registerCounter("scrub.bytes", "Bytes of local replicas verified by the scrub");
   }
 
   /** Registers a gauge. {@code tags} alternates between names and values. */
-  public void registerGauge(String name, String description, Supplier<Number> value, String... tags) {
-    Gauge.builder("rowshard.segment." + name, value).description(description).tags(tags).register(registry);
+  public void registerGauge(
+      String name, String description, Supplier<Number> value, String... tags) {
+    Gauge.builder("rowshard.segment." + name, value)
+        .description(description)
+        .tags(tags)
+        .register(registry);
   }
 
   private Counter registerCounter(String name, String description) {

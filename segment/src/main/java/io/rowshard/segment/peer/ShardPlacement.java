@@ -1,9 +1,7 @@
 package io.rowshard.segment.peer;
 
-import static java.util.Comparator.comparing;
-import java.util.function.IntFunction;
-import java.util.OptionalLong;
 import static io.rowshard.protocol.Limits.SHARD_COUNT;
+import static java.util.Comparator.comparing;
 
 import io.rowshard.protocol.cluster.ShardHolders;
 import io.rowshard.protocol.cluster.Topology;
@@ -12,8 +10,10 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ public final class ShardPlacement {
 
   private boolean hasEnoughServers;
 
-  public ShardPlacement(Placement placement, IntFunction<OptionalLong> freeBytesByServerId, RandomGenerator random) {
+  public ShardPlacement(
+      Placement placement, IntFunction<OptionalLong> freeBytesByServerId, RandomGenerator random) {
     this.freeBytesByServerId = freeBytesByServerId;
     this.placement = placement;
     this.random = random;
@@ -110,11 +111,12 @@ public final class ShardPlacement {
             .filter(server -> !placement.hasFailed(server.getServerId()))
             .filter(server -> !placement.getSilentRacks().containsServer(server.getServerId()))
             .toList();
-    long meanBytes = (long)
-        servers.stream()
-            .flatMapToLong(server -> freeBytesByServerId.apply(server.getServerId()).stream())
-            .average()
-            .orElse(0);
+    long meanBytes =
+        (long)
+            servers.stream()
+                .flatMapToLong(server -> freeBytesByServerId.apply(server.getServerId()).stream())
+                .average()
+                .orElse(0);
     List<Candidate> candidates = new ArrayList<>();
     for (ServerInfo server : servers) {
       long freeBytes = freeBytesByServerId.apply(server.getServerId()).orElse(meanBytes);

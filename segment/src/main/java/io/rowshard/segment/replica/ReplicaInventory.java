@@ -62,7 +62,9 @@ public final class ReplicaInventory {
 
   private CheckReplicasResponse classifyReplicas(CheckReplicasRequest request) {
     CheckReplicasResponse.Builder response =
-        CheckReplicasResponse.newBuilder().setIncarnation(incarnation).setDiskFreeBytes(disk.getStatus().freeBytes());
+        CheckReplicasResponse.newBuilder()
+            .setIncarnation(incarnation)
+            .setDiskFreeBytes(disk.getStatus().freeBytes());
     for (long fileId : request.getFileIdsList()) {
       if (!isIndexed(fileId) || damage.isMissing(fileId)) {
         response.addMissingFileIds(fileId);

@@ -128,7 +128,9 @@ public final class RunReplicaStore implements Scrubber.Store {
         name,
         request.getForeground()
             ? context.scheduler().submitForeground(Pool.READ, task)
-            : context.scheduler().submit(request.getRepair() ? IoClass.REPAIR : IoClass.MERGE, length, task));
+            : context
+                .scheduler()
+                .submit(request.getRepair() ? IoClass.REPAIR : IoClass.MERGE, length, task));
   }
 
   @Override

@@ -1,13 +1,13 @@
 package io.rowshard.segment.replica;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.rowshard.segment.context.SegmentMetrics;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.segment.format.ReplicaName;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
@@ -67,10 +67,18 @@ public final class Scrubber {
     this.startPosition =
         context.loop().getWallClockMillis() * Long.divideUnsigned(-1, POSITION_PERIOD_MILLIS);
     SegmentMetrics metrics = context.metrics();
-    metrics.registerGauge("scrub.progress", "Share of the replicas that the current scrub pass has reached",
-        () -> 1 - (double) pendingNames.size() / Math.max(1, passReplicaCount), "store", storeName);
-    metrics.registerGauge("scrub.pass.age.seconds", "Time since the current scrub pass started",
-        () -> NANOSECONDS.toSeconds(context.getNowNanos() - passStartNanos), "store", storeName);
+    metrics.registerGauge(
+        "scrub.progress",
+        "Share of the replicas that the current scrub pass has reached",
+        () -> 1 - (double) pendingNames.size() / Math.max(1, passReplicaCount),
+        "store",
+        storeName);
+    metrics.registerGauge(
+        "scrub.pass.age.seconds",
+        "Time since the current scrub pass started",
+        () -> NANOSECONDS.toSeconds(context.getNowNanos() - passStartNanos),
+        "store",
+        storeName);
   }
 
   /** A pass covers only the replicas that exist now, so it ends however fast new ones arrive. */

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a run as nine shards, one stripe at a time. A shard that fails fails the whole file. A run
- * that is shorter than {@code minCodedBytes}, which is at most a stripe, or for which there are too few holders, is replicated instead.
+ * that is shorter than {@code minCodedBytes}, which is at most a stripe, or for which there are too
+ * few holders, is replicated instead.
  */
 final class CodedWriter implements RunFiles.Writer {
   private static final List<Integer> DATA_INDEXES =
@@ -52,7 +53,11 @@ final class CodedWriter implements RunFiles.Writer {
   private int unsentBytes;
   private boolean isClosed;
 
-  CodedWriter(SegmentContext context, ShardPlacement placement, int minCodedBytes, Supplier<RunWriter> writerFactory) {
+  CodedWriter(
+      SegmentContext context,
+      ShardPlacement placement,
+      int minCodedBytes,
+      Supplier<RunWriter> writerFactory) {
     this.context = context;
     this.placement = placement;
     this.writerFactory = writerFactory;
@@ -124,8 +129,7 @@ final class CodedWriter implements RunFiles.Writer {
 
   private void openWriters() {
     if (shardWriters == null && replicaWriter == null) {
-      List<SegmentReplica> holders =
-          length < minCodedBytes ? List.of() : placement.chooseHolders();
+      List<SegmentReplica> holders = length < minCodedBytes ? List.of() : placement.chooseHolders();
       if (holders.isEmpty()) {
         replicaWriter = writerFactory.get();
       } else {

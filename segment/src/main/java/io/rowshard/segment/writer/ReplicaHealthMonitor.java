@@ -1,16 +1,15 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.RunFiles;
-import io.rowshard.protocol.Limits;
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
@@ -23,11 +22,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.OptionalLong;
 
 /**
  * Learns which replicas of the local log's segments and the local ranges' runs are missing or
- * corrupt, and their holders' free space. It asks each holder in batches, periodically and after each of the holder's restarts. It
- * keeps no list of files: callers name them repeatedly, and what they stop naming is removed.
+ * corrupt, and their holders' free space. It asks each holder in batches, periodically and after
+ * each of the holder's restarts. It keeps no list of files: callers name them repeatedly, and what
+ * they stop naming is removed.
  */
 final class ReplicaHealthMonitor {
   private static final long BATCH_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -173,8 +174,8 @@ final class ReplicaHealthMonitor {
         CheckReplicasRequest.newBuilder().addAllFileIds(batch).build(),
         response -> {
           holder.freeBytes = OptionalLong.of(response.getDiskFreeBytes());
-            Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
-                .forEach(fileId -> reportDamage(fileId, serverId));
+          Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
+              .forEach(fileId -> reportDamage(fileId, serverId));
         },
         failure -> batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId)));
   }

@@ -1,6 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.SegmentConfig;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
@@ -8,6 +7,7 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.segment.SegmentConfig;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.ShardPlacement;
@@ -41,7 +41,9 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
-    this.shardPlacement = new ShardPlacement(writer.placement(), healthMonitor::getFreeBytes, context.loop().getRandom());
+    this.shardPlacement =
+        new ShardPlacement(
+            writer.placement(), healthMonitor::getFreeBytes, context.loop().getRandom());
     this.shardRepairPolicy =
         new ShardRepairPolicy(context.config(), writer.placement(), shardPlacement, healthMonitor);
     this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
@@ -100,7 +102,8 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     }
 
     private CodedWriter createCodedWriter(WriteClass writeClass, int minCodedBytes) {
-      return new CodedWriter(context, shardPlacement, minCodedBytes, () -> createRunWriter(writeClass));
+      return new CodedWriter(
+          context, shardPlacement, minCodedBytes, () -> createRunWriter(writeClass));
     }
 
     private RunWriter createRunWriter(WriteClass writeClass) {

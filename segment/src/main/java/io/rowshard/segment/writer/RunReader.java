@@ -157,7 +157,7 @@ final class RunReader {
               .setOffset(offset)
               .setLength(length)
               .setForeground(priority == Priority.FOREGROUND)
-.setRepair(priority == Priority.REPAIR)
+              .setRepair(priority == Priority.REPAIR)
               .build();
       serverIds = new ArrayList<>(file.getServerIdsList());
       serverIds.sort(comparingInt(serverId -> rankReplica(file.getFileId(), serverId)));
