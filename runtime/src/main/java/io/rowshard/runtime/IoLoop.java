@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
@@ -27,8 +28,8 @@ final class IoLoop extends SingleThreadIoEventLoop {
    */
   private volatile long nextTimerNanos = Long.MAX_VALUE;
 
-  IoLoop(String threadName, Consumer<Throwable> failureHandler) {
-    super(null, new DefaultThreadFactory(threadName, true), Transport.createHandlerFactory());
+  IoLoop(String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> failureHandler) {
+    super(null, new DefaultThreadFactory(threadName, true), handlerFactory);
     this.failureHandler = failureHandler;
   }
 

@@ -38,6 +38,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final List<ByteBuf> queuedFrames = new ArrayList<>(0);
   private long queuedBytes;
   private boolean inputReceived;
+
+  /** The channel sizes its buffers for a large input, so it reads the input after one. */
+  private boolean wasInputLarge;
+
   private State state = State.OPENING;
   private PeerIdentity peerIdentity = PeerIdentity.UNAUTHENTICATED;
   private @Nullable Channel channel;
@@ -116,7 +120,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (socket == null || !socket.isOpen() || !frame.hasMemoryAddress() || getPendingBytes() > 0) {
       return false;
     }
-    mayHaveChannelWrites = false;
+    if (mayHaveChannelWrites) {
+      mayHaveChannelWrites = false; // A write would take the cache line from the relay's owner.
+    }
     try {
       frame.skipBytes(
           socket.sendAddress(frame.memoryAddress(), frame.readerIndex(), frame.writerIndex()));
@@ -241,10 +247,38 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /**
+   * Reads once from the kernel into {@code buffer}, and delivers the frames.
+   *
+   * @return false if the channel must read the socket, which may have more bytes or have ended
+   */
+  boolean tryReceiveDirectly(ByteBuf buffer) {
+    Socket socket = nativeSocket;
+    if (socket == null || wasInputLarge || state != State.OPEN || !socket.isOpen()) {
+      return false;
+    }
+    try {
+      int byteCount = socket.recvAddress(buffer.memoryAddress(), 0, buffer.capacity());
+      if (byteCount <= 0) {
+        return false;
+      }
+      recordInput(buffer.setIndex(0, byteCount));
+      reader.read(buffer);
+    } catch (Throwable failure) {
+      handleFailure(failure);
+    }
+    return !wasInputLarge || state != State.OPEN;
+  }
+
+  private void recordInput(ByteBuf input) {
+    inputReceived = true;
+    wasInputLarge = input.readableBytes() >= DirectReadHandler.BUFFER_BYTES;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
-    inputReceived = true;
+    recordInput(input);
     try {
       if (state == State.OPENING && context.pipeline().get(SslHandler.class) == null) {
         open(); // The peer sent a frame before the deferred opening ran.
@@ -278,9 +312,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Must not throw: Netty would then deliver the last buffer again, after its release. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    handleFailure(failure);
+  }
+
+  /** Must not throw: Netty would then deliver the last buffer again, after its release. */
+  private void handleFailure(Throwable failure) {
     try {
       IOException expected = NetworkErrors.findIoFailure(failure);
       if (expected != null) {

@@ -3,6 +3,7 @@ package io.rowshard.runtime;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.IoHandlerFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ final class NettyEventLoop implements EventLoop {
   private final RandomGenerator random = createRandom();
 
   NettyEventLoop(String threadName, Consumer<Throwable> abortHandler) {
+    this(threadName, Transport.createHandlerFactory(), abortHandler);
+  }
+
+  NettyEventLoop(String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> abortHandler) {
     this.threadName = threadName;
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {
@@ -45,7 +50,7 @@ final class NettyEventLoop implements EventLoop {
       pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool)));
     }
     resolverPool = new WorkerPool(threadName + "-resolver", 8);
-    ioLoop = new IoLoop(threadName, abortHandler);
+    ioLoop = new IoLoop(threadName, handlerFactory, abortHandler);
     timerSlots = new TimerSlots(ioLoop);
     ioLoop.start();
   }

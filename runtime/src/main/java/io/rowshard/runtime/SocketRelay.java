@@ -50,7 +50,8 @@ final class SocketRelay {
   private long nextPollNanos;
 
   SocketRelay(String threadName, EventLoop owner) {
-    relayLoop = new NettyEventLoop(threadName, owner::abort);
+    relayLoop = new NettyEventLoop(threadName,
+ executor -> new DirectReadHandler(Transport.createHandlerFactory().newHandler(executor), this::isFull), owner::abort);
     keepAlives = new KeepAliveSender(relayLoop);
     largeSends = new SlicedExecutor(relayLoop);
     toOwner = new TaskBatcher(relayLoop, owner);

@@ -11,7 +11,7 @@ final class IoLoopTest {
   void errorOutsideAnyTaskReachesTheFailureHandlerAndTheLoopContinues() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     Error error = new OutOfMemoryError("thrown outside any task");
-    IoLoop loop = new IoLoop("test", failure::complete);
+    IoLoop loop = new IoLoop("test", Transport.createHandlerFactory(), failure::complete);
     loop.start();
 
     loop.executeAfterIo(

@@ -23,6 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,14 +168,44 @@ final class NettyNetworkTest {
   }
 
   @Test
+  void clientPortReassemblesFramesAroundTheSizeOfItsDirectRead() throws Exception {
+    Random random = new Random(1);
+    int bufferBytes = DirectReadHandler.BUFFER_BYTES;
+    try (Socket socket = connectToClientPort(EchoHandler::new)) {
+      socket.setTcpNoDelay(true);
+      for (int round = 0; round < 200; round++) {
+        ByteBuf frames = Unpooled.buffer();
+        for (int i = random.nextInt(3); i >= 0; i--) {
+          byte[] content = new byte[2 + random.nextInt(3) * (bufferBytes - 8) + random.nextInt(8)];
+          random.nextBytes(content);
+          frames.writeInt(content.length).writeBytes(content);
+        }
+        byte[] expected = ByteBufUtil.getBytes(frames);
+        int splitOffset = random.nextBoolean() ? 0 : random.nextInt(expected.length);
+        socket.getOutputStream().write(expected, 0, splitOffset);
+        socket.getOutputStream().write(expected, splitOffset, expected.length - splitOffset);
+        assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientPortReportsTheEndOfAConnection(boolean isReset) throws Exception {
+    RecordingHandler handler = new RecordingHandler();
+    try (Socket socket = connectToClientPort(connection -> handler)) {
+      socket.setSoLinger(isReset, 0);
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 2, 7, 8});
+      assertThat(handler.frames.take()).containsExactly(7, 8);
+    }
+    assertThat(handler.closed.get()).isNotNull();
+  }
+
+  @Test
   void clientPortSendsKeepAlivesWhileItsLoopIsBlocked() throws Exception {
-    Address clientAddress = findFreeAddress();
-    runtime.call(
-        () ->
-            network.listenForClients(clientAddress, MAX_FRAME_BYTES, frame -> 0, EchoHandler::new));
     byte[] keepAlive = {0, 0, 0, 1, Connection.KEEP_ALIVE_VERSION};
     Semaphore unblocked = new Semaphore(0);
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), clientAddress.port())) {
+    try (Socket socket = connectToClientPort(EchoHandler::new)) {
       DataInputStream input = new DataInputStream(socket.getInputStream());
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       accepted.take();
@@ -201,6 +235,12 @@ final class NettyNetworkTest {
     } finally {
       unblocked.release();
     }
+  }
+
+  private Socket connectToClientPort(Function<Connection, Connection.Handler> acceptor) throws IOException {
+    Address clientAddress = findFreeAddress();
+    runtime.call(() -> network.listenForClients(clientAddress, MAX_FRAME_BYTES, frame -> 0, acceptor));
+    return new Socket(InetAddress.getLoopbackAddress(), clientAddress.port());
   }
 
   private static Address findFreeAddress() throws IOException {
