@@ -109,7 +109,9 @@ public abstract class AbstractBenchCommand implements Callable<Integer> {
     int runId = validateOptions(processOptions::getRunId);
     try (Backend backend = openBackend()) {
       Tables tables = resolveTables(tableOptions, backend);
-      Workload workload = validateOptions(() -> workloadOptions.toWorkload(runId, tables));
+      Workload workload =
+          validateOptions(
+              () -> workloadOptions.toWorkload(runId, tables, backend.supportsIdempotencyKeys()));
       List<Worker.Task> tasks = validateOptions(() -> processOptions.toTasks(workload));
       if (!processOptions.isDistributed()) {
         createTables(tables, backend);

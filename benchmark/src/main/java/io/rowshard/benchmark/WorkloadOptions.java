@@ -201,7 +201,10 @@ final class WorkloadOptions {
               + " With --verify sampled, also reads back those puts, or one in N for N servers. Repeatable.")
   private List<String> watches = new ArrayList<>();
 
-  Workload toWorkload(int runId, Tables tables) {
+  Workload toWorkload(int runId, Tables tables, boolean supportsIdempotencyKeys) {
+    checkArgument(
+        supportsIdempotencyKeys || !idempotencyKeys,
+        "--idempotency-keys is not supported by this store");
     Phases defaults = shape.getPhases(tables.timeToLiveSeconds());
     Phases phases =
         new Phases(
@@ -240,7 +243,7 @@ final class WorkloadOptions {
         seed,
         shape.toString(),
         tables,
-        toTraffic(tables.serverCount()),
+        toTraffic(tables.serverCount(), supportsIdempotencyKeys),
         rows,
         client,
         phases,
@@ -256,7 +259,7 @@ final class WorkloadOptions {
             requireRange("--small-buffer-bytes", smallBufferBytes, 1_024, Integer.MAX_VALUE));
   }
 
-  private Workload.Traffic toTraffic(int serverCount) {
+  private Workload.Traffic toTraffic(int serverCount, boolean supportsIdempotencyKeys) {
     double increments =
         requireRange(
             "--increment-percent",
@@ -305,7 +308,7 @@ final class WorkloadOptions {
             "--append-rows", requireNonNullElse(appendRowCount, sharedRowCount), 1, 100_000_000),
         sequentialKeys,
         requireNonNullElse(deviceKeys, equilibrium),
-        idempotencyKeys || equilibrium,
+        idempotencyKeys || (equilibrium && supportsIdempotencyKeys),
         /* watchedFraction= */ 0);
   }
 

@@ -30,6 +30,7 @@ import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class WorkloadTest {
@@ -96,7 +97,7 @@ final class WorkloadTest {
   void equilibriumFollowsTwoTimesToLiveAndGivesEachDeviceAscendingKeys() {
     Workload workload =
         CommandLine.populateCommand(new WorkloadOptions(), "--shape=EQUILIBRIUM")
-            .toWorkload(1, new Tables("bench", 6, 200, 100));
+            .toWorkload(1, new Tables("bench", 6, 200, 100), /* supportsIdempotencyKeys= */ true);
     assertThat(workload.phases().warmUpSeconds()).isEqualTo(200);
     Writes writes = new Writes(workload);
     Map<Long, byte[]> lastKeyByPosition = new HashMap<>();
@@ -106,6 +107,15 @@ final class WorkloadTest {
       assertThat(Arrays.compareUnsigned(key, lastKey)).isPositive();
     }
     assertThat(lastKeyByPosition).hasSize(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equilibriumUsesIdempotencyKeysWhereTheStoreHasThem(boolean supportsIdempotencyKeys) {
+    Workload workload =
+        CommandLine.populateCommand(new WorkloadOptions(), "--shape=EQUILIBRIUM")
+            .toWorkload(1, new Tables("bench", 6, 200, 100), supportsIdempotencyKeys);
+    assertThat(workload.traffic().idempotencyKeys()).isEqualTo(supportsIdempotencyKeys);
   }
 
   @Test
@@ -149,6 +159,7 @@ final class WorkloadTest {
 
   private static Workload createWorkload(int serverCount, String... arguments) {
     return CommandLine.populateCommand(new WorkloadOptions(), arguments)
-        .toWorkload(1, new Tables("bench", serverCount, 200, 0));
+        .toWorkload(
+            1, new Tables("bench", serverCount, 200, 0), /* supportsIdempotencyKeys= */ true);
   }
 }

@@ -42,7 +42,8 @@ final class NettyEventLoop implements EventLoop {
     this(threadName, Transport.createHandlerFactory(), abortHandler);
   }
 
-  NettyEventLoop(String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> abortHandler) {
+  NettyEventLoop(
+      String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> abortHandler) {
     this.threadName = threadName;
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {

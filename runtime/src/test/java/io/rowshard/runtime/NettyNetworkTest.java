@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Closer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,13 +25,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class NettyNetworkTest {
@@ -237,9 +237,11 @@ final class NettyNetworkTest {
     }
   }
 
-  private Socket connectToClientPort(Function<Connection, Connection.Handler> acceptor) throws IOException {
+  private Socket connectToClientPort(Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
     Address clientAddress = findFreeAddress();
-    runtime.call(() -> network.listenForClients(clientAddress, MAX_FRAME_BYTES, frame -> 0, acceptor));
+    runtime.call(
+        () -> network.listenForClients(clientAddress, MAX_FRAME_BYTES, frame -> 0, acceptor));
     return new Socket(InetAddress.getLoopbackAddress(), clientAddress.port());
   }
 

@@ -100,6 +100,11 @@ final class HBaseBackend implements Backend {
   }
 
   @Override
+  public boolean supportsIdempotencyKeys() {
+    return false;
+  }
+
+  @Override
   public int getServerCount() {
     return admin.getRegionServers().join().size();
   }

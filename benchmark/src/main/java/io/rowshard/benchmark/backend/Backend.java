@@ -22,6 +22,10 @@ public interface Backend extends AutoCloseable {
 
   int getServerCount();
 
+  default boolean supportsIdempotencyKeys() {
+    return true;
+  }
+
   /** Creates {@code table} unless it exists. A {@code timeToLive} of zero means no expiry. */
   void createTableIfAbsent(String table, List<byte[]> splitKeys, Duration timeToLive);
 
