@@ -17,6 +17,7 @@ import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.proto.CreditRequest;
 import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetRequest;
@@ -50,6 +51,7 @@ final class FakeServer {
   final List<ReceivedRequest> requests = new ArrayList<>();
   int mapRequestCount;
   int creditRequestCount;
+  int acknowledgementCount;
   int windowBytes = Integer.MAX_VALUE;
 
   /** The most that one credit grants. With 0, credit requests wait. */
@@ -88,6 +90,12 @@ final class FakeServer {
     RpcServer rpc = new RpcServer(ClusterNetwork.createForNode(network, "fake"), Long.MAX_VALUE);
     rpc.register(Methods.WRITE, this::handleWrite);
     rpc.register(Methods.REQUEST_CREDIT, this::handleCreditRequest);
+    rpc.register(
+        Methods.ACKNOWLEDGE,
+        (request, responder) -> {
+          acknowledgementCount++;
+          responder.respond(Empty.getDefaultInstance());
+        });
     rpc.register(Methods.GET_MAP, this::handleGetMap);
     rpc.register(Methods.GET, this::handleGet);
     rpc.register(Methods.SCAN, this::handleScan);

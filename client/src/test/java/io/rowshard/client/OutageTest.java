@@ -183,6 +183,56 @@ class OutageTest {
         .allMatch(request -> request.rowCount() == 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"700, 0", "7000, 1"})
+  void waitForACreditCostsOneRenewal(int waitMillis, int locationRequestCount) {
+    test.await(client.write(new Put("wide", encode("000")).add("c", new byte[1])));
+    long startCount = metrics.getLocationRequestCount();
+    var write = writeWithoutCredit();
+    test.simulation.runFor(ofMillis(waitMillis));
+
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 50_000);
+
+    test.await(write);
+    assertThat(metrics.getCreditRequestCount()).isEqualTo(2);
+    assertThat(metrics.getLocationRequestCount() - startCount).isEqualTo(locationRequestCount);
+  }
+
+  @Test
+  void heldCreditRequestFollowsItsRangeAfterAnEarlierEvictionEndedThePoll() {
+    var write = writeWithoutCredit();
+    test.simulation.runFor(ofSeconds(2));
+    test.cluster.failOver(test.getServer(3));
+    test.simulation.runFor(ofSeconds(1));
+    assertThat(test.getServer(1).creditRequestCount).as("requests to the owner").isEqualTo(2);
+
+    test.getProcess(1).pause();
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 50_000);
+    test.cluster.failOver(test.getServer(1));
+
+    assertThat(test.measureWait(write)).isLessThan(ofMillis(100));
+  }
+
+  @Test
+  void stalledClientSendsNoAcknowledgementUntilItIsIdle() {
+    test.await(client.write(createIncrement("a")));
+    var write = writeWithoutCredit();
+    test.simulation.runFor(ofSeconds(5));
+    assertThat(test.getServer(0).acknowledgementCount).isZero();
+
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 50_000);
+    test.await(write);
+    test.simulation.runFor(ofSeconds(3));
+
+    assertThat(test.getServer(0).acknowledgementCount).isEqualTo(1);
+  }
+
+  /** Writes a row of server 1 that exceeds the initial window, while no server grants a credit. */
+  private CompletableFuture<WriteResult> writeWithoutCredit() {
+    test.cluster.servers.forEach(server -> server.maxCreditBytes = 0);
+    return client.write(new Put("wide", encode("001")).add("c", new byte[5_000]));
+  }
+
   @Test
   void lateOwnerCausesNoLocationRequestForEachChangeOfOtherRoutes() {
     test.getServer(0).replyDelay = ofSeconds(9);

@@ -43,8 +43,20 @@ public final class CreditPool {
       ClientAccount client,
       int requestedBytes,
       long oldestRowNanos,
+      long startNanos,
       long sequence,
-      IntConsumer grantListener) {}
+      IntConsumer grantListener) {
+
+    /**
+     * Returns the client's probable backlog. A small one grows during the wait, and a credit for
+     * its earlier size would leave the rest to another round trip.
+     */
+    int estimateBacklogBytes(long nowNanos) {
+      double growth = (double) (nowNanos - startNanos) / Math.max(1, startNanos - oldestRowNanos);
+      return Math.max(
+          requestedBytes, (int) Math.min(MIN_CREDIT_BYTES, requestedBytes * (1 + growth)));
+    }
+  }
 
   /** A credit that its client has not used yet. */
   record Credit(int byteCount, EventLoop.Timer timeout) {}
@@ -85,7 +97,7 @@ public final class CreditPool {
   public Waiter addWaiter(
       ClientAccount client, int requestedBytes, long oldestRowNanos, IntConsumer grantListener) {
     Waiter waiter =
-        new Waiter(client, requestedBytes, oldestRowNanos, nextSequence++, grantListener);
+        new Waiter(client, requestedBytes, oldestRowNanos, loop.getMonotonicNanos(), nextSequence++, grantListener);
     waiters.add(waiter);
     scheduleGrants();
     return waiter;
@@ -156,7 +168,7 @@ public final class CreditPool {
       waiters.remove(waiter);
       ClientAccount client = waiter.client();
       int byteCount =
-          Math.min(waiter.requestedBytes(), Math.max(MIN_CREDIT_BYTES, getShareBytes()));
+          Math.min(waiter.estimateBacklogBytes(loop.getMonotonicNanos()), Math.max(MIN_CREDIT_BYTES, getShareBytes()));
       revokeCredit(client);
       client.credit =
           new Credit(byteCount, loop.schedule(CREDIT_TIMEOUT_NANOS, () -> revokeCredit(client)));

@@ -5,6 +5,7 @@ import static io.rowshard.server.admission.CreditPool.MIN_LIMIT_BYTES;
 import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -51,6 +52,21 @@ final class CreditPoolTest {
     LongStream.range(0, 8).forEach(index -> addWaiter(4 << 20, index));
 
     assertThat(pool.getWindowBytes()).isGreaterThan(50_000);
+  }
+
+  @Test
+  void smallCreditCoversTheRowsThatArrivedDuringTheWait() {
+    long rowNanos = process.getMonotonicNanos();
+    for (int i = 0; i < 2; i++) {
+      addWaiter(MAX_LIMIT_BYTES, 0); // Takes half of the limit until its timeout.
+      runSteps();
+    }
+    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS / 4));
+    addWaiter(1_000, rowNanos);
+
+    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS));
+
+    assertThat(Iterables.getLast(grants).byteCount()).isBetween(3_900, 4_100);
   }
 
   @Test

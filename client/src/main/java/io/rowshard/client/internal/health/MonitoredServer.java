@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
@@ -182,7 +183,11 @@ public final class MonitoredServer {
       handleEvent(isOverdue ? Event.OVERDUE_REQUEST : Event.ON_TIME);
     }
     if (state == ServerState.HEALTHY) {
-      return isWatched ? Math.min(oldestRequestNanos, nowNanos) + lateNanos : Long.MAX_VALUE;
+      return isWatched
+          ? Math.min(
+              Math.min(oldestRequestNanos, nowNanos) + lateNanos,
+              checkHeldRequests(locator, nowNanos))
+          : Long.MAX_VALUE;
     }
     if (channel == null) {
       locator.watchMap(unhealthySinceNanos);
@@ -205,6 +210,24 @@ public final class MonitoredServer {
     }
     sendProbe(nowNanos);
     return nextCheckNanos;
+  }
+
+  /**
+   * Watches the map while the server holds a request, because one poll covers the failure of any
+   * server, where keep-alives would load each busy one. Returns when the watch is due to start, or
+   * {@link Long#MAX_VALUE}.
+   */
+  private long checkHeldRequests(Locator locator, long nowNanos) {
+    long sendNanos = Long.MAX_VALUE;
+    for (RequestQueue queue : queues) {
+      sendNanos = Math.min(sendNanos, queue.getHeldRequestNanos());
+    }
+    long watchNanos = LongMath.saturatedAdd(sendNanos, 2 * context.tuning().lateNanos());
+    if (nowNanos < watchNanos) {
+      return watchNanos;
+    }
+    locator.watchBusyServer(getChannel().getAddress(), sendNanos);
+    return Long.MAX_VALUE;
   }
 
   /** Returns whether a late server has sent a frame recently, or has had no time to. */

@@ -10,6 +10,14 @@ public interface RequestQueue {
   /** Returns when the oldest unanswered request was sent, or {@link Long#MAX_VALUE}. */
   long getOldestRequestNanos();
 
+  /**
+   * Returns when the oldest request was sent that the server may hold without being late, or {@link
+   * Long#MAX_VALUE}.
+   */
+  default long getHeldRequestNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Called after the server's state has changed. */
   void handleStateChange();
 }

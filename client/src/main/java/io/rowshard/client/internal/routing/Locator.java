@@ -165,6 +165,18 @@ public final class Locator {
     }
   }
 
+  /**
+   * Like {@link #watchLateServer}, for a request that is held and not late. Nothing suggests a failure
+   * then, so the poll's own server is rarely asked for a keep-alive.
+   */
+  public void watchBusyServer(Address server, long waitStartNanos) {
+    channels.avoidServer(server);
+    if (fetch == null
+        || context.getNowNanos() - fetch.getLastFrameNanos() >= context.tuning().unhealthyNanos()) {
+      watchEviction(waitStartNanos);
+    }
+  }
+
   private long getEvictionPollNanos() {
     return 8 * context.tuning().longPollNanos();
   }

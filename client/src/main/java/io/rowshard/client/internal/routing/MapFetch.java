@@ -51,6 +51,11 @@ final class MapFetch {
     return request.getWaitMillis() > 0;
   }
 
+  /** Returns when this request was sent, or its server was last found to send frames. */
+  long getLastFrameNanos() {
+    return lastFrameNanos;
+  }
+
   /** Makes {@link #checkSilenceNanos} require a new frame, if it has had one. */
   void renewSilenceCheck() {
     if (channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount) {

@@ -89,7 +89,10 @@ final class AcknowledgementSender {
   }
 
   private void acknowledgeIfIdle() {
-    if (context.getNowNanos() < idleStartNanos) {
+    if (ledger.getOldest() != null) {
+      // A stalled client is not idle, and its servers are busy.
+      idleTimer.runBy(context.getNowNanos() + IDLE_NANOS);
+    } else if (context.getNowNanos() < idleStartNanos) {
       idleTimer.runBy(idleStartNanos);
     } else {
       servers.forEach(this::scheduleAcknowledgement);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.CreditRequest;
@@ -14,9 +13,6 @@ import java.util.stream.Stream;
 
 /** One request for permission to send the rows of some ranges. It carries no row. */
 final class CreditCall {
-  /** The server holds a request for this fraction of the age of its oldest row. */
-  private static final int AGE_DIVISOR = 2;
-
   final ServerQueue server;
 
   /** Oldest first. */
@@ -45,12 +41,15 @@ final class CreditCall {
     this.ranges = ranges;
     this.waitsForRange = waitsForRange;
     oldestRowNanos = requireNonNull(ranges.get(0).getHead()).enqueueNanos;
-    long ageNanos = nowNanos - oldestRowNanos;
     // A server that holds a request cannot be told from a dead one, so a first wait is short.
+    // A renewal costs a busy server as much as a write, so the next wait is long.
+    long firstWaitNanos = context.tuning().lateNanos() / 2;
     long waitNanos =
         Math.min(
-            Longs.max(ageNanos / AGE_DIVISOR, context.tuning().lateNanos() / 2),
-            Math.min(2 * context.tuning().longPollNanos(), context.deliveryTimeoutNanos() / 4));
+            nowNanos - oldestRowNanos < firstWaitNanos
+                ? firstWaitNanos
+                : 2 * context.tuning().longPollNanos(),
+            context.deliveryTimeoutNanos() / 4);
     dueNanos = nowNanos + waitNanos;
     CreditRequest.Builder builder =
         CreditRequest.newBuilder()

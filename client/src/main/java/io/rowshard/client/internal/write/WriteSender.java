@@ -215,12 +215,8 @@ final class WriteSender {
     if (call == null) {
       return;
     }
-    monitor.recordRequest(call.dueNanos);
+    monitor.recordRequest(nowNanos);
     long waitNanos = call.dueNanos - nowNanos;
-    if (waitNanos > context.tuning().unhealthyNanos() / 2) {
-      // One poll covers the failure of any server, where keep-alives would load each busy one.
-      cluster.locator().watchEviction(call.oldestRowNanos);
-    }
     context.counters().creditRequestCount.incrementAndGet();
     context.counters().sentBytes.addAndGet(call.request.getSerializedSize());
     loop.observe(
