@@ -36,8 +36,6 @@ public final class CreditPool {
   /** A client that has not used its credit by then has paused or vanished. */
   static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private static final int GRANTS_PER_STEP = 32;
-
   /** One client's entry in the queue. */
   public record Waiter(
       ClientAccount client,
@@ -69,6 +67,7 @@ public final class CreditPool {
           Comparator.comparingLong(Waiter::oldestRowNanos).thenComparingLong(Waiter::sequence));
   private long limitBytes;
   private long usedBytes;
+  private long waitingBytes;
   private long nextSequence;
   private boolean isStepScheduled;
 
@@ -81,6 +80,10 @@ public final class CreditPool {
 
   /** Returns the bytes that a client may have in flight without a credit. */
   public int getWindowBytes() {
+    if (usedBytes + waitingBytes <= limitBytes) {
+      // The waiters only await the next step, so they are no sign of overload.
+      return Ints.saturatedCast(limitBytes / 2);
+    }
     int shareBytes = getShareBytes();
     if (shareBytes >= MIN_WINDOW_BYTES || waiters.isEmpty()) {
       return shareBytes;
@@ -97,14 +100,23 @@ public final class CreditPool {
   public Waiter addWaiter(
       ClientAccount client, int requestedBytes, long oldestRowNanos, IntConsumer grantListener) {
     Waiter waiter =
-        new Waiter(client, requestedBytes, oldestRowNanos, loop.getMonotonicNanos(), nextSequence++, grantListener);
+        new Waiter(
+            client,
+            requestedBytes,
+            oldestRowNanos,
+            loop.getMonotonicNanos(),
+            nextSequence++,
+            grantListener);
     waiters.add(waiter);
+    waitingBytes += requestedBytes;
     scheduleGrants();
     return waiter;
   }
 
   public void removeWaiter(Waiter waiter) {
-    waiters.remove(waiter);
+    if (waiters.remove(waiter)) {
+      waitingBytes -= waiter.requestedBytes();
+    }
   }
 
   /** Takes back the unused credit of {@code client}, and returns whether it had one. */
@@ -162,13 +174,16 @@ public final class CreditPool {
     }
   }
 
+  /** A busy loop runs few steps a second, so a limit on their grants would limit the throughput. */
   private void grantCredits() {
-    for (int count = 0; count < GRANTS_PER_STEP && canGrant(); count++) {
+    while (canGrant()) {
       Waiter waiter = waiters.first();
-      waiters.remove(waiter);
+      removeWaiter(waiter);
       ClientAccount client = waiter.client();
       int byteCount =
-          Math.min(waiter.estimateBacklogBytes(loop.getMonotonicNanos()), Math.max(MIN_CREDIT_BYTES, getShareBytes()));
+          Math.min(
+              waiter.estimateBacklogBytes(loop.getMonotonicNanos()),
+              Math.max(MIN_CREDIT_BYTES, getShareBytes()));
       revokeCredit(client);
       client.credit =
           new Credit(byteCount, loop.schedule(CREDIT_TIMEOUT_NANOS, () -> revokeCredit(client)));
@@ -176,6 +191,5 @@ public final class CreditPool {
       waiter.grantListener().accept(byteCount);
     }
     isStepScheduled = false;
-    scheduleGrants();
   }
 }

@@ -48,6 +48,20 @@ final class CreditPoolTest {
   }
 
   @Test
+  void oldRowsThatFitTheLimitKeepTheWindowAndGetTheirCreditsInOneStep() {
+    int idleWindowBytes = pool.getWindowBytes();
+    long rowNanos = process.getMonotonicNanos() - 2 * CreditPool.MAX_LAG_NANOS;
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(100, rowNanos));
+    assertThat(pool.getWindowBytes()).isEqualTo(idleWindowBytes);
+
+    List<Integer> grantCounts = new ArrayList<>();
+    process.execute(() -> grantCounts.add(grants.size()));
+    runSteps();
+
+    assertThat(grantCounts).containsExactly(4_000);
+  }
+
+  @Test
   void fewBulkClientsLeaveAWindowToOthers() {
     LongStream.range(0, 8).forEach(index -> addWaiter(4 << 20, index));
 

@@ -166,8 +166,8 @@ public final class Locator {
   }
 
   /**
-   * Like {@link #watchLateServer}, for a request that is held and not late. Nothing suggests a failure
-   * then, so the poll's own server is rarely asked for a keep-alive.
+   * Like {@link #watchLateServer}, for a request that is held and not late. Nothing suggests a
+   * failure then, so the poll's own server is rarely asked for a keep-alive.
    */
   public void watchBusyServer(Address server, long waitStartNanos) {
     channels.avoidServer(server);
