@@ -63,9 +63,11 @@ final class RangeMerger {
   /** Returns whether an open range should merge with a neighbor of which the same holds. */
   boolean isMergeable(Range range, long splitBytes) {
     RangeStore store = range.getStore();
+    double requestsPerSecond =
+        range.getLoad().getReadsPerSecond() + range.getLoad().getRowsPerSecond();
     return (range.getRecord().getAutomaticStart() || range.getRecord().getAutomaticEnd())
         && store.getStoredBytes() <= MAX_SPLIT_SHARE * splitBytes
-        && range.getLoad().getReadsPerSecond() <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
+        && requestsPerSecond <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
         && isIdle(range);
   }
 

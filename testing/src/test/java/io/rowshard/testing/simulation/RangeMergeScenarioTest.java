@@ -196,6 +196,19 @@ class RangeMergeScenarioTest {
   }
 
   @Test
+  void noRangeClosesWhileTheCoordinatorsAreDown() {
+    splitByLoad();
+    setTimeToLive(SHORT_TIME_TO_LIVE);
+    simulation.runFor(Duration.ofSeconds(25)); // Only their sessions now keep the ranges apart.
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    simulation.runFor(Duration.ofMinutes(1));
+
+    scenario.save(createPut("without a coordinator"));
+
+    assertThat(scenario.getCount("server.range.merges")).isZero();
+  }
+
+  @Test
   void largeRangeStays() {
     splitByLoad();
     scenario.save(new Put(TABLE, KEY).add("value", createRandomBytes(SPLIT_BYTES / 4)));
