@@ -13,6 +13,7 @@ import io.rowshard.coordinator.placement.Drainer;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
+import io.rowshard.coordinator.service.CommitQueue;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
 import io.rowshard.coordinator.service.RegistrationQueue;
@@ -62,6 +63,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final MembershipService membership;
   private final RegistrationQueue registrations;
   private final CommitService commits;
+  private final CommitQueue commitQueue;
   private final WatchService watches;
   private final AdminService admin;
 
@@ -117,6 +119,13 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     commits = new CommitService(metadata, committer, assigner, metrics);
+    commitQueue =
+        new CommitQueue(
+            loop,
+            (request, responder) -> {
+              commits.handleCommit(request, responder);
+              finishCall();
+            });
     watches = new WatchService(loop, config, metadata, committer);
     admin =
         new AdminService(
@@ -192,7 +201,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   void handleCommit(CommitRequest request, Responder<CommitResponse> responder) {
     if (verifyLogId(request.getLogId(), responder)) {
-      commits.handleCommit(request, responder);
+      commitQueue.addCommit(request, responder);
     }
   }
 
@@ -226,6 +235,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   void close() {
     loop.close();
     committer.close();
+    commitQueue.close();
     watches.close();
     admin.close();
     clocks.close();

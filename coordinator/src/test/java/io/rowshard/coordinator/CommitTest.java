@@ -78,6 +78,30 @@ class CommitTest {
   }
 
   @Test
+  void repeatedCommitReplacesTheOneThatWaits() {
+    SimulatedProcess coordinator = cluster.getActiveCoordinator();
+    SimulatedProcess process = cluster.getServerProcess(0);
+    RpcChannel channel =
+        new RpcChannel(
+            process,
+            ClusterNetwork.createForNode(process.getNetwork(), ""),
+            coordinator.getMachine().getAddress(ControlPlane.PORT));
+    CommitRequest request = createCommit(SEQUENCE, 1, unusedFileId).build();
+    long timeoutNanos = SECONDS.toNanos(10);
+    cluster.simulation.await(
+        channel.call(Methods.FIND_GARBAGE, FileIdList.getDefaultInstance(), timeoutNanos));
+    coordinator.pause();
+    CompletableFuture<CommitResponse> first = channel.call(Methods.COMMIT, request, timeoutNanos);
+    CompletableFuture<CommitResponse> second = channel.call(Methods.COMMIT, request, timeoutNanos);
+    cluster.runForSeconds(0.1);
+    coordinator.resume();
+
+    assertThat(cluster.simulation.await(second).getLogClosed()).isFalse();
+    assertThatThrownBy(first::join).hasMessageContaining("replaced");
+    assertThat(readFileIds()).containsExactly(unusedFileId);
+  }
+
+  @Test
   void updateOfAnotherEpochIsStale() {
     assertThat(sendCommit(createCommit(SEQUENCE, 2, unusedFileId)).getStaleRangeIdsList())
         .containsExactly(rangeId);
