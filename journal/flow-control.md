@@ -40,7 +40,7 @@ Its p99 fell from about 6 s to 3 s.
 
 - **A restarted server looks idle.** Its first answers gave every client a window of 256 KiB, so nobody queued: 1.23 times the steady bytes. Only a write's response now widens a window: 1.03.
 - **Waiting was not free.** A held request was renewed every 2 s and caused a keep-alive: by calculation 4,000 round trips a second on a server that is behind.
-  The hold is now half of the oldest row's age, and one map poll that waits for an eviction covers the death of any server.
+  One map poll that waits for an eviction now covers the death of any server.
 - **The oldest row may be unwritable.** An increment that waited for a replay kept its client at the head of the queue. Only writable ranges now count.
 - **Small requests cannot always be permitted.** Clients that have caught up would use the capacity that old rows need. The window closes only while rows older than 2 s wait,
   so a server cannot remain in the state where every request needs a credit.
@@ -50,6 +50,22 @@ Its p99 fell from about 6 s to 3 s.
   does not shorten. The signal is now the mean wait of a large request's batches, and the minimum is 2 MiB.
 
 The last four came from reading the code beside the runs, and were not measured apart.
+
+## Credits that caused the overload
+
+After a rack's loss on 30 machines, a survivor was catching up at 14.6 MB/s without any credit. Then a counter range opened, and 400 clients asked for a small one.
+Two seconds later the server took 3 to 6 MB/s, and most of its limit was unused. The other survivors did the same, and the slowest lagged for over half a minute.
+
+| Cause | Change |
+|---|---|
+| A step granted 32 credits, and a busy loop ran 10 to 35 steps a second. | A step grants all that the limit permits. |
+| The window followed the number of waiters, so it closed, and all 4,000 clients needed credits. | It stays open while the waiting bytes fit the limit. |
+| A request was held for half of its oldest row's age. Each write cost up to four empty responses, and seven by calculation. | One hold of 200 ms, then long ones. The poll for evictions runs while a request is 800 ms old. |
+| Longer holds make the requested size stale. | A small credit grows with the age of its oldest row. |
+| A client that had sent nothing for 2 s counted as idle, and acknowledged its outcomes to every server. | One with unfinished writes does not. |
+
+A long first hold would save another round trip, but delay the reaction to a paused server. Always granting 16 KiB would leave most of the limit unused.
+A simulation with 300 clients did not reproduce the avalanche, which needs over 500 waiters, so unit tests cover each rule.
 
 ## Decisions by calculation
 

@@ -21,6 +21,32 @@ nothing is evicted without a coordinator. The simulated election takes about 1 s
 paused for 2.5 s, as long as a real failover, the rack's ranges stalled for 4.3 to 4.4 s with 3 or 4 location requests (six seeds).
 That misses the target of 4 s: a new term still waits 1.5 s for heartbeats.
 
+## On busy machines
+
+With the changes below, puts still stalled for 10 to 13 s on 30 machines under the fleet load. Only the first 2.3 s were the failover itself.
+
+| Seconds after the cut, at `1bf5edce` | Event |
+|---|---|
+| 0.3 to 0.5 | The logs are on spares outside the rack. |
+| 1.3 | A new coordinator is active. |
+| 2.2 | One transaction evicts the rack. |
+| 2.3 | All logs are fenced, so every range takes puts. |
+| 8 to 9 | The logs have been read. |
+| 15 to 23 | The replays are flushed. |
+
+The rest was saturation: a survivor's JVM got 1.2 cores, and its event loop 0.37. Counting its requests by method showed that they multiplied.
+
+| Load on one survivor | Change |
+|---|---|
+| Up to 4,300 empty credit responses a second, and an avalanche of credit requests | See [flow control](flow-control.md#credits-that-caused-the-overload). |
+| Paced flushes, and those that release degraded segments, beside the replays | They wait while the server replays. Flushes that a limit requires continue, so the log grows by a quarter at most. |
+| 2.7 location requests per client when the rack returned | A poll for evictions ignores the return of an evicted server. |
+
+A fixed pause of flushes was rejected by reasoning: `reprotectDelayNanos` is one, and ended after 5 s of a replay of 15 s.
+
+The timeout of 1.5 s after a server's return was to be removed, and stays. In one second after a restart of all nodes, 23 pings and 46 probes of healthy servers
+timed out, so 600 ms might have evicted them. Using the 6 s that follow an eviction would let one flapping server slow every failover.
+
 ## Spares
 
 For each remote rack, one spare excludes it. These simpler variants were rejected by reasoning, and not built:
