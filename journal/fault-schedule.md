@@ -30,7 +30,6 @@ Credits cut the bytes and location requests, but are not shown to fail fewer wri
   The faster machines are idle in part, and no range moves to them, because the coordinator cannot see a server's oldest waiting credit.
 - **Requests barely grow.** Runs average 1.5 rows per request. Twenty seconds after a restart, one lagging server took 1,100 requests and 1,400 rows a second,
   with no refusal and 300 TCP retransmissions a second. The cause is not known.
-- **Waiting gets poll.** That server received 600 to 2,900 read requests a second instead of 100.
 - Counters wait for the whole log, and a holder's read is not hedged.
 - Windows of 12 s make this schedule merge and code continuously, which 30 days would not.
 
@@ -52,5 +51,4 @@ repeating the dedicated comparison. The run without an optimizing compiler on so
 ## A check that was weakened and restored
 
 About one simulation seed in 5,000 had a burst of wide-row reads that never met its timeout, because the server admitted one paged read at a time.
-A sequential probe made it pass (`2d071eea`), and was reverted, so such seeds fail (2004600 at `b047e66d`). Counting a large cell once instead of twice
-in a read's reservation halves some reservations, but another seed then failed in the same way. Wide rows need smaller fetches under contention.
+A sequential probe made it pass (`2d071eea`), and was reverted. [read-admission.md](read-admission.md#more-reads-completed-fewer) has the fix.

@@ -62,3 +62,49 @@ We expected cancellation to be enough. Seed 254 of 1-600 still failed, from a pr
 response memory, so the holder's next page waited 200 ms for each of them, and was often refused. A page that continues an open read now skips
 the scheduler and the response pool. This is bounded, because the read has reserved memory for its page, and the exemption applies only on
 the same connection, after the previous response has left the process.
+
+## More reads completed fewer
+
+About one simulation seed in 5,000 had a burst of wide-row reads that never met its timeout (2004600 at `b047e66d`, 3003724 at `b406cd47`).
+A read held its input buffers for one round trip per page, and they could be 100 times its page, so the server moved one small page per round trip.
+A later page also queued in the client behind new reads, which were waiting on the server for that read's memory.
+
+| Option | Result |
+|---|---|
+| Count a large cell once in the reservation | Another seed failed in the same way. |
+| Smaller fetches under contention | Not built. The failing rows were partly small versions and memtable copies, which have no fetch to shrink. |
+| Wait on the server until the deadline, in order | Not built. Memory would go to the reads with the least time left, and waiting reads hold snapshots. |
+| Always size pages by the reservation | Not built. It doubles every reservation, and the simulation would hardly page. |
+| Under contention, grow later pages to half of the input buffers, up to 8 MiB | Chosen. It at most doubles a reservation, also one that runs alone because it exceeds the capacity. |
+| Later pages skip the client's queue | Chosen. |
+
+Gets completed in 4 s of `WideRowOverloadScenarioTest`, over three seeds:
+
+| Outstanding gets | 1 | 8 | 2,000 | 500, from 50 clients |
+|---|---|---|---|---|
+| Only skipping the queue | 26 | 27 | 20 | Not run |
+| Only larger pages | 26 | 997-1,024 | 4-5 | Not run |
+| Both | 26 | 997-1,024 | 962-970 | 1,004-1,035 |
+
+The test's pages have 64 bytes. With the default of 2 MiB, growth saves at most three round trips in four.
+
+Any change of metered code gives a seed another history; a debug statement made both seeds pass. They were therefore replayed with page growth behind an
+unmetered switch, which was turned on after 60 s of failing bursts. In both, the next burst succeeded.
+
+## Reads of a range that is not open
+
+After a restart, one server received 600 to 2,900 read requests a second instead of 100, because a refused read was retried after 10 to 50 ms.
+
+- **The server holds the read**, in at most half of the request pool, for 7/8 of its remaining time, so that a timeout can still name the range's state.
+  An open, an assignment or a map change wakes it. Refusing it and polling once per range would cost two more round trips, because a client usually has one read per range.
+- **An absent range is awaited too**, because a client can see an assignment first. `WRONG_OWNER` then proves that the route is obsolete, and the client needs no timer for it.
+- **The ranges of a server share the client's window.** With one queue, 64 held reads blocked every other range.
+- **A read that lost its connection stays counted as work.** Otherwise the health monitor forgot the server, and every retry went to its closed port.
+
+Requests in `WaitingReadScenarioTest`, over three seeds:
+
+| Case | Before | After |
+|---|---|---|
+| 40 reads through a restart of the cluster, with a replay of 10 s | 1,053-1,075 | At most 120 |
+| 40 reads with an obsolete route, and no map for 1 s | 147-1,706 | 40 |
+| One read that times out after 3 s of a replay | 70-86 | At most 4 |

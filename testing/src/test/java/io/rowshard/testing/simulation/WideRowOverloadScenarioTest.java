@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WideRowOverloadScenarioTest {
   private static final int COLUMN_COUNT = 24;
   private static final int PAGE_BYTES = 64;
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(2);
 
   private final Scenario scenario;
   private final ClientCore client;
@@ -46,7 +48,7 @@ final class WideRowOverloadScenarioTest {
     }
     scenario.save(put);
     scenario.network.setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
-    client = scenario.addClient("reader", Duration.ofSeconds(2));
+    client = scenario.addClient("reader", DELIVERY_TIMEOUT);
   }
 
   /** One read alone takes about 150 ms. */
@@ -67,26 +69,32 @@ final class WideRowOverloadScenarioTest {
 
   @Test
   void offeringMoreReadsCompletesNoFewer() {
-    int moderateCount = countCompletedReads(8);
+    int moderateCount = countCompletedReads(List.of(client), 8);
 
-    assertThat(moderateCount).isGreaterThan(countCompletedReads(1));
-    assertThat(countCompletedReads(2_000)).isGreaterThan(moderateCount * 9 / 10);
+    assertThat(moderateCount).isGreaterThan(countCompletedReads(List.of(client), 1));
+    assertThat(countCompletedReads(List.of(client), 2_000)).isGreaterThan(moderateCount * 9 / 10);
+    List<ClientCore> clients =
+        IntStream.range(0, 50)
+            .mapToObj(i -> scenario.addClient("reader-" + i, DELIVERY_TIMEOUT))
+            .toList();
+    assertThat(countCompletedReads(clients, 500)).isGreaterThan(moderateCount * 9 / 10);
   }
 
   /** Returns how many gets succeed in 4 s, while {@code concurrency} of them are outstanding. */
-  private int countCompletedReads(int concurrency) {
+  private int countCompletedReads(List<ClientCore> clients, int concurrency) {
     AtomicInteger completedCount = new AtomicInteger();
     long endNanos = scenario.simulation.getNowNanos() + Duration.ofSeconds(4).toNanos();
-    Stream.generate(() -> repeatGet(endNanos, completedCount))
-        .limit(concurrency)
+    IntStream.range(0, concurrency)
+        .mapToObj(i -> repeatGet(clients.get(i % clients.size()), endNanos, completedCount))
         .toList()
         .forEach(scenario.simulation::await);
     scenario.simulation.runFor(Duration.ofSeconds(1));
     return completedCount.get();
   }
 
-  private CompletableFuture<Void> repeatGet(long endNanos, AtomicInteger completedCount) {
-    return client
+  private CompletableFuture<Void> repeatGet(
+      ClientCore reader, long endNanos, AtomicInteger completedCount) {
+    return reader
         .get(TABLE, KEY)
         .handle((row, failure) -> failure == null)
         .thenCompose(
@@ -95,7 +103,7 @@ final class WideRowOverloadScenarioTest {
                 return CompletableFuture.completedFuture(null);
               }
               completedCount.addAndGet(isSuccessful ? 1 : 0);
-              return repeatGet(endNanos, completedCount);
+              return repeatGet(reader, endNanos, completedCount);
             });
   }
 }
