@@ -2,6 +2,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ClientResources;
+import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
  *
  * <pre>
  * SERVERS load ROW_COUNT RANGE_COUNT
+ * SERVERS overwrite ROW_COUNT WRITE_COUNT
+ * SERVERS delete ROW_COUNT
  * SERVERS get ROW_COUNT GETS_PER_SECOND SECONDS [SERVER_INDEX]
  * SERVERS scan ROWS_PER_SCAN SCAN_COUNT
  * </pre>
@@ -44,6 +47,8 @@ public final class ColdReads {
     try (RowshardClient client = RowshardClient.connect(arguments[0])) {
       switch (arguments[1]) {
         case "load" -> loadRows(client, values[0], values[1]);
+        case "overwrite" -> overwriteRows(client, values[0], values[1]);
+        case "delete" -> deleteRows(client, values[0]);
         case "get" -> timeGets(arguments[0], selectKeys(client, values), values[1], values[2]);
         case "scan" -> timeScans(client, values[0], values[1]);
         default -> throw new IllegalArgumentException("unknown command " + arguments[1]);
@@ -83,16 +88,30 @@ public final class ColdReads {
         .admin()
         .createTable(
             TABLE, IntStream.range(1, rangeCount).mapToObj(i -> createKey(i * stepSize)).toList());
-    for (int index = 0; index < rowCount; index++) {
-      byte[] key = createRowKey(index);
-      Put put = new Put(TABLE, key);
-      for (int column = 0; column < COLUMN_COUNT; column++) {
-        put.add(new byte[] {(byte) column}, createValue(key, column));
-      }
-      client.write(put);
-    }
+    IntStream.range(0, rowCount).forEach(index -> putRow(client, index));
     client.flush();
     client.admin().flushTable(TABLE);
+  }
+
+  private static void putRow(RowshardClient client, int index) {
+    byte[] key = createRowKey(index);
+    Put put = new Put(TABLE, key);
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      put.add(new byte[] {(byte) column}, createValue(key, column));
+    }
+    client.write(put);
+  }
+
+  private static void overwriteRows(RowshardClient client, int rowCount, int writeCount) {
+    new SplittableRandom().ints(writeCount, 0, rowCount).forEach(index -> putRow(client, index));
+    client.flush();
+  }
+
+  /** Leaves the flush of the tombstones to the servers. */
+  private static void deleteRows(RowshardClient client, int rowCount) {
+    IntStream.range(0, rowCount)
+        .forEach(index -> client.write(new Delete(TABLE, createRowKey(index))));
+    client.flush();
   }
 
   /** Returns random keys for the arguments of "get". With a server index, it owns them all. */

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import java.util.function.Function;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.MutationType;
@@ -158,7 +159,7 @@ final class LoadRound {
    * Gives every request its outcome, and returns whether the limits on memory or work ended the
    * read-ahead. The future never fails.
    */
-  CompletableFuture<Boolean> readCells(BatchLookup.Context context, IdempotencyFilter keyFilter) {
+  CompletableFuture<Boolean> readCells(BatchLookup.Context context, Function<Namespace, @Nullable CombinedFilter> filters) {
     ValueBudget budget =
         new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
     Cutoffs cutoffs = state.clock.readCutoffs();
@@ -166,7 +167,7 @@ final class LoadRound {
     requestsByNamespace.forEach(
         (namespace, selected) -> {
           List<Run> liveRuns = RangeState.selectLiveRuns(runs, namespace, cutoffs);
-          CombinedFilter filter = namespace == Namespace.ROW ? null : keyFilter.prepareLookup();
+          CombinedFilter filter = filters.apply(namespace);
           lookups.add(BatchLookup.findCells(context, liveRuns, selected, budget, filter));
         });
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))

@@ -51,7 +51,7 @@ final class LoadScheduler {
     return lookupContext;
   }
 
-  /** Returns the queue in which ranges write their {@link IdempotencyFilter} one at a time. */
+  /** Returns the queue in which ranges write their combined filters one at a time. */
   ReadQueue getFilterWrites() {
     return filterWrites;
   }

@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import io.rowshard.storage.run.CombinedFilter;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import java.util.function.Function;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.storage.run.CellRequest;
@@ -25,7 +28,7 @@ final class RangeLoader {
   private final RangeState state;
   private final CellResolver resolver;
   private final LoadScheduler scheduler;
-  private final IdempotencyFilter keyFilter;
+  private final Function<Namespace, @Nullable CombinedFilter> filters;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
 
@@ -36,11 +39,11 @@ final class RangeLoader {
       RangeState state,
       CellResolver resolver,
       LoadScheduler scheduler,
-      IdempotencyFilter keyFilter) {
+      Function<Namespace, @Nullable CombinedFilter> filters) {
     this.state = state;
     this.resolver = resolver;
     this.scheduler = scheduler;
-    this.keyFilter = keyFilter;
+    this.filters = filters;
   }
 
   RangeStore.Load startLoad(WriteBatch batch) {
@@ -115,7 +118,7 @@ final class RangeLoader {
         .thenCompose(
             unused -> {
               started.memory.shrinkTo(round.getMemoryBytes());
-              return round.readCells(scheduler.getLookupContext(), keyFilter);
+              return round.readCells(scheduler.getLookupContext(), filters);
             });
   }
 

@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import io.rowshard.storage.run.CombinedFilter;
+import com.google.common.collect.Lists;
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.protocol.client.ColumnPage;
@@ -27,8 +30,12 @@ import java.util.concurrent.CompletableFuture;
  * loop, and all others by a {@link PagedRowRead}.
  */
 final class RowGet {
+  /** The read of a combined filter replaces all of these reads but the one of the row's run. */
+  private static final int MIN_UNCACHED_FILTER_COUNT = 3;
+
   private final RangeState state;
   private final PagedRowReads pagedReads;
+  private final CombinedFilterManager rowFilter;
   private final PeerIdentity caller;
   private final EntryKey key;
   private final Cutoffs cutoffs;
@@ -39,9 +46,10 @@ final class RowGet {
   /** The same for as long as each is small. A run without the row has an empty slice. */
   private final List<CompletableFuture<Slice>> smallVersions = new ArrayList<>();
 
-  RowGet(RangeState state, PagedRowReads pagedReads, PeerIdentity caller, EntryKey key) {
+  RowGet(RangeState state, PagedRowReads pagedReads, CombinedFilterManager rowFilter, PeerIdentity caller, EntryKey key) {
     this.state = state;
     this.pagedReads = pagedReads;
+    this.rowFilter = rowFilter;
     this.caller = caller;
     this.key = key;
     cutoffs = state.clock.readCutoffs();
@@ -86,22 +94,33 @@ final class RowGet {
 
   private CompletableFuture<List<Presence>> findPresences(List<Run> runs) {
     List<Presence> presences = new ArrayList<>(runs.size());
-    CompletableFuture<List<Presence>> found = completedFuture(presences);
+    List<Integer> uncachedIndexes = new ArrayList<>(0);
     for (Run run : runs) {
       Presence presence = run.peekPresence(key);
-      int index = presences.size();
-      presences.add(presence == null ? Presence.POSSIBLE : presence);
       if (presence == null) {
-        found =
-            found.thenCombine(
-                run.loadPresence(key),
-                (list, loaded) -> {
-                  list.set(index, loaded);
-                  return list;
-                });
+        uncachedIndexes.add(presences.size());
       }
+      presences.add(presence == null ? Presence.ABSENT : presence);
     }
-    return found;
+    if (uncachedIndexes.isEmpty()) {
+      return completedFuture(presences);
+    }
+    return findCandidateRuns(Lists.transform(uncachedIndexes, runs::get))
+        .thenCompose(
+            isCandidate ->
+                CompletableFuture.allOf(
+                    uncachedIndexes.stream()
+                        .filter(index -> isCandidate.test(runs.get(index)))
+                        .map(index -> runs.get(index).loadPresence(key).thenAccept(loaded -> presences.set(index, loaded)))
+                        .toArray(CompletableFuture<?>[]::new)))
+        .thenApply(loaded -> presences);
+  }
+
+  private CompletableFuture<Predicate<Run>> findCandidateRuns(List<Run> uncachedRuns) {
+    CombinedFilter filter = uncachedRuns.size() < MIN_UNCACHED_FILTER_COUNT ? null : rowFilter.prepareLookup();
+    return filter != null && uncachedRuns.stream().filter(filter::covers).count() >= MIN_UNCACHED_FILTER_COUNT
+        ? filter.findCandidateRuns(key)
+        : completedFuture(run -> true);
   }
 
   private CompletableFuture<Page> readRuns(List<Run> runs, List<Presence> presences) {

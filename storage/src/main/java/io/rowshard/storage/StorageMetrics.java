@@ -33,7 +33,7 @@ final class StorageMetrics {
     repair = registerJob("repair");
     filter =
         new JobCounters(
-            registerCounter("filter.files", "Combined filters of idempotency keys written"),
+            registerCounter("filter.files", "Combined Bloom filters written"),
             registerCounter("filter.failures", "Failed attempts to write a combined filter"),
             registerCounter("filter.bytes", "Bytes of combined filters written"));
     expiredRuns = registerCounter("expired.runs", "Runs dropped whole because they had expired");

@@ -63,7 +63,7 @@ public final class BatchLookup {
    * failed read concerns only the requests that needed it.
    *
    * @param runs newest first
-   * @param filter may cover any of the runs, if all requests are for idempotency keys
+   * @param filter may cover any of the runs, in the namespace of all requests
    */
   public static CompletableFuture<Void> findCells(
       Context context,
@@ -242,9 +242,6 @@ public final class BatchLookup {
               searchPartition(cached, group);
               return;
             }
-            if (group.get(0).id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
-              run.countKeyPartitionRead();
-            }
             partitionReads.add(
                 createRead(
                     getIndexMemoryBytes(directory.getLength(index)),
@@ -252,8 +249,17 @@ public final class BatchLookup {
                     () ->
                         reader
                             .loadPartition(directory, index, Priority.FOREGROUND)
-                            .thenAccept(partition -> searchPartition(partition, group))));
+                            .thenAccept(partition -> searchLoadedPartition(partition, group))));
           });
+    }
+
+    private void searchLoadedPartition(SectionIndex partition, List<CellRequest> requests) {
+      Namespace namespace = requests.get(0).id.key().getNamespace();
+      int blockCount = blocks.size();
+      searchPartition(partition, requests);
+      if (blocks.size() == blockCount) {
+        run.countFilterMiss(namespace);
+      }
     }
 
     private void searchPartition(SectionIndex partition, List<CellRequest> requests) {

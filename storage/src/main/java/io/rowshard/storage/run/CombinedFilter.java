@@ -1,5 +1,8 @@
 package io.rowshard.storage.run;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.rowshard.storage.entry.EntryKey;
+import java.util.function.Predicate;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -12,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A file with the Bloom filters of the idempotency keys of several runs, rearranged so that one
+ * A file with the Bloom filters of one namespace of several runs, rearranged so that one
  * read tests a key against all of them. Only the process that wrote it knows its layout, and losing
  * it loses no data. Methods that do no I/O are thread-safe.
  */
@@ -95,6 +98,29 @@ public final class CombinedFilter {
       span.add(page);
     }
     return spans;
+  }
+
+  /**
+   * Reads one page, and returns whether each run may have {@code key}. That holds for all runs that
+   * this does not cover, and for every run if the read fails.
+   */
+  public CompletableFuture<Predicate<Run>> findCandidateRuns(EntryKey key) {
+    CellRequest request = new CellRequest(CellId.forWholeVersion(key));
+    Predicate<Run> isCandidate = run -> request.isCandidateRun(findRunIndex(run));
+    List<List<Page>> spans = findPages(List.of(request), 0);
+    if (spans.isEmpty()) {
+      return completedFuture(isCandidate);
+    }
+    CompletableFuture<Predicate<Run>> result = new CompletableFuture<>();
+    ByteBuilder bytes = new ByteBuilder();
+    context.loop().observe(
+        readPages(spans.get(0), bytes).thenCompose(unused -> Futures.callNow(() -> testRequests(spans.get(0), bytes.getArray()))),
+        pageCount -> result.complete(isCandidate),
+        failure -> {
+          markFailed();
+          result.complete(run -> true);
+        });
+    return result;
   }
 
   static int getLength(List<Page> span) {

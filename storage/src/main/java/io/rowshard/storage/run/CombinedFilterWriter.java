@@ -29,12 +29,16 @@ public final class CombinedFilterWriter {
   private final RunContext context;
   private final RunFiles.Writer writer;
   private final List<Run> runs;
+  private final Namespace namespace;
   private final int pageBytes;
   private final BooleanSupplier isCancelled;
   private final List<FilterGroup> groups = new ArrayList<>();
 
   /** For each run, the first partition that has not ended in a group. */
   private final int[] nextPartitions;
+
+  /** For each run, the partition after the last one that may have keys of the namespace. */
+  private final int[] endPartitions;
 
   private List<SectionIndex> directories = List.of();
   private long fileBytes;
@@ -44,25 +48,32 @@ public final class CombinedFilterWriter {
       RunContext context,
       RunFiles.Writer writer,
       List<Run> runs,
+      Namespace namespace,
       int pageBytes,
       BooleanSupplier isCancelled) {
     this.context = context;
     this.writer = writer;
     this.runs = runs;
+    this.namespace = namespace;
     this.pageBytes = pageBytes;
     this.isCancelled = isCancelled;
     nextPartitions = new int[runs.size()];
+    endPartitions = new int[runs.size()];
   }
 
   public CompletableFuture<CombinedFilter> writeFilter() {
-    Slice firstKey = Slice.of(Namespace.IDEMPOTENCY_KEY.getLowerBound(Bytes.EMPTY));
+    Slice firstKey = Slice.of(namespace.getLowerBound(Bytes.EMPTY));
+    Slice endKey = Slice.of(namespace.getUpperBound(Bytes.EMPTY));
     return Futures.collectAll(
             runs.stream().map(run -> run.getReader().loadDirectory(Priority.BACKGROUND)).toList())
         .thenCompose(
             loaded -> {
               directories = loaded;
               for (int index = 0; index < runs.size(); index++) {
-                nextPartitions[index] = loaded.get(index).find(firstKey);
+                SectionIndex directory = loaded.get(index);
+                nextPartitions[index] = directory.find(firstKey);
+                // Before format version 3, one partition could span both namespaces.
+                endPartitions[index] = Math.min(directory.find(endKey) + 1, directory.getCount());
               }
               return writeRemainingGroups();
             });
@@ -114,7 +125,7 @@ public final class CombinedFilterWriter {
   private int findEarliestRun() {
     int earliest = -1;
     for (int index = 0; index < runs.size(); index++) {
-      if (nextPartitions[index] < directories.get(index).getCount()
+      if (nextPartitions[index] < endPartitions[index]
           && (earliest < 0 || getNextLastKey(index).compare(getNextLastKey(earliest)) < 0)) {
         earliest = index;
       }
@@ -129,7 +140,7 @@ public final class CombinedFilterWriter {
   private List<CompletableFuture<FilterGroup.Filter>> loadFilters(int[] firstPartitions) {
     List<CompletableFuture<FilterGroup.Filter>> filters = new ArrayList<>();
     for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-      int endIndex = Math.min(nextPartitions[runIndex] + 1, directories.get(runIndex).getCount());
+      int endIndex = Math.min(nextPartitions[runIndex] + 1, endPartitions[runIndex]);
       for (int index = firstPartitions[runIndex]; index < endIndex; index++) {
         filters.add(loadFilter(runIndex, index));
       }

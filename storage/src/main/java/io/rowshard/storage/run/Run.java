@@ -1,5 +1,9 @@
 package io.rowshard.storage.run;
 
+import com.google.common.math.IntMath;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -55,8 +59,8 @@ public final class Run {
   private final RunCache cache;
   private final long runId;
   private final RunReader reader;
+  private final Multiset<Namespace> filterMissCounts = EnumMultiset.create(Namespace.class);
   private RunInfo info;
-  private long keyPartitionReadCount;
 
   Run(RunContext context, RunInfo info, long runId, @Nullable RunFooter footer) throws IOException {
     this.info = info;
@@ -107,17 +111,20 @@ public final class Run {
     return reader.loadSample(priority);
   }
 
-  /** Returns how many partitions the lookups of idempotency keys have read since the last reset. */
-  public long getKeyPartitionReadCount() {
-    return keyPartitionReadCount;
+  /**
+   * Returns how many partitions lookups have read since the last reset, only to find that the Bloom
+   * filter has none of their keys.
+   */
+  public int getFilterMissCount(Namespace namespace) {
+    return filterMissCounts.count(namespace);
   }
 
-  public void resetKeyPartitionReadCount() {
-    keyPartitionReadCount = 0;
+  public void resetFilterMissCount(Namespace namespace) {
+    filterMissCounts.setCount(namespace, 0);
   }
 
-  void countKeyPartitionRead() {
-    keyPartitionReadCount++;
+  void countFilterMiss(Namespace namespace) {
+    filterMissCounts.setCount(namespace, IntMath.saturatedAdd(getFilterMissCount(namespace), 1));
   }
 
   RunReader getReader() {
@@ -137,7 +144,7 @@ public final class Run {
     if (whole != null) {
       return new VersionPart(whole, null);
     }
-    return presence == Presence.LARGE && key.getNamespace() == EntryKey.Namespace.ROW
+    return presence == Presence.LARGE && key.getNamespace() == Namespace.ROW
         ? peekFragment(key, column)
         : null;
   }
@@ -212,8 +219,16 @@ public final class Run {
         .thenCompose(
             intervals ->
                 intervals.contains(key.getBytes())
-                    ? loadPartition(key).thenApply(partition -> getPresence(partition, key))
+                    ? loadPartition(key).thenApply(partition -> testLoadedPartition(partition, key))
                     : completedFuture(Presence.ABSENT));
+  }
+
+  private Presence testLoadedPartition(@Nullable SectionIndex partition, EntryKey key) {
+    Presence presence = getPresence(partition, key);
+    if (partition != null && presence == Presence.ABSENT) {
+      countFilterMiss(key.getNamespace());
+    }
+    return presence;
   }
 
   private static Presence getPresence(@Nullable SectionIndex partition, EntryKey key) {

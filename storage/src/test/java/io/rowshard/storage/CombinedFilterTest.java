@@ -1,5 +1,10 @@
 package io.rowshard.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import static io.rowshard.storage.TestMutation.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +17,8 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Checks random idempotency keys in a range of nine runs, whose filters take 60 KB. */
-class IdempotencyFilterTest {
+/** Looks up random keys in a range of nine runs, whose filters take 60 KB. */
+class CombinedFilterTest {
   private static final int RUN_COUNT = 9;
   private static final int KEYS_PER_RUN = 2_000;
   private static final long SMALL_CACHE_BYTES = 8 << 10;
@@ -100,6 +105,75 @@ class IdempotencyFilterTest {
     assertThat(results)
         .hasSameSizeAs(storedMutations)
         .allMatch(result -> ((Result.Applied) result).isDuplicate());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowOfRandomKeysCostsAFewReadsAndEveryRowIsFound(boolean isIncrement) {
+    List<String> rowKeys = writeRows(index -> Long.toHexString(random.nextLong()));
+    measureReadsPerRow(rowKeys, isIncrement);
+    getFilterFileId();
+
+    // The page, and the footer, directory, partition and block of one run.
+    assertThat(measureReadsPerRow(rowKeys, isIncrement)).isLessThan(5.1);
+    assertThat(rowKeys).allMatch(rowKey -> fixture.get(rowKey).containsKey("n"));
+  }
+
+  /** Partitions then end at keys that a filter group does not distinguish. */
+  @Test
+  void findsRowsWhoseKeysDifferOnlyAtBothEnds() {
+    List<String> rowKeys = writeRows(index -> index % 7 + "-common-infix-" + Long.toHexString(random.nextLong()));
+    measureReadsPerRow(rowKeys, false);
+    getFilterFileId();
+
+    assertThat(rowKeys).allMatch(rowKey -> fixture.get(rowKey).containsKey("n"));
+  }
+
+  @Test
+  void getSurvivesACorruptFile() {
+    List<String> rowKeys = writeRows(index -> Long.toHexString(random.nextLong()));
+    measureReadsPerRow(rowKeys, false);
+    long fileId = getFilterFileId();
+
+    Arrays.fill(fixture.files.contents.get(fileId), (byte) 0);
+
+    measureReadsPerRow(rowKeys, false);
+    assertThat(getFilterFileId()).isNotEqualTo(fileId);
+  }
+
+  @Test
+  void writesNoFileForAscendingRowKeys() {
+    List<String> rowKeys = writeRows("%08d"::formatted);
+
+    measureReadsPerRow(rowKeys, false);
+
+    assertThat(fixture.getCount("filter.files")).isZero();
+  }
+
+  private List<String> writeRows(IntFunction<String> keyByIndex) {
+    List<String> rowKeys = IntStream.range(0, RUN_COUNT * KEYS_PER_RUN).mapToObj(keyByIndex).toList();
+    for (List<String> runKeys : Lists.partition(rowKeys, KEYS_PER_RUN)) {
+      runKeys.forEach(rowKey -> fixture.apply(TestMutation.put(rowKey, "n", TestMutation.encodeLong(7))));
+      fixture.flush();
+    }
+    assertThat(fixture.store.getRuns()).hasSize(RUN_COUNT);
+    return rowKeys;
+  }
+
+  private double measureReadsPerRow(List<String> rowKeys, boolean isIncrement) {
+    long readCount = 0;
+    for (int count = 0; count < 500; count++) {
+      String rowKey = rowKeys.get(random.nextInt(rowKeys.size()));
+      fixture.files.readCount = 0;
+      if (isIncrement) {
+        fixture.apply(increment(rowKey, "n", 0));
+        readCount += fixture.files.readCount;
+      }
+      fixture.files.readCount = 0;
+      assertThat(fixture.get(rowKey)).containsEntry("n", TestMutation.encodeLong(7));
+      readCount += isIncrement ? 0 : fixture.files.readCount;
+    }
+    return readCount / 500.0;
   }
 
   @Test

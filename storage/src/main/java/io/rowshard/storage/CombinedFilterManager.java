@@ -14,13 +14,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link CombinedFilter} for one range while the Bloom filters of its idempotency keys do
+ * Keeps a {@link CombinedFilter} for one namespace of a range while its Bloom filters do
  * not fit in the cache. It writes one when the reads that this would have saved cost as much as
  * writing it, so a range whose filters stay cached never has one. The manifest lists it as a pinned
  * file, which the next owner drops. Confined to the event loop.
  */
-final class IdempotencyFilter {
-  private static final Logger LOG = LoggerFactory.getLogger(IdempotencyFilter.class);
+final class CombinedFilterManager {
+  private static final Logger LOG = LoggerFactory.getLogger(CombinedFilterManager.class);
 
   /** Creating a file on three machines and committing it costs about this many reads. */
   private static final int FILE_CREATION_READ_COUNT = 32;
@@ -28,13 +28,15 @@ final class IdempotencyFilter {
   private static final int FILTER_BYTES_PER_KEY = 2;
 
   private final RangeState state;
+  private final Namespace namespace;
   private final ReadQueue writeQueue;
   private final Runnable onFileChanged;
   private @Nullable CombinedFilter filter;
   private boolean isWriting;
 
   /** Creates the state of a range that takes turns with others in {@code writeQueue}. */
-  IdempotencyFilter(RangeState state, ReadQueue writeQueue, Runnable onFileChanged) {
+  CombinedFilterManager(RangeState state, Namespace namespace, ReadQueue writeQueue, Runnable onFileChanged) {
+    this.namespace = namespace;
     this.state = state;
     this.writeQueue = writeQueue;
     this.onFileChanged = onFileChanged;
@@ -65,7 +67,7 @@ final class IdempotencyFilter {
 
   private List<Run> selectRuns() {
     return RangeState.selectLiveRuns(
-        state.getRuns(), Namespace.IDEMPOTENCY_KEY, state.clock.readCutoffs());
+        state.getRuns(), namespace, state.clock.readCutoffs());
   }
 
   /** A damaged file is not repaired, but replaced when that is due. */
@@ -80,10 +82,10 @@ final class IdempotencyFilter {
     long partitionCount = 0;
     for (Run run : runs) {
       if (filter == null || !filter.covers(run)) {
-        avoidableReadCount += run.getKeyPartitionReadCount();
+        avoidableReadCount += run.getFilterMissCount(namespace);
       }
       RunFooter footer = run.peekFooter();
-      long keyCount = footer == null ? 0 : footer.getIdempotencyKeys().getEntryCount();
+      long keyCount = footer == null ? 0 : countEntries(footer);
       partitionCount +=
           1 + keyCount * FILTER_BYTES_PER_KEY / state.engine.config().partitionBytes();
     }
@@ -91,9 +93,13 @@ final class IdempotencyFilter {
     return avoidableReadCount >= 2 * partitionCount + FILE_CREATION_READ_COUNT;
   }
 
+  private long countEntries(RunFooter footer) {
+    return (namespace == Namespace.ROW ? footer.getRows() : footer.getIdempotencyKeys()).getEntryCount();
+  }
+
   private void writeFilter(ReadQueue.Reservation turn) {
     List<Run> runs = selectRuns();
-    runs.forEach(Run::resetKeyPartitionReadCount);
+    runs.forEach(run -> run.resetFilterMissCount(namespace));
     if (runs.isEmpty() || state.tasks.isClosed()) {
       endWrite(turn);
       return;
@@ -106,7 +112,7 @@ final class IdempotencyFilter {
         .loop()
         .observe(
             new CombinedFilterWriter(
-                    state.runContext, writer, runs, pageBytes, state.tasks::isClosed)
+                    state.runContext, writer, runs, namespace, pageBytes, state.tasks::isClosed)
                 .writeFilter(),
             written -> {
               counters.completions().increment();
