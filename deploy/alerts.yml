@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "{{ $value }} replicas are not confirmed by their servers; take no machine away"
 
+      - alert: RowshardScrubLate
+        expr: rowshard_segment_scrub_pass_age_seconds > 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub pass of {{ $labels.instance }} has taken over 14 days"
+
       - alert: RowshardSlowServers
         expr: rowshard_coordinator_servers_slow > 0
         for: 5m

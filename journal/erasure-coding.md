@@ -16,8 +16,9 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
   all shards, a replaced shard on a returning server would stay for as long as its file.
 - **A repair yields a new file ID.** The first plan swapped a shard inside the file. Then one ID would have had two sets of holders after a split, and the coordinator
   compares manifests by ID.
-- **Holders are random for each file,** so a lost server's 60 TB of repair reads spread over all disks. They are not weighted by free space, which the map lacks.
-- **Without a holder, repair replicates.** The delay of 15 minutes covers a reboot. At first that also held for a whole rack. But with three racks it triples
+- **Holders are random for each file,** so a lost server's 60 TB of repair reads spread over all disks. They are weighted by free space, up to twice
+  the mean, or a new server would get a shard of every file. Owners learn it from their checks of replicas; in the map, each change would be a commit and reach every client.
+- **Without a holder, repair replicates.** The delay of 10 minutes covers a reboot. At first that also held for a whole rack. But with three racks it triples
   the data of the other two, which fills any cluster that is over a third full, and refuses writes even after the rack returns. An absent rack now waits for
   `declare-lost`, and its files have no redundancy meanwhile.
 - **A new coded file has no replica on its owner,** and a decommission waits only for committed files. A scripted test removed four holders during a delayed commit, and
@@ -31,7 +32,26 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
 
 Twelve real servers on one machine took the `equilibrium` shape at 4,000 rows/s, with a time to live of 200 s, 24 ranges and `max-log-size=1MiB`. From second 233 on,
 all run files took 412 to 416 MB, counters, appends and idempotency keys included. That is 548 bytes for each live put, and no answer was wrong. The logs took another
-1.9 GB, whatever the data. The model gives 501 bytes at day 30. The repair rate was not measured.
+1.9 GB, whatever the data. The model gives 501 bytes at day 30.
+
+At 80,000 rows/s on separate machines it was 606 bytes, and at 16,000 on one machine 580: 492 in shards and 88 in replicas. We suspected the second that a commit waits,
+but the replicas' ages showed a sawtooth of 60 s. A flush that was merged before its first commit was in no manifest, so only the periodic scan deleted it. Commits now name
+such files: 519 to 537 bytes, of which 484 are shards and about 33 the open windows. A higher zstd level would save at most 8.
 
 The first 60 seeds with 9 to 13 servers passed, but only one brought a file down to six shards. With the fault `SHARD_LOSS`, and a last phase that deletes three servers'
 shards and empties all caches, 41 of 150 seeds with disk faults do.
+
+## Repair rate
+
+Replacing a shard reads six, so 10 TB cost each of 299 disks 234 GB. `RepairBandwidthTest` simulates 11 owners on disks of 125 MiB/s, beside 16 MB/s of logs on each:
+
+| Jobs per owner | Repair I/O per disk, MB/s | Slowest commit, ms |
+|---|---|---|
+| **2** | 78 | 87 |
+| 4 | 80 | 81 |
+| 8 | 79 | 78 |
+
+That is 50 minutes without flushes and merges, so the delay fell from 15 minutes to 10. Repair reads no longer share the queue of merges.
+
+About a twentieth of a server's bytes are replicas. Their copies stayed in the copysets of its eight predecessors, which by calculation adds over 100 GB to each of
+those disks. A copy of at least one stripe is now coded, which spreads it. Random replicas would also spread, but any three failures could then lose a file.

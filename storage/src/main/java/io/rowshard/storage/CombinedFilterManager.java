@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link CombinedFilter} for one namespace of a range while its Bloom filters do
- * not fit in the cache. It writes one when the reads that this would have saved cost as much as
- * writing it, so a range whose filters stay cached never has one. The manifest lists it as a pinned
- * file, which the next owner drops. Confined to the event loop.
+ * Keeps a {@link CombinedFilter} for one namespace of a range while its Bloom filters do not fit in
+ * the cache. It writes one when the reads that this would have saved cost as much as writing it, so
+ * a range whose filters stay cached never has one. The manifest lists it as a pinned file, which
+ * the next owner drops. Confined to the event loop.
  */
 final class CombinedFilterManager {
   private static final Logger LOG = LoggerFactory.getLogger(CombinedFilterManager.class);
@@ -35,7 +35,8 @@ final class CombinedFilterManager {
   private boolean isWriting;
 
   /** Creates the state of a range that takes turns with others in {@code writeQueue}. */
-  CombinedFilterManager(RangeState state, Namespace namespace, ReadQueue writeQueue, Runnable onFileChanged) {
+  CombinedFilterManager(
+      RangeState state, Namespace namespace, ReadQueue writeQueue, Runnable onFileChanged) {
     this.namespace = namespace;
     this.state = state;
     this.writeQueue = writeQueue;
@@ -66,8 +67,7 @@ final class CombinedFilterManager {
   }
 
   private List<Run> selectRuns() {
-    return RangeState.selectLiveRuns(
-        state.getRuns(), namespace, state.clock.readCutoffs());
+    return RangeState.selectLiveRuns(state.getRuns(), namespace, state.clock.readCutoffs());
   }
 
   /** A damaged file is not repaired, but replaced when that is due. */
@@ -94,7 +94,8 @@ final class CombinedFilterManager {
   }
 
   private long countEntries(RunFooter footer) {
-    return (namespace == Namespace.ROW ? footer.getRows() : footer.getIdempotencyKeys()).getEntryCount();
+    return (namespace == Namespace.ROW ? footer.getRows() : footer.getIdempotencyKeys())
+        .getEntryCount();
   }
 
   private void writeFilter(ReadQueue.Reservation turn) {

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import java.util.function.Function;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.MutationType;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,8 @@ final class LoadRound {
    * Gives every request its outcome, and returns whether the limits on memory or work ended the
    * read-ahead. The future never fails.
    */
-  CompletableFuture<Boolean> readCells(BatchLookup.Context context, Function<Namespace, @Nullable CombinedFilter> filters) {
+  CompletableFuture<Boolean> readCells(
+      BatchLookup.Context context, Function<Namespace, @Nullable CombinedFilter> filters) {
     ValueBudget budget =
         new ValueBudget(getMemoryBytes() - requestBytes - recordBytes, recordBytes);
     Cutoffs cutoffs = state.clock.readCutoffs();

@@ -1,17 +1,17 @@
 package io.rowshard.storage;
 
-import io.rowshard.storage.run.CombinedFilter;
-import io.rowshard.storage.entry.EntryKey.Namespace;
-import java.util.function.Function;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.CellRequest;
+import io.rowshard.storage.run.CombinedFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

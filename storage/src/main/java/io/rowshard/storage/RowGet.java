@@ -1,10 +1,8 @@
 package io.rowshard.storage;
 
-import io.rowshard.storage.run.CombinedFilter;
-import com.google.common.collect.Lists;
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
@@ -18,12 +16,14 @@ import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.VersionChain;
+import io.rowshard.storage.run.CombinedFilter;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.Run.Presence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Takes the snapshot of one get, and reads its first page. Small versions are merged on the event
@@ -46,7 +46,12 @@ final class RowGet {
   /** The same for as long as each is small. A run without the row has an empty slice. */
   private final List<CompletableFuture<Slice>> smallVersions = new ArrayList<>();
 
-  RowGet(RangeState state, PagedRowReads pagedReads, CombinedFilterManager rowFilter, PeerIdentity caller, EntryKey key) {
+  RowGet(
+      RangeState state,
+      PagedRowReads pagedReads,
+      CombinedFilterManager rowFilter,
+      PeerIdentity caller,
+      EntryKey key) {
     this.state = state;
     this.pagedReads = pagedReads;
     this.rowFilter = rowFilter;
@@ -111,14 +116,20 @@ final class RowGet {
                 CompletableFuture.allOf(
                     uncachedIndexes.stream()
                         .filter(index -> isCandidate.test(runs.get(index)))
-                        .map(index -> runs.get(index).loadPresence(key).thenAccept(loaded -> presences.set(index, loaded)))
+                        .map(
+                            index ->
+                                runs.get(index)
+                                    .loadPresence(key)
+                                    .thenAccept(loaded -> presences.set(index, loaded)))
                         .toArray(CompletableFuture<?>[]::new)))
         .thenApply(loaded -> presences);
   }
 
   private CompletableFuture<Predicate<Run>> findCandidateRuns(List<Run> uncachedRuns) {
-    CombinedFilter filter = uncachedRuns.size() < MIN_UNCACHED_FILTER_COUNT ? null : rowFilter.prepareLookup();
-    return filter != null && uncachedRuns.stream().filter(filter::covers).count() >= MIN_UNCACHED_FILTER_COUNT
+    CombinedFilter filter =
+        uncachedRuns.size() < MIN_UNCACHED_FILTER_COUNT ? null : rowFilter.prepareLookup();
+    return filter != null
+            && uncachedRuns.stream().filter(filter::covers).count() >= MIN_UNCACHED_FILTER_COUNT
         ? filter.findCandidateRuns(key)
         : completedFuture(run -> true);
   }

@@ -1,21 +1,21 @@
 package io.rowshard.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import static io.rowshard.storage.TestMutation.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.rowshard.storage.RangeStore.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Looks up random keys in a range of nine runs, whose filters take 60 KB. */
 class CombinedFilterTest {
@@ -122,7 +122,8 @@ class CombinedFilterTest {
   /** Partitions then end at keys that a filter group does not distinguish. */
   @Test
   void findsRowsWhoseKeysDifferOnlyAtBothEnds() {
-    List<String> rowKeys = writeRows(index -> index % 7 + "-common-infix-" + Long.toHexString(random.nextLong()));
+    List<String> rowKeys =
+        writeRows(index -> index % 7 + "-common-infix-" + Long.toHexString(random.nextLong()));
     measureReadsPerRow(rowKeys, false);
     getFilterFileId();
 
@@ -151,9 +152,11 @@ class CombinedFilterTest {
   }
 
   private List<String> writeRows(IntFunction<String> keyByIndex) {
-    List<String> rowKeys = IntStream.range(0, RUN_COUNT * KEYS_PER_RUN).mapToObj(keyByIndex).toList();
+    List<String> rowKeys =
+        IntStream.range(0, RUN_COUNT * KEYS_PER_RUN).mapToObj(keyByIndex).toList();
     for (List<String> runKeys : Lists.partition(rowKeys, KEYS_PER_RUN)) {
-      runKeys.forEach(rowKey -> fixture.apply(TestMutation.put(rowKey, "n", TestMutation.encodeLong(7))));
+      runKeys.forEach(
+          rowKey -> fixture.apply(TestMutation.put(rowKey, "n", TestMutation.encodeLong(7))));
       fixture.flush();
     }
     assertThat(fixture.store.getRuns()).hasSize(RUN_COUNT);

@@ -1,11 +1,11 @@
 package io.rowshard.storage.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.rowshard.storage.entry.EntryKey;
-import java.util.function.Predicate;
+
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
- * A file with the Bloom filters of one namespace of several runs, rearranged so that one
- * read tests a key against all of them. Only the process that wrote it knows its layout, and losing
- * it loses no data. Methods that do no I/O are thread-safe.
+ * A file with the Bloom filters of one namespace of several runs, rearranged so that one read tests
+ * a key against all of them. Only the process that wrote it knows its layout, and losing it loses
+ * no data. Methods that do no I/O are thread-safe.
  */
 public final class CombinedFilter {
   /** One page, with the requests that need it. */
@@ -113,13 +114,17 @@ public final class CombinedFilter {
     }
     CompletableFuture<Predicate<Run>> result = new CompletableFuture<>();
     ByteBuilder bytes = new ByteBuilder();
-    context.loop().observe(
-        readPages(spans.get(0), bytes).thenCompose(unused -> Futures.callNow(() -> testRequests(spans.get(0), bytes.getArray()))),
-        pageCount -> result.complete(isCandidate),
-        failure -> {
-          markFailed();
-          result.complete(run -> true);
-        });
+    context
+        .loop()
+        .observe(
+            readPages(spans.get(0), bytes)
+                .thenCompose(
+                    unused -> Futures.callNow(() -> testRequests(spans.get(0), bytes.getArray()))),
+            pageCount -> result.complete(isCandidate),
+            failure -> {
+              markFailed();
+              result.complete(run -> true);
+            });
     return result;
   }
 

@@ -1,13 +1,13 @@
 package io.rowshard.storage.run;
 
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The layout of the part of a {@link CombinedFilter} that covers one interval of keys. Page {@code
@@ -39,10 +39,14 @@ final class FilterGroup {
   FilterGroup(Slice lastKey, long fileOffset, List<Filter> filters, int targetPageBytes) {
     this.lastKey = Slice.of(lastKey.toByteArray());
     this.fileOffset = fileOffset;
-    byte[] leastKey = filters.stream().map(Filter::lastKey).min(Slice::compare).orElseThrow().toByteArray();
+    byte[] leastKey =
+        filters.stream().map(Filter::lastKey).min(Slice::compare).orElseThrow().toByteArray();
     prefixLength = Math.max(0, Arrays.mismatch(leastKey, this.lastKey.getArray()));
     runIndexes = filters.stream().mapToInt(Filter::runIndex).toArray();
-    blockCounts = filters.stream().mapToInt(filter -> filter.blocks.getLength() / BloomFilter.BLOCK_BYTES).toArray();
+    blockCounts =
+        filters.stream()
+            .mapToInt(filter -> filter.blocks.getLength() / BloomFilter.BLOCK_BYTES)
+            .toArray();
     lastPositions = filters.stream().mapToInt(filter -> computePosition(filter.lastKey)).toArray();
     long filterBytes = filters.stream().mapToLong(filter -> filter.blocks.getLength()).sum();
     pageCount = (int) Math.min(MAX_PAGE_COUNT, 1 + filterBytes / targetPageBytes);
@@ -62,7 +66,8 @@ final class FilterGroup {
   /** Includes the blocks that the slice shares with both of its neighbors. */
   private int getSliceBytes(int filterIndex) {
     int blockCount = blockCounts[filterIndex];
-    return BloomFilter.BLOCK_BYTES * Math.min(blockCount, (blockCount + pageCount - 1) / pageCount + 1);
+    return BloomFilter.BLOCK_BYTES
+        * Math.min(blockCount, (blockCount + pageCount - 1) / pageCount + 1);
   }
 
   private int getFirstBlock(int filterIndex, int pageIndex) {
@@ -92,7 +97,8 @@ final class FilterGroup {
         Slice blocks = filters.get(index).blocks;
         int skippedBytes = getFirstBlock(index, pageIndex) * BloomFilter.BLOCK_BYTES;
         int copiedBytes = Math.min(getSliceBytes(index), blocks.getLength() - skippedBytes);
-        System.arraycopy(blocks.getArray(), blocks.getOffset() + skippedBytes, page, offset, copiedBytes);
+        System.arraycopy(
+            blocks.getArray(), blocks.getOffset() + skippedBytes, page, offset, copiedBytes);
       }
       Sections.encode(Slice.of(page), Codec.NONE, section);
       System.arraycopy(
@@ -113,9 +119,12 @@ final class FilterGroup {
       }
       // After a tie, the key may also belong to the run's next filter.
       testedRunIndex = lastPositions[index] > position ? runIndexes[index] : -1;
-      int block = BloomFilter.scaleHash(key.getHash(), blockCounts[index]) - getFirstBlock(index, pageIndex);
+      int block =
+          BloomFilter.scaleHash(key.getHash(), blockCounts[index])
+              - getFirstBlock(index, pageIndex);
       if (blockCounts[index] == 0
-          || BloomFilter.mightContain(page, offset + block * BloomFilter.BLOCK_BYTES, key.getHash())) {
+          || BloomFilter.mightContain(
+              page, offset + block * BloomFilter.BLOCK_BYTES, key.getHash())) {
         candidates.set(runIndexes[index]);
       }
     }

@@ -1,12 +1,11 @@
 package io.rowshard.storage.run;
 
-import com.google.common.math.IntMath;
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
-import io.rowshard.storage.entry.EntryKey.Namespace;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.math.IntMath;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
@@ -15,6 +14,7 @@ import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.HeapVersion;

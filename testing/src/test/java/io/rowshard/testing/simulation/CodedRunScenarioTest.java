@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.rowshard.client.Put;
 import io.rowshard.node.http.StatusReport;
@@ -44,17 +45,21 @@ final class CodedRunScenarioTest {
   private SimulatedCluster cluster;
 
   private void start(long seed, int serverCount) {
-    startCluster(seed, serverCount);
+    start(seed, Collections.nCopies(serverCount, ""));
+  }
+
+  private void start(long seed, List<String> racks) {
+    startCluster(seed, racks);
     scenario.flushTable();
     simulation.runUntil(() -> Replicas.isCoded(getFile()));
     waitUntilReplicated();
   }
 
-  private void startCluster(long seed, int serverCount) {
+  private void startCluster(long seed, List<String> racks) {
     scenario =
         new Scenario(
             seed,
-            Collections.nCopies(serverCount, ""),
+            racks,
             server ->
                 server
                     .garbageScanIntervalNanos(SECONDS.toNanos(5))
@@ -162,11 +167,37 @@ final class CodedRunScenarioTest {
     verifyValueAndGarbage();
   }
 
+  /** The run has no redundancy meanwhile, so one more fault makes it unreadable but not lost. */
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void runSurvivesTheLossOfAShardWhileOneOfThreeRacksIsDown(long seed) {
+    start(seed, IntStream.range(0, 12).mapToObj(index -> "rack-" + index % 3).toList());
+    FileInfo file = getFile();
+    Node owner = scenario.getOwner();
+    List<SimulatedMachine> rack = cluster.listRackMachines(owner);
+    List<Node> absent =
+        cluster.getServers().stream().filter(server -> rack.contains(server.getMachine())).toList();
+    absent.forEach(Node::kill);
+    simulation.runFor(ofSeconds(90));
+    assertThat(scenario.readRow().getValue("value")).isEqualTo(value);
+    assertThat(getFile()).isEqualTo(file);
+
+    deleteShards(file, Iterables.indexOf(listHolders(file), holder -> !absent.contains(holder)));
+    simulation.runFor(ofSeconds(20));
+    scenario.save(new Put(TABLE, Scenario.toBytes("other")).add("value", new byte[1]));
+    assertThat(simulation.await(scenario.getAdmin().findDataLoss()).getRangeCount()).isZero();
+    absent.forEach(Node::start);
+
+    simulation.runUntil(() -> absent.stream().allMatch(cluster::isReady));
+    waitUntilReplicated();
+    verifyValueAndGarbage();
+  }
+
   /** No manifest names the holders yet, so their decommissions do not wait for the shards. */
   @ParameterizedTest
   @MethodSource(SEEDS)
   void runSurvivesTheRemovalOfFourHoldersBeforeItsCommit(long seed) {
-    startCluster(seed, 24);
+    startCluster(seed, Collections.nCopies(24, ""));
     SimulatedMachine owner = scenario.getOwner().getMachine();
     scenario.network.setFrameFilter(
         (source, target, frame) ->
