@@ -55,7 +55,10 @@ public interface Admin {
   /** Removes {@code permissions} on {@code table} from {@code identity}. */
   void revoke(String table, String identity, Set<Permission> permissions);
 
-  /** Splits the range that contains {@code splitKey}, so that a range starts at that key. */
+  /**
+   * Splits the range that contains {@code splitKey}, so that a range starts at that key. No merge
+   * removes this bound.
+   */
   void splitRange(String table, byte[] splitKey);
 
   /** Moves the range that contains {@code rowKey} to the server at {@code serverAddress}. */

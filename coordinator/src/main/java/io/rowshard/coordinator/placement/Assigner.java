@@ -212,11 +212,8 @@ public final class Assigner {
   /** Replaces a released range with two that share its runs and its owner. */
   public void splitReleasedRange(
       Range range, RangeRecord record, ByteString splitKey, boolean isAutomatic) {
-    for (RangeRecord.Builder half :
-        List.of(
-            record.toBuilder().setEndKey(splitKey).setAutomaticEnd(isAutomatic),
-            record.toBuilder().setStartKey(splitKey).setAutomaticStart(isAutomatic))) {
-      Range created = metadata.createRange(half.clearMerged(), range.getOwner());
+    for (RangeRecord.Builder half : createHalves(record, splitKey, isAutomatic)) {
+      Range created = metadata.createRange(half, range.getOwner());
       created.rowsPerSecond = range.rowsPerSecond / 2;
       created.storedBytes = range.storedBytes / 2;
     }
@@ -224,26 +221,37 @@ public final class Assigner {
     metrics.splits.increment();
   }
 
+  private static List<RangeRecord.Builder> createHalves(
+      RangeRecord record, ByteString splitKey, boolean isAutomatic) {
+    return List.of(
+        record.toBuilder().clearMerged().setEndKey(splitKey).setAutomaticEnd(isAutomatic),
+        record.toBuilder().clearMerged().setStartKey(splitKey).setAutomaticStart(isAutomatic));
+  }
+
   /** Replaces two open neighbors of one owner with a range whose data is in {@code manifest}. */
   public void mergeRanges(Range lower, Range upper, RangeManifest manifest) {
     RangeRecord lowerRecord = lower.decodeRecord();
     RangeRecord upperRecord = upper.decodeRecord();
-    Range merged =
-        metadata.createRange(
-            RangeRecord.newBuilder()
-                .setTableId(lowerRecord.getTableId())
-                .setStartKey(lowerRecord.getStartKey())
-                .setAutomaticStart(lowerRecord.getAutomaticStart())
-                .setEndKey(upperRecord.getEndKey())
-                .setAutomaticEnd(upperRecord.getAutomaticEnd())
-                .setMerged(true)
-                .setCoversRemovedBounds(true)
-                .setManifest(manifest),
-            lower.getOwner());
-    merged.storedBytes = lower.storedBytes + upper.storedBytes;
+    RangeRecord.Builder record =
+        RangeRecord.newBuilder()
+            .setTableId(lowerRecord.getTableId())
+            .setStartKey(lowerRecord.getStartKey())
+            .setAutomaticStart(lowerRecord.getAutomaticStart())
+            .setEndKey(upperRecord.getEndKey())
+            .setAutomaticEnd(upperRecord.getAutomaticEnd())
+            .setCoversRemovedBounds(true)
+            .setManifest(manifest);
+    if (upperRecord.getAutomaticStart()) {
+      Range merged = metadata.createRange(record.setMerged(true), lower.getOwner());
+      merged.storedBytes = lower.storedBytes + upper.storedBytes;
+      metrics.merges.increment();
+    } else {
+      // A user has since chosen the same bound. The new records tell the owner so.
+      createHalves(record.build(), upperRecord.getStartKey(), /* isAutomatic= */ false)
+          .forEach(half -> metadata.createRange(half, lower.getOwner()));
+    }
     deleteRange(lower);
     deleteRange(upper);
-    metrics.merges.increment();
   }
 
   private void assignRange(Range range, RangeRecord.Builder record, Server target) {

@@ -161,6 +161,11 @@ public final class AdminService {
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
       }
+      case KEEP_RANGE_START -> {
+        Range range = getRange(request.getKeepRangeStart().getRangeId());
+        metadata.updateRange(range, range.decodeRecord().toBuilder().clearAutomaticStart().build());
+        return COMPLETE;
+      }
       case MOVE_RANGE -> {
         return startMove(request.getMoveRange());
       }

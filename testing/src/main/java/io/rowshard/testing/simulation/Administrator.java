@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,8 @@ final class Administrator {
 
   private CompletableFuture<?> startCommand(Command command) {
     CommittedMetadata metadata = cluster.getMetadata();
-    String table = metadata.getTableName(choices.chooseElement(List.copyOf(metadata.getRanges())));
+    RangeRecord range = choices.chooseElement(List.copyOf(metadata.getRanges()));
+    String table = metadata.getTableName(range);
     byte[] key = Longs.toByteArray(choices.random().nextLong());
     return switch (command) {
       case MOVE ->
@@ -105,7 +107,8 @@ final class Administrator {
               table,
               key,
               SimulatedCluster.getClientAddress(choices.chooseElement(cluster.getServers())));
-      case SPLIT -> admin.splitRange(table, key);
+      case SPLIT ->
+          admin.splitRange(table, choices.isChosen(0.2) ? range.getStartKey().toByteArray() : key);
       case FLUSH -> admin.flushTable(table);
       case DRAIN -> {
         String address = SimulatedCluster.getClientAddress(drainTarget);

@@ -179,7 +179,8 @@ enum InjectedBug {
       case MERGE_WITHOUT_FLUSH ->
           replaceUses("server.lifecycle.RangeMerger", "closeRanges", "flush", "$2.run();");
       case MERGE_REMOVES_USER_BOUND ->
-          prependCode("coordinator.placement.Assigner", "splitReleasedRange", "$4 = true;");
+          replaceUses(
+              "coordinator.placement.Assigner", "mergeRanges", "getAutomaticStart", "$_ = true;");
       case FLUSH_REPORTED_EARLY ->
           prependCode("server.range.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
       case FLUSHED_RECORDS_REPLAYED ->

@@ -134,7 +134,8 @@ final class InjectedBugTest {
           new ScenarioTest(merge, "unflushedIdempotencyKeyOutlivesTheMerge");
       case MERGE_WITH_INHERITED_RUNS -> new ScenarioTest(merge, "deletedRowDoesNotReturn");
       case MERGE_KEEPS_ONE_FLOOR -> new ScenarioTest(merge, "requestOlderThanEitherFloorIsRefused");
-      case MERGE_REMOVES_USER_BOUND -> new ScenarioTest(merge, "boundsThatAUserChoseStay");
+      case MERGE_REMOVES_USER_BOUND ->
+          new ScenarioTest(merge, "automaticBoundThatAUserChoosesTooStays");
       case FLUSHED_RECORDS_REPLAYED ->
           new ScenarioTest(FlushScenarioTest.class, "flushedPutIsNotReplayedOverALaterOne");
       case CLOCK_VOTE_AMONG_RESPONDERS ->

@@ -19,6 +19,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +33,7 @@ class RangeMergeScenarioTest {
   private static final byte[] LOWER_KEY = toBytes("lower");
   private static final byte[] UNBOUNDED = new byte[0];
   private static final int SPLIT_BYTES = 64 << 10;
-  private static final Duration IDLE_PERIOD = Duration.ofSeconds(150);
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(50);
   private static final Duration SHORT_TIME_TO_LIVE = Duration.ofSeconds(3);
 
   /** Covers the expiry of sessions, the idle period, trimming and a move. */
@@ -50,6 +51,7 @@ class RangeMergeScenarioTest {
                 server
                     .splitRowsPerSecond(8)
                     .splitBytes(SPLIT_BYTES)
+                    .storage(StorageConfig.builder(1 << 20).idleMillis(60_000).build())
                     .mergeIdleMillis(IDLE_PERIOD.toMillis()),
             /* isBalancing= */ true);
     simulation = scenario.simulation;
@@ -177,11 +179,27 @@ class RangeMergeScenarioTest {
         .containsExactlyInAnyOrder("", "a", "z", "", "row");
   }
 
+  /** The larger range does not move again, so its owner keeps the earlier record. */
+  @Test
+  void automaticBoundThatAUserChoosesTooStays() {
+    splitByLoad();
+    scenario.save(new Put(TABLE, KEY).add("padding", createRandomBytes(SPLIT_BYTES / 32)));
+    scenario.flushTable();
+    simulation.runFor(Duration.ofSeconds(10)); // The balancer separates the ranges.
+    simulation.await(scenario.getAdmin().splitRange(TABLE, KEY));
+
+    simulation.runFor(MERGE_TIMEOUT.multipliedBy(2));
+
+    assertThat(getRangeCount()).as("the value").isEqualTo(2);
+    assertThat(scenario.getCount("server.range.merges")).isEqualTo(1);
+    assertThat(scenario.readText("value")).isEqualTo("upper");
+  }
+
   @Test
   void rangeWithOccasionalWritesStays() {
     splitByLoad();
 
-    repeatDuringMergeTimeout(Duration.ofMinutes(2), () -> scenario.save(createLowerPut()));
+    repeatDuringMergeTimeout(Duration.ofMinutes(1), () -> scenario.save(createLowerPut()));
 
     assertThat(getRangeCount()).isEqualTo(2);
   }

@@ -204,11 +204,14 @@ public final class AsyncAdmin {
         operation -> {
           TableRoutes routes = getRoutes(table);
           int index = routes.findRange(key.toByteArray());
+          AdminRequest.Builder request = AdminRequest.newBuilder();
           if (Arrays.equals(routes.getStartKey(index), key.toByteArray())) {
-            operation.complete(null);
+            // A server may have chosen this key.
+            request.getKeepRangeStartBuilder().setRangeId(routes.getRangeId(index));
+            operation.await(
+                sendRangeCommand(operation, request), response -> operation.complete(null));
             return;
           }
-          AdminRequest.Builder request = AdminRequest.newBuilder();
           request.getSplitRangeBuilder().setRangeId(routes.getRangeId(index)).setSplitKey(key);
           // The range may have been split at another key meanwhile, so check again.
           operation.await(
