@@ -57,6 +57,27 @@ class LogRecoveryTest {
   }
 
   @Test
+  void deliversEachPageOnceIfTwoHoldersAreAsked() {
+    long hedgeCount = 0;
+    for (int delayMillis = 50; delayMillis <= 300; delayMillis += 50) {
+      TestCluster large =
+          new TestCluster(1, 4, TestCluster.CONFIG.toBuilder().segmentBytes(2 << 20).build());
+      TestLog largeLog = large.openLog(large.getServer(1));
+      for (int i = 0; i < 60; i++) {
+        largeLog.append(200_000);
+      }
+      largeLog.awaitCommit();
+      large.simulation.runFor(ofSeconds(2));
+      largeLog.owner.process.kill();
+      large.getServer(2).getDisk().setExtraLatency(ofMillis(delayMillis));
+
+      largeLog.assertRecoverable(large.getServer(4));
+      hedgeCount += large.sumCounter("reads.hedged");
+    }
+    assertThat(hedgeCount).isPositive();
+  }
+
+  @Test
   void returnsOneBufferForEachSegmentOfARange() {
     log.commitGroups(39);
 
@@ -119,6 +140,16 @@ class LogRecoveryTest {
     holders.get(1).process.pause();
 
     log.assertComplete(simulation.await(log.recover(newOwner, 0), ofMillis(100)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void needsNoTimeoutForAHolderWithASlowDisk(int serverId) {
+    log.commitGroups(140);
+    log.owner.process.kill();
+    cluster.getServer(serverId).getDisk().setExtraLatency(ofSeconds(2));
+
+    log.assertComplete(simulation.await(log.recover(cluster.getServer(2), 0), ofMillis(200)));
   }
 
   @Test

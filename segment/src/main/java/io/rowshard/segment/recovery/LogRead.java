@@ -1,5 +1,11 @@
 package io.rowshard.segment.recovery;
 
+import io.rowshard.segment.peer.Peers;
+import io.rowshard.segment.context.SegmentContext;
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ListMultimap;
@@ -19,25 +25,25 @@ import java.util.stream.IntStream;
 /**
  * Collects some ranges' records from the segments of a fenced log. Their size is unknown until they
  * arrive, so whenever they exceed the memory limit, the last range is dropped from the read.
+ *
+ * <p>A segment that takes three times as long as the median one is also requested from another holder. A fixed timeout would double the work of holders that are all busy.
  */
 final class LogRead {
-  /** Starts a {@link SegmentRead}. */
-  interface SegmentReader {
-    CompletableFuture<Void> readSegment(
-        FencedSegment segment, Supplier<List<RecordFilter>> filters, Consumer<ReplayPage> onPage);
-  }
-
   private record Selection(RecordFilter filter, ListMultimap<Integer, ByteBuf> recordsBySegment) {}
 
-  private final SegmentReader reader;
+  private final SegmentContext context;
+  private final Peers peers;
   private final List<FencedSegment> segments;
   private final LongPredicate reserver;
   private final List<Selection> selections = new ArrayList<>();
+  private final Set<SegmentRead> runningReads = new LinkedHashSet<>();
+  private final long startNanos;
   private long byteCount;
 
   /** {@code segments} are in log order and do not overlap. */
   LogRead(
-      SegmentReader reader,
+      SegmentContext context,
+ Peers peers,
       List<FencedSegment> segments,
       List<ReplayFilter> filters,
       LongPredicate reserver) {
@@ -46,29 +52,53 @@ final class LogRead {
         "filters=%s name a range twice",
         filters);
     long baseLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElseThrow();
-    this.reader = reader;
+    this.context = context;
+    this.peers = peers;
     this.segments =
         segments.stream()
             .map(segment -> segment.skipGroups(baseLsn))
             .filter(FencedSegment::hasGroups)
             .toList();
     this.reserver = reserver;
+    this.startNanos = context.getNowNanos();
     for (ReplayFilter filter : filters) {
       selections.add(
           new Selection(toMessage(filter), MultimapBuilder.treeKeys().arrayListValues().build()));
     }
   }
 
-  /** Requests all segments at once, so that a holder has every reader's request before its scan. */
+  /**
+   * Requests all segments at once, so that a holder has every reader's request before its scan. The
+   * newest has the most records and goes first, so that its transfer overlaps the other scans.
+   */
   CompletableFuture<List<List<ByteBuf>>> start() {
-    List<CompletableFuture<Void>> reads =
-        IntStream.range(0, segments.size())
-            .mapToObj(
-                index ->
-                    reader.readSegment(
-                        segments.get(index), this::listFilters, page -> addPage(index, page)))
-            .toList();
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      reads.add(0, readSegment(index));
+    }
     return RecoveryBlockedException.awaitAll(reads).thenApply(completed -> takeRecords());
+  }
+
+  private CompletableFuture<Void> readSegment(int index) {
+    SegmentRead read =
+        new SegmentRead(
+            context, peers, segments.get(index), this::listFilters, page -> addPage(index, page));
+    runningReads.add(read);
+    CompletableFuture<Void> result = read.start();
+    context.loop().observe(result, completed -> finishRead(read), failure -> finishRead(read));
+    return result;
+  }
+
+  private void finishRead(SegmentRead read) {
+    runningReads.remove(read);
+    if (runningReads.size() == (segments.size() + 1) / 2) {
+      long elapsedNanos = context.getNowNanos() - startNanos;
+      context
+          .loop()
+          .schedule(
+              2 * (elapsedNanos + context.config().lateLogNanos()),
+              () -> List.copyOf(runningReads).forEach(SegmentRead::addHolder));
+    }
   }
 
   /** The holders still refer to this object, so it must not keep the records. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches one server's records from a fenced segment, page by page. It reads only holders that have
- * answered the fence. When one fails, the next continues with the first missing page.
+ * answered the fence. When one fails, the next continues with the first missing page. Of two that
+ * are asked for a page, the faster one continues.
  */
 final class SegmentRead {
   private final SegmentContext context;
@@ -32,7 +33,7 @@ final class SegmentRead {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private final List<Holder> unusedHolders;
   private long nextLsn;
-  private boolean isReading;
+  private int requestCount;
   private boolean awaitsPreferredHolder = true;
   private boolean hasRepeatedFences;
 
@@ -53,7 +54,7 @@ final class SegmentRead {
 
   CompletableFuture<Void> start() {
     advanceRead();
-    if (!isReading) {
+    if (requestCount == 0) {
       context
           .loop()
           .schedule(
@@ -67,14 +68,22 @@ final class SegmentRead {
     return result;
   }
 
+  /** Also requests the next page from another holder, if one has responded to the fence. */
+  void addHolder() {
+    awaitsPreferredHolder = false;
+    Holder holder = chooseHolder();
+    if (holder != null) {
+      context.metrics().hedgedReads.increment();
+      requestPage(holder);
+    }
+  }
+
   private void advanceRead() {
-    if (isReading || result.isDone()) {
+    if (requestCount > 0 || result.isDone()) {
       return;
     }
     Holder holder = chooseHolder();
     if (holder != null) {
-      isReading = true;
-      unusedHolders.remove(holder);
       requestPage(holder);
     } else if (unusedHolders.stream().allMatch(Holder::hasOutcome) && !tryRepeatFences()) {
       result.completeExceptionally(
@@ -111,6 +120,8 @@ final class SegmentRead {
   }
 
   private void requestPage(Holder holder) {
+    unusedHolders.remove(holder);
+    requestCount++;
     ReadSegmentRequest request =
         ReadSegmentRequest.newBuilder()
             .setFileId(segment.fileId())
@@ -124,13 +135,12 @@ final class SegmentRead {
         Traffic.BULK,
         SegmentMethods.READ_SEGMENT,
         request,
-        response -> decodePage(holder, Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response))),
+        response -> decodePage(holder, request.getFirstLsn(), Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response))),
         failure -> handleFailure(holder, failure));
   }
 
-  private void decodePage(Holder holder, ByteBuf response) {
+  private void decodePage(Holder holder, long firstLsn, ByteBuf response) {
     context.metrics().recoveredBytes.increment(response.readableBytes());
-    long firstLsn = nextLsn;
     context
         .loop()
         .observe(
@@ -138,11 +148,17 @@ final class SegmentRead {
                 .loop()
                 .submit(
                     Pool.REPLICA, () -> ReplayPage.decode(response, firstLsn, segment.lastLsn())),
-            page -> acceptPage(holder, page),
+            page -> acceptPage(holder, firstLsn, page),
             failure -> handleFailure(holder, failure));
   }
 
-  private void acceptPage(Holder holder, ReplayPage page) {
+  private void acceptPage(Holder holder, long firstLsn, ReplayPage page) {
+    requestCount--;
+    if (firstLsn != nextLsn) {
+      unusedHolders.add(holder); // The faster holder may still fail.
+      advanceRead();
+      return;
+    }
     nextLsn = page.lastLsn() + 1;
     onPage.accept(page);
     if (nextLsn > segment.lastLsn()) {
@@ -155,7 +171,7 @@ final class SegmentRead {
   private void handleFailure(Holder holder, IOException failure) {
     context.metrics().failedReads.increment();
     holder.failure = failure;
-    isReading = false;
+    requestCount--;
     advanceRead();
   }
 }

@@ -1,5 +1,11 @@
 package io.rowshard.server.lifecycle;
 
+import io.rowshard.protocol.proto.FileInfo;
+import java.util.function.Predicate;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -70,6 +76,7 @@ final class RangeOpenerTest {
   private CompletableFuture<RangeStore> storeOpen = CompletableFuture.completedFuture(store);
   private final List<Range> openedRanges = new ArrayList<>();
   private final Deque<CompletableFuture<RangeStore>> queuedOpens = new ArrayDeque<>();
+  private final Map<Range, FakeStore> storesByRange = new HashMap<>();
   private boolean queuesOpens;
   private boolean isRunDamaged;
   private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
@@ -92,6 +99,9 @@ final class RangeOpenerTest {
 
   private CompletableFuture<RangeStore> openStore(Range range) {
     openedRanges.add(range);
+    if (storesByRange.containsKey(range)) {
+      return CompletableFuture.completedFuture(storesByRange.get(range));
+    }
     if (queuesOpens) {
       queuedOpens.add(new CompletableFuture<>());
       return queuedOpens.getLast();
@@ -288,20 +298,23 @@ final class RangeOpenerTest {
   void awaitedRangesTakeTheNextTurns() {
     List<Range> ranges =
         LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList();
+    ranges.forEach(range -> storesByRange.put(range, new FakeStore()));
     readAllRecords(ranges);
-    store.replay.complete(null);
-    ranges.get(98).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
-    ranges.get(99).raiseReplayPriority(ReplayPriority.AWAITED_BY_WRITE);
-    openedRanges.clear();
+    storesByRange.values().forEach(each -> each.replay.complete(null));
+    Predicate<Range> isWaiting = range -> storesByRange.get(range).replayCount == 0;
+    List<Range> waitingRanges = ranges.stream().filter(isWaiting).toList();
+    assertThat(waitingRanges).hasSize(100 - RangeOpener.MAX_CONCURRENT_REPLAYS);
+    waitingRanges.get(50).raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
+    waitingRanges.get(60).raiseReplayPriority(ReplayPriority.AWAITED_BY_WRITE);
 
-    for (Range flushing : ranges.subList(0, 3)) {
+    Set<Range> replayOrder = new LinkedHashSet<>();
+    for (Range flushing : ranges.stream().filter(isWaiting.negate()).limit(3).toList()) {
       dropRange(flushing);
       runTasks();
+      waitingRanges.stream().filter(isWaiting.negate()).forEach(replayOrder::add);
     }
 
-    assertThat(openedRanges)
-        .containsExactly(
-            ranges.get(99), ranges.get(98), ranges.get(RangeOpener.MAX_CONCURRENT_REPLAYS));
+    assertThat(replayOrder).hasSize(3).startsWith(waitingRanges.get(60), waitingRanges.get(50));
   }
 
   @Test
@@ -318,13 +331,18 @@ final class RangeOpenerTest {
   }
 
   @Test
-  void storesThatDoNotOpenDelayNoOtherReplay() {
+  void storesThatDoNotOpenDelayNoRangeWithOtherHolders() {
     storeOpen = new CompletableFuture<>();
     readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
     storeOpen = CompletableFuture.completedFuture(store);
     memory.release(100L * RECORD_BYTES); // As if the pool were larger.
 
-    readAllRecords(List.of(createRange(101)));
+    RunInfo run = RunInfo.newBuilder().setFile(FileInfo.newBuilder().addServerIds(4)).build();
+    RangeRecord record =
+        createRange(101).getRecord().toBuilder()
+            .setManifest(Manifests.createManifest(List.of(run)))
+            .build();
+    readAllRecords(List.of(new Range(record, new ClusterMap())));
 
     assertThat(store.replayCount).isEqualTo(1);
   }
@@ -341,9 +359,9 @@ final class RangeOpenerTest {
     assertThat(memory.getUsedBytes()).isZero();
   }
 
-  /** Each open waits for 3 s, but the holders complete one every 100 ms. */
+  /** The holders complete one open every 100 ms. */
   @Test
-  void opensThatQueueForBusyHoldersKeepTheirTurns() {
+  void busyHoldersGetFewOpensAtATime() {
     queuesOpens = true;
     completeReplayAndFlush();
     List<Integer> queueLengths = new ArrayList<>();
@@ -360,7 +378,7 @@ final class RangeOpenerTest {
     simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(recoveredRanges).hasSize(200);
-    assertThat(Collections.max(queueLengths)).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
+    assertThat(Collections.max(queueLengths)).isEqualTo(RangeOpener.MAX_CONCURRENT_OPENS);
   }
 
   @Test
