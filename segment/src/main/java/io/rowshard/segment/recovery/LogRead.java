@@ -1,11 +1,5 @@
 package io.rowshard.segment.recovery;
 
-import io.rowshard.segment.peer.Peers;
-import io.rowshard.segment.context.SegmentContext;
-import com.google.common.math.IntMath;
-import java.math.RoundingMode;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ListMultimap;
@@ -13,20 +7,22 @@ import com.google.common.collect.MultimapBuilder;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.segment.FencedLog.ReplayFilter;
+import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
+import io.rowshard.segment.peer.Peers;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Collects some ranges' records from the segments of a fenced log. Their size is unknown until they
  * arrive, so whenever they exceed the memory limit, the last range is dropped from the read.
  *
- * <p>A segment that takes three times as long as the median one is also requested from another holder. A fixed timeout would double the work of holders that are all busy.
+ * <p>A segment that takes three times as long as the median one is also requested from another
+ * holder. A fixed timeout would double the work of holders that are all busy.
  */
 final class LogRead {
   private record Selection(RecordFilter filter, ListMultimap<Integer, ByteBuf> recordsBySegment) {}
@@ -43,7 +39,7 @@ final class LogRead {
   /** {@code segments} are in log order and do not overlap. */
   LogRead(
       SegmentContext context,
- Peers peers,
+      Peers peers,
       List<FencedSegment> segments,
       List<ReplayFilter> filters,
       LongPredicate reserver) {

@@ -135,7 +135,11 @@ final class SegmentRead {
         Traffic.BULK,
         SegmentMethods.READ_SEGMENT,
         request,
-        response -> decodePage(holder, request.getFirstLsn(), Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response))),
+        response ->
+            decodePage(
+                holder,
+                request.getFirstLsn(),
+                Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response))),
         failure -> handleFailure(holder, failure));
   }
 

@@ -272,7 +272,13 @@ public final class ClusterSimulation {
     cluster.waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
     do {
       repeatUntilSuccessful(
-          "a burst of requests", clients, client -> client.issueRequests(PROBE_REQUEST_COUNT));
+          "a burst of requests",
+          clients,
+          client -> {
+            // A log that the last fault stalled may be closed only now.
+            unblockRecoveries();
+            return client.issueRequests(PROBE_REQUEST_COUNT);
+          });
     } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
   }
 
@@ -311,13 +317,17 @@ public final class ClusterSimulation {
     recoverRanges();
   }
 
+  private void unblockRecoveries() {
+    if (cluster.findUnavailability() != null
+        && cluster.getServers().stream().allMatch(cluster::isReady)) {
+      operator.unblockRecoveries();
+    }
+  }
+
   private void recoverRanges() {
     cluster.waitUntilAbsent(
         () -> {
-          if (cluster.findUnavailability() != null
-              && cluster.getServers().stream().allMatch(cluster::isReady)) {
-            operator.unblockRecoveries();
-          }
+          unblockRecoveries();
           return cluster.findUnavailability();
         },
         RECOVERY_TIMEOUT);
