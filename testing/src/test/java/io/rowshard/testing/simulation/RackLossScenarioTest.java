@@ -65,17 +65,21 @@ class RackLossScenarioTest {
   }
 
   @Test
-  void rackWithTheActiveCoordinatorFailsOverAsOneEvent() {
+  void rackWithTheActiveCoordinatorFailsOverAndReturnsAsOneEvent() {
     List<Node> rack = getRack(0);
     List<Long> initialCounts = clients.stream().map(this::getLocationRequestCount).toList();
     partitionNodes(rack, List.of(cluster.findActiveCoordinator()));
 
     Stalls stalls = runLoad(Duration.ofSeconds(6), rack);
+    simulation.getNetwork().heal();
+    Stalls returnStalls = runLoad(Duration.ofSeconds(4), rack);
 
     assertSoftly(
         softly -> {
-          softly.assertThat(stalls.outsideRack).isLessThan(Duration.ofSeconds(1));
-          softly.assertThat(stalls.insideRack).isLessThan(Duration.ofSeconds(4));
+          softly.assertThat(stalls.outsideRack).isLessThan(Duration.ofMillis(250));
+          softly.assertThat(stalls.insideRack).isLessThan(Duration.ofMillis(1_500));
+          softly.assertThat(returnStalls.outsideRack).isLessThan(Duration.ofMillis(250));
+          softly.assertThat(rack).allMatch(cluster::isReady);
           softly
               .assertThat(cluster.collectCounts().get("rowshard.coordinator.evictions"))
               .isEqualTo(RACK_SIZE);
@@ -83,7 +87,7 @@ class RackLossScenarioTest {
             softly
                 .assertThat(getLocationRequestCount(clients.get(index)) - initialCounts.get(index))
                 .as("location requests of client %s", index)
-                .isLessThanOrEqualTo(5);
+                .isLessThanOrEqualTo(3);
           }
         });
   }
@@ -143,7 +147,7 @@ class RackLossScenarioTest {
       simulation.runFor(REQUEST_INTERVAL);
     }
     requests.forEach(simulation::await);
-    return new Stalls(stalls.get(true), stalls.get(false));
+    return new Stalls(stalls.getOrDefault(true, Duration.ZERO), stalls.get(false));
   }
 
   private CompletableFuture<?> sendRequest(int round, byte[] key) {
