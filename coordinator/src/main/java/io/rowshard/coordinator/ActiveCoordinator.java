@@ -122,6 +122,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     commitQueue =
         new CommitQueue(
             loop,
+            () -> metadata.getPendingWriteBytes() >= config.getTransactionBytes() / 2,
             (request, responder) -> {
               commits.handleCommit(request, responder);
               finishCall();
@@ -174,6 +175,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   public void onBatchStart() {
     admin.advanceCommands();
     watches.publishChanges();
+    commitQueue.resumeCommits();
   }
 
   @Override

@@ -29,6 +29,7 @@ final class InMemoryMetadata {
   final Map<String, ByteString> entries = new TreeMap<>();
   Mode mode = Mode.NORMAL;
   long version;
+  long maxBatchBytes;
   private MemoryTerm currentTerm;
 
   MetadataStore connect(SimulatedProcess process) {
@@ -76,6 +77,7 @@ final class InMemoryMetadata {
 
     @Override
     public CompletableFuture<Long> commit(List<Write> writes) {
+      maxBatchBytes = Math.max(maxBatchBytes, writes.stream().mapToLong(write -> write.value() == null ? 0 : write.value().size()).sum());
       CompletableFuture<Long> result = new CompletableFuture<>();
       process.schedule(LATENCY_NANOS, () -> applyWrites(writes, result));
       return result;

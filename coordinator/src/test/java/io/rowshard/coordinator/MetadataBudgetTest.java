@@ -72,9 +72,13 @@ final class MetadataBudgetTest {
 
     ClusterStatus status = full.getStatus();
     Random random = new Random(1);
+    full.store.maxBatchBytes = 0;
     full.servers.forEach(server -> new MatureRuns(server, status, random).fillRanges());
     full.runForSeconds(2);
 
+    assertThat(full.store.maxBatchBytes)
+        .as("the largest batch when all servers commit 1.3 MB at once")
+        .isBetween(1L, 50_000L);
     assertThat(full.getStatus().getReplicas().getCounts().getTotalCount())
         .isEqualTo(600 * (20 * 9 + 60 * 3) + 200);
     assertThat(full.getStatus().getMetadataFull()).isFalse();

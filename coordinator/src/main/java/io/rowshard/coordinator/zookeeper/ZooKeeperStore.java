@@ -34,6 +34,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
 
   private final EventLoop loop;
+  private final int transactionBytes;
   private final EmbeddedZooKeeper zooKeeper;
   private final GuardedQuorumPeer peer;
   private final ReportedVersions reportedVersions;
@@ -53,6 +54,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       CoordinatorConfig config, Path directory, boolean secure, EventLoop loop, Network network)
       throws IOException {
     this.loop = loop;
+    this.transactionBytes = config.getTransactionBytes();
     this.reportedVersions = new ReportedVersions(config.serverRetryCycleNanos());
     VerifiedDatabase database =
         new VerifiedDatabase(
@@ -212,7 +214,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       checkLeadership();
       ZooKeeperSession session =
           ZooKeeperSession.claimTerm(
-              client, peer.getDatabase()::getMetadataTree, EmbeddedZooKeeper.MAX_REQUEST_BYTES / 2);
+              client, peer.getDatabase()::getMetadataTree, transactionBytes);
       Map<String, ByteString> entries = session.recoverEntries();
       ClusterRecord cluster =
           ClusterRecord.parseFrom(entries.getOrDefault(MetadataKeys.CLUSTER, ByteString.EMPTY));
