@@ -76,6 +76,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
       Metadata metadata,
       CoordinatorMetrics metrics,
       Consumer<String> stepDown) {
+    // No component may retain the activation, whose entries are a copy of all metadata.
+    MetadataStore.Term term = activation.term();
     this.metrics = metrics;
     this.stepDown = stepDown;
     tickNanos = config.stallTimeoutNanos() / TICKS_PER_STALL_TIMEOUT;
@@ -99,10 +101,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             assigner,
             channelFactory,
             () -> clocks.getTime().getLatestMillis(),
-            () ->
-                activation.term().listMissingMembers().stream()
-                    .map(config.coordinators()::get)
-                    .toList());
+            () -> term.listMissingMembers().stream().map(config.coordinators()::get).toList());
     drainer = new Drainer(metadata, assigner);
     healthMonitor =
         new HealthMonitor(loop, config, metadata, committer, metrics, assigner, drainer);
@@ -130,15 +129,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     watches = new WatchService(loop, config, metadata, committer);
     admin =
         new AdminService(
-            loop,
-            network,
-            clocks,
-            config,
-            metadata,
-            committer,
-            assigner,
-            replicas,
-            activation.term());
+            loop, network, clocks, config, metadata, committer, assigner, replicas, term);
   }
 
   void start(MetadataStore.Term term) {
@@ -238,6 +229,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     loop.close();
     committer.close();
     commitQueue.close();
+    failureDetector.close();
     watches.close();
     admin.close();
     clocks.close();

@@ -91,7 +91,9 @@ public record CoordinatorConfig(
         .mapBytesPerSecond(8 << 20);
   }
 
-  /** Returns the size at which a transaction ends. The store caches about 20 copies of that size. */
+  /**
+   * Returns the size at which a transaction ends. The store caches about 20 copies of that size.
+   */
   public int getTransactionBytes() {
     return (int) Math.min(4 << 20, heapBytes / 256);
   }

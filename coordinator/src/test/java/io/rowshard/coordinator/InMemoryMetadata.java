@@ -77,7 +77,12 @@ final class InMemoryMetadata {
 
     @Override
     public CompletableFuture<Long> commit(List<Write> writes) {
-      maxBatchBytes = Math.max(maxBatchBytes, writes.stream().mapToLong(write -> write.value() == null ? 0 : write.value().size()).sum());
+      maxBatchBytes =
+          Math.max(
+              maxBatchBytes,
+              writes.stream()
+                  .mapToLong(write -> write.value() == null ? 0 : write.value().size())
+                  .sum());
       CompletableFuture<Long> result = new CompletableFuture<>();
       process.schedule(LATENCY_NANOS, () -> applyWrites(writes, result));
       return result;

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.health;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -12,6 +13,7 @@ import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ public final class FailureDetector {
   private final Runnable onFailures;
   private final Prober prober;
   private boolean isReportScheduled;
+  private boolean closed;
 
   /** A probe takes this last part of the silence timeout. */
   private final long probeTimeoutNanos;
@@ -99,7 +102,26 @@ public final class FailureDetector {
 
   /** Probes the server at once if the connection of {@code responder} closes. */
   public void watchConnection(Server server, Responder<?> responder) {
-    responder.setDisconnectListener(() -> loop.execute(() -> probeServer(server, List.of())));
+    // The connection outlives the term, and must not retain its metadata.
+    WeakReference<FailureDetector> reference = new WeakReference<>(this);
+    int serverId = server.id;
+    responder.setDisconnectListener(
+        () -> {
+          FailureDetector detector = reference.get();
+          if (detector != null) {
+            detector.handleDisconnect(serverId);
+          }
+        });
+  }
+
+  private void handleDisconnect(int serverId) {
+    if (!closed) {
+      loop.execute(() -> probeServer(requireNonNull(metadata.getServer(serverId)), List.of()));
+    }
+  }
+
+  public void close() {
+    closed = true;
   }
 
   /**

@@ -48,6 +48,7 @@ public final class GroupCommitter {
   private long committedVersion;
   private long lastBatchNanos;
   private EventLoop.@Nullable Timer routineTimer;
+  private EventLoop.Timer commitTimeout = () -> {};
   private boolean batchQueued;
   private boolean expedited;
 
@@ -143,12 +144,12 @@ public final class GroupCommitter {
     nextResponses = new ArrayList<>();
     committingResponses = responses;
     lastBatchNanos = loop.getMonotonicNanos();
-    EventLoop.Timer timeout =
+    commitTimeout =
         loop.schedule(COMMIT_TIMEOUT_NANOS, () -> listener.onFailure("a commit timed out"));
     loop.observe(
         term.commit(writes),
         version -> {
-          timeout.cancel();
+          commitTimeout.cancel();
           metrics.recordCommit(writes.size(), loop.getMonotonicNanos() - lastBatchNanos);
           committedVersion = version;
           committingResponses = null;
@@ -168,6 +169,7 @@ public final class GroupCommitter {
 
   /** Fails every held response. The changes behind them may or may not have committed. */
   public void close() {
+    commitTimeout.cancel();
     for (HeldResponse response :
         Iterables.concat(
             Objects.requireNonNullElse(committingResponses, List.<HeldResponse>of()),

@@ -35,6 +35,7 @@ public final class MetadataBudget {
   // The rest of the heap is for batches, snapshots, map pages and the collector.
   private static final double MAX_ADMITTED_HEAP_SHARE = 0.5;
   private static final double MAX_HEAP_SHARE = 0.6;
+  private static final double AUDIT_HEAP_SHARE = 0.04;
 
   private final long heapBytes;
   private long recordCount;
@@ -87,6 +88,11 @@ public final class MetadataBudget {
             (freeBytes
                 / Math.max(1, rangeCount)
                 / estimateHeapBytes(0, 0, MANIFEST_BYTES_PER_RUN)));
+  }
+
+  /** Returns the number of file IDs that the audits may hold at once. */
+  public long getAuditedReplicaLimit() {
+    return (long) (AUDIT_HEAP_SHARE * heapBytes / Long.BYTES);
   }
 
   /** Fails unless {@code addedRangeCount} more ranges and {@code addedBytes} of records fit. */

@@ -89,6 +89,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
   private final ArrayDeque<Server> dueServers = new ArrayDeque<>();
   private long lastSequence;
   private int runningCheckCount;
+  private long runningReplicaCount;
   private boolean scanning;
   private int misplacedCodedCount;
   private int unreadableCodedCount;
@@ -280,7 +281,10 @@ final class ReplicaAuditor implements FileReferences.Listener {
   /** Lists the replicas of all servers that can be checked now, in one scan of the manifests. */
   private void startChecks() {
     List<Check> checks = new ArrayList<>();
-    while (!scanning && runningCheckCount < MAX_CONCURRENT_CHECK_COUNT && !dueServers.isEmpty()) {
+    while (!scanning
+        && runningCheckCount < MAX_CONCURRENT_CHECK_COUNT
+        && runningReplicaCount <= metadata.getBudget().getAuditedReplicaLimit()
+        && !dueServers.isEmpty()) {
       checks.add(new Check(dueServers.remove()));
     }
     if (checks.isEmpty() && !isCensusDue()) {
@@ -329,6 +333,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
     private final Audit audit;
     private final long sequence = ++lastSequence;
     private final long incarnation;
+    private final int replicaCount;
     private final RpcChannel channel;
     private final CheckReplicasResponse.Builder result = CheckReplicasResponse.newBuilder();
 
@@ -339,6 +344,8 @@ final class ReplicaAuditor implements FileReferences.Listener {
       this.channel = channelFactory.apply(Address.parse(server.info.getPeerAddress()));
       audit.checking = true;
       runningCheckCount++;
+      replicaCount = metadata.getFiles().getFileCount(server.id);
+      runningReplicaCount += replicaCount;
       if (isLossPending(server)) {
         audit.loss = Loss.LISTING;
       }
@@ -403,6 +410,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
       audit.checking = false;
       audit.lastFailure = failure;
       audit.retryNanos = failure == null ? 0 : loop.getMonotonicNanos() + RETRY_DELAY_NANOS;
+      runningReplicaCount -= replicaCount;
       // Checks that end together share the next scan.
       if (--runningCheckCount == 0) {
         startChecks();

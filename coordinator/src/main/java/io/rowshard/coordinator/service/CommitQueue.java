@@ -24,7 +24,8 @@ public final class CommitQueue {
   private final SlicedExecutor executor;
   private final BiConsumer<CommitRequest, Responder<CommitResponse>> handler;
   private final BooleanSupplier isBatchFull;
-  private final Int2ObjectLinkedOpenHashMap<Call> callsByLogId = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<Call> callsByLogId =
+      new Int2ObjectLinkedOpenHashMap<>();
   private boolean isScheduled;
 
   public CommitQueue(

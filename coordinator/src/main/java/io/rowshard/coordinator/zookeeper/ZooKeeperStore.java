@@ -213,8 +213,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     try {
       checkLeadership();
       ZooKeeperSession session =
-          ZooKeeperSession.claimTerm(
-              client, peer.getDatabase()::getMetadataTree, transactionBytes);
+          ZooKeeperSession.claimTerm(client, peer.getDatabase()::getMetadataTree, transactionBytes);
       Map<String, ByteString> entries = session.recoverEntries();
       ClusterRecord cluster =
           ClusterRecord.parseFrom(entries.getOrDefault(MetadataKeys.CLUSTER, ByteString.EMPTY));
@@ -309,6 +308,9 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     void closeSession() {
+      if (equals(currentTerm)) {
+        currentTerm = null; // The session would retain a database that a snapshot has replaced.
+      }
       try {
         client.close();
       } catch (InterruptedException e) {
