@@ -22,14 +22,19 @@ With earlier purges, a member that returns with an old disk more often needs a w
 versions and does not depend on the log. `UntrustedDiskTest.oldDiskCatchesUpAfterTheLogOfTheBatchWasPurged` writes 30 MB, purges, and checks that
 the old disk still forms no quorum with a lagging member, and that the batch survives on those two alone once they have caught up.
 
-The new trigger has not run at 300 servers.
-
 ## The heap
 
 With 256 MiB, 180,000 ranges stopped two coordinators, and would again at each restart. Measuring the live heap would depend on the collector's timing and
 could not be simulated, so `MetadataBudget` estimates it from the records. A flush cannot be refused, so a range is admitted at its mature size, then 12 runs, and servers
 refuse writes only if manifests outgrow that. On real processes with 256 MiB, 36,000 empty ranges took 43 MB of the active coordinator's heap and 27 MB of a
-standby's, and 9,000 more were refused. The estimate for runs comes from earlier measurements and was not checked again at the limit.
+standby's, and 9,000 more were refused. 
+With 53,000 ranges of 18 runs, the limit of 256 MiB, an active coordinator twice ran out of heap, although the estimate was right. The causes were not in the records:
+
+- A backlog of commits became one batch, which was staged, and ZooKeeper cached 8 transactions of 4 MiB in several copies. Commits now wait while a batch is full, and transactions scale with the heap.
+- A lambda kept the entries of the term's start. A former leader kept its term through a connection's listener, and its replaced database through its last session.
+- An audit of 40 servers listed every replica at once, in 27 MB.
+
+Then four failovers passed without a full collection, with 86 MB of 201 live on the active and 69 MB on a standby. No test detects a retained term.
 
 Dropped tables stayed in the map so that any cache could learn of the drop. Expiring those entries by age would leave an idle client with a table that is gone. Instead one entry
 lists the tables that remain up to an ID, which stays true forever and replaces any number of drops.
@@ -42,23 +47,29 @@ size took 218 MB and stopped writes, and the per-server sets of file IDs took 51
 - **Manifests are packed without loss.** Rounding timestamps and moving fields out of the summary gave 68 MB in the prototype, but would tie the protocol to the run format.
   Manifest files behind a pointer would have needed a second garbage collector.
 - **References are bits,** with a map for counts above 1. An audit lists its servers' files from a snapshot, on a background thread.
-- **The index is built during the load.** Building it afterwards would shorten a failover by seconds, but no commit could be validated meanwhile.
+- **A standby keeps the references current.** Once a second it compares its replica with the last one that it indexed. Each record counts by itself, so the read
+  needs no consistency. Keeping all of `Metadata` current would need a second path for every change, and indexing after the start would validate no commit meanwhile.
+  It costs a standby about 0.25 core at day 30, half of it for the comparison.
 - **A range is admitted if 20 runs would stop no write.** A reserve of 80 runs refused 30,030 ranges with long keys at 512 MiB, whose records take a fifth of the heap.
   It was also needless: the run budget makes compaction fit the heap, down to under 15 runs per range in the model.
 
-`FleetLoad` ran 60,000 such ranges at 1,800 manifests a second against three real coordinators with the default memory. The machine had a load average of 55 on 32 cores.
-With its shared disk and the default `silence-timeout`, transactions took up to 5 s, model servers were evicted, and no run reached a usable steady phase. So the directories were in memory, and the timeout was 3 s.
+`FleetLoad` ran 60,000 such ranges at 1,800 manifests a second against three real coordinators, on 32 shared cores. The first attempt needed directories in memory and
+a `silence-timeout` of 3 s, and its failover took 8.5 s. We had blamed the disk, but starved threads were the cause: the generator had 4 for 300 servers, and
+Linux gave all processes of one session a single share of the CPU. Each model server now has a thread, and each process a session. All runs below have default settings and the real disk.
 
-| One run | |
-|---|---|
-| Snapshot | 137 MB |
-| Live heap of the active; of a standby | 486; 188 MB of 1,208 |
-| CPU of the active; of a standby | 0.8; 0.08 cores |
-| Commit latency, p50; p99 | 23 to 32; 76 to 121 ms |
-| SIGKILL of the active, until its successor has loaded | 8.5 s, of which 5.7 s are the load |
-| Longest commit in that failover | 29 s, and 8.8 s in the run before; the difference is not explained |
-| Replicas verified 25 s after the load | 63% |
-| One server stops; a tenth stop | 1.0; 13.7 s, and 0.3; 5.4 s in the run before |
+| Change, cumulative | SIGKILL; SIGSTOP, s | Load average |
+|---|---|---|
+| None | 6.9; 5.5 | 16 to 21 |
+| Standbys keep the references | 3.1 | 62 |
+| A commit decodes only the runs that differ. Log files roll at 8 MiB, because a member reads the newest before it votes. | 2.0; 2.8 | 69 to 78 |
+| Separate sessions | 1.5, 1.0, 2.0; 1.7, 2.0, 2.1 | 44 to 67 |
+| Commits in time slices | 3.3, 2.6, 2.9; 2.3, 2.2, 2.2 | 89 to 123 |
+| Bounded batches and audits | 2.0, 1.5, 1.7; 2.1, 2.0, 2.0 | 53 to 59 |
 
-No failover caused an eviction. In the run before, a wrong hash in the generator kept every server under audit. That cost 1.8 cores and a p99 of 500 to 1,000 ms, probably because 64 checks
-were encoded in a row. They are now spaced.
+A failover of 1.7 s after SIGSTOP had 0.75 s of silence, 0.2 s for the digest, 0.3 s for the election and synchronization, 0.1 s for the session, 0.25 s for the digest again, and 0.1 s for the last comparison.
+
+Commits of up to 80 s had two causes. The listener accepted one connection in each iteration of a busy loop. And a backlog delayed heartbeats beyond their timeout, so servers
+reconnected and repeated their commits; one starved run committed nothing for 25 s. The time slices address that, but were not measured under the same starvation.
+
+In 220 s at load averages of 58 to 160, with a snapshot of 137 MB on each member, no server was evicted. In the median 5 s, commits took 46 ms at p50 and 196 ms at p99, and the longest took 2.2 s.
+The live heap was 399 MB on the active and 230 MB on a standby. Members now choose the log's margin at random, so that a quorum does not write its snapshots together; that gain was not measured.
