@@ -1,5 +1,6 @@
 package io.rowshard.segment.peer;
 
+import java.util.stream.IntStream;
 import static java.util.stream.Collectors.toSet;
 
 import io.rowshard.protocol.Limits;
@@ -262,8 +263,7 @@ public final class Placement {
   private List<SegmentReplica> chooseEligibleServers(int rotation, Predicate<ServerInfo> eligible) {
     View current = getView();
     List<ServerInfo> ring = current.successors;
-    int start =
-        ring.isEmpty() ? 0 : Math.floorMod(2 * rotation, Math.min(SCATTER_WIDTH, ring.size()));
+    int start = findStartIndex(rotation);
     List<ServerInfo> chosen = new ArrayList<>(REPLICA_COUNT);
     for (int limit = 0; limit <= SILENT_RACK_PENALTY; limit += INACTIVE_PENALTY) {
       for (boolean distinctRacks : new boolean[] {true, false}) {
@@ -281,6 +281,18 @@ public final class Placement {
     return chosen.size() < REPLICA_COUNT
         ? List.of()
         : chosen.stream().map(Placement::toReplica).toList();
+  }
+
+  /** Counts only the servers whose rack permits them to follow, so that pairs do not overlap. */
+  private int findStartIndex(int rotation) {
+    List<ServerInfo> ring = getView().successors;
+    boolean usesLocalRack = getTopology().getTargetRackCount() < REPLICA_COUNT;
+    int[] indexes =
+        IntStream.range(0, ring.size())
+            .filter(index -> usesLocalRack || !getTopology().areInSameRack(ring.get(index).getServerId(), localServerId))
+            .limit(SCATTER_WIDTH)
+            .toArray();
+    return indexes.length == 0 ? 0 : indexes[Math.floorMod(2 * rotation, indexes.length)];
   }
 
   private int getPenalty(int serverId) {

@@ -89,6 +89,19 @@ class PlacementTest {
         .isLessThanOrEqualTo((int) (maxLoadToMeanRatio * 4 * Placement.REPLICA_COUNT));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4", "10"})
+  void spreadsALogOverEightFollowers(int rackCount) {
+    addServers(60, server -> server.setRack("rack" + server.getServerId() % rackCount));
+
+    Set<Integer> serverIds = new HashSet<>();
+    for (int rotation = 0; rotation < 8; rotation++) {
+      serverIds.addAll(choose(rotation));
+    }
+
+    assertThat(serverIds).hasSize(9);
+  }
+
   @Test
   void usesThreeRacksWhenThereAreThree() {
     addServers(30, server -> server.setRack("rack" + Math.min(2, server.getServerId() / 14)));
