@@ -16,7 +16,7 @@ queue, and its repetition joined the same queue. Flushes, merges and replay reac
 | How much may be uncommitted? | 512 KiB plus 60 ms of the recent commit rate | Halving at a latency target collapses when the latency has another cause. A fixed size suits one disk only. |
 | When does a call time out? | When neither the oldest call nor a probe of the disk completes for 5 s | Counting any response hides a stalled disk behind its barriers. |
 | When does a flush leave a holder? | When a probe that bypasses the holder's queue is late too | The lateness of a write now measures mostly that queue. |
-| What limits background work? | A rate, and 15 ms of it in flight | A window alone protects a slow disk, but not a slow network in front of a fast one. |
+| What limits background work? | A rate, and 15 ms of it plus one iteration of the event loop in flight | A window alone protects a slow disk, but not a slow network in front of a fast one. |
 | What lowers the rate? | Any local append over 50 ms, or the first remote acknowledgement of the holder's own log | Latencies that owners report include their own congestion. |
 | What is the minimum? | 16 MiB/s plus the rate of appends | With a constant, a backfill's log starves its own flushes. |
 | When is a stall a server's own? | At five times the upper quartile of the servers' latencies | The median is low while a load saturates only the slower third. |
@@ -74,7 +74,7 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
 
 A holder starts appends, fences and foreground reads at once. Other work shares one rate, by these weights among the busy classes:
 
-| Replay | Flush | Repair | Merge, background read | Scrub, zero-filling |
+| Replay and its flush | Flush | Repair | Merge, background read | Scrub, zero-filling |
 |---|---|---|---|---|
 | 32 | 16 | 4 | 3 | 1 |
 

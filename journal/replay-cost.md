@@ -55,9 +55,9 @@ gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
   log then takes 7 s. Loads are now only serial.
 - **Opening stores before the turn,** so that a missing run could hold no turn. Servers opened 200 stores at once, and their next log reads
   took 9 s; we suspect the shared thread pool. Opening within the turn then let 32 ranges with silent holders block all others.
-  An open now releases its turn if neither it nor an older one completes in 500 ms; a plain timeout would admit more opens under load.
+  A timer of 500 ms then released a stalled open's turn. Opens are now limited to eight for each set of holders, which needs no timer.
 - **A window of eight segments** for each reader. Readers drifted apart, so we expect that holders repeated scans. Calls now time out on a
-  holder's lack of progress, which made both the window and the hedge unnecessary.
+  holder's lack of progress, which made the window unnecessary. The hedge is now [relative](single-server-failure.md#decisions).
 - **Half of `max-log-size`** shortened the median reads but no stall, and rows per CPU second fell from 8,603 to 7,652. That run also had a
   newer client. The default stays.
 

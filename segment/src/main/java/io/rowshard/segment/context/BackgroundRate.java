@@ -29,6 +29,9 @@ final class BackgroundRate {
   /** Negative after an operation that was larger than the balance. */
   private double tokenBytes;
 
+  /** Operations start and end only between the loop's other work, so the window covers this too. */
+  private long loopDelayNanos;
+
   private long refillNanos;
   private long intervalStartNanos;
   private long intervalBytes;
@@ -44,6 +47,11 @@ final class BackgroundRate {
   void recordDelay(long delayNanos, long nowNanos) {
     isAppendDelayed |= delayNanos > MAX_APPEND_DELAY_NANOS;
     adjustRate(nowNanos);
+  }
+
+  /** Records how long a task has waited for the event loop. */
+  void recordLoopDelay(long delayNanos) {
+    loopDelayNanos = Math.min(delayNanos, INTERVAL_NANOS);
   }
 
   void recordLogBytes(long byteCount) {
@@ -67,7 +75,7 @@ final class BackgroundRate {
 
   /** Returns the bytes of running operations from which no further one starts. */
   double getWindowBytes() {
-    return bytesPerSecond * WINDOW_SECONDS;
+    return bytesPerSecond * (WINDOW_SECONDS + loopDelayNanos / NANOS_PER_SECOND);
   }
 
   /** Returns the time until the next operation may start, or 0. */

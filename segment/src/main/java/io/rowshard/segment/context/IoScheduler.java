@@ -66,6 +66,7 @@ public final class IoScheduler {
   private long runningBackgroundBytes;
   private boolean isDispatching;
   private boolean isTimerScheduled;
+  private boolean isMeasuringLoopDelay;
 
   IoScheduler(EventLoop loop) {
     this.loop = loop;
@@ -145,6 +146,19 @@ public final class IoScheduler {
       startOperation(queue);
     }
     isDispatching = false;
+    measureLoopDelay();
+  }
+
+  private void measureLoopDelay() {
+    if (!isMeasuringLoopDelay) {
+      isMeasuringLoopDelay = true;
+      long startNanos = loop.getMonotonicNanos();
+      loop.execute(
+          () -> {
+            isMeasuringLoopDelay = false;
+            rate.recordLoopDelay(loop.getMonotonicNanos() - startNanos);
+          });
+    }
   }
 
   private void scheduleDispatch(long delayNanos) {

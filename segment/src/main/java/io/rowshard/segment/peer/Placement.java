@@ -1,6 +1,5 @@
 package io.rowshard.segment.peer;
 
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.toSet;
 
 import io.rowshard.protocol.Limits;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -289,7 +289,11 @@ public final class Placement {
     boolean usesLocalRack = getTopology().getTargetRackCount() < REPLICA_COUNT;
     int[] indexes =
         IntStream.range(0, ring.size())
-            .filter(index -> usesLocalRack || !getTopology().areInSameRack(ring.get(index).getServerId(), localServerId))
+            .filter(
+                index ->
+                    usesLocalRack
+                        || !getTopology()
+                            .areInSameRack(ring.get(index).getServerId(), localServerId))
             .limit(SCATTER_WIDTH)
             .toArray();
     return indexes.length == 0 ? 0 : indexes[Math.floorMod(2 * rotation, indexes.length)];

@@ -4,9 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -17,7 +20,9 @@ import org.junit.jupiter.api.Test;
 /** Operations of 1 MiB that take 1 ms. Durations are virtual. */
 final class IoSchedulerTest {
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedProcess loop = simulation.addMachine("holder").startProcess();
+  private final SimulatedProcess process = simulation.addMachine("holder").startProcess();
+  private long iterationNanos = 1;
+  private final EventLoop loop = Reflection.newProxy(EventLoop.class, this::invokeInIteration);
   private final IoScheduler scheduler = new IoScheduler(loop);
   private final Map<IoClass, Integer> completedCounts = new EnumMap<>(IoClass.class);
 
@@ -55,6 +60,14 @@ final class IoSchedulerTest {
   }
 
   @Test
+  void busyEventLoopDoesNotLowerTheRateBelowItsMinimum() {
+    iterationNanos = ofMillis(100).toNanos();
+    startStreams(IoClass.FLUSH, 32);
+
+    assertThat(measureMibPerSecond(ofMillis(80), 20 << 20)).isBetween(32, 40);
+  }
+
+  @Test
   void idleClassGainsNoCredit() {
     startStreams(IoClass.FLUSH, 4);
     measureMibPerSecond(ofMillis(80), 0);
@@ -65,6 +78,22 @@ final class IoSchedulerTest {
 
     assertThat(completedCounts.get(IoClass.FLUSH))
         .isGreaterThan(3 * completedCounts.get(IoClass.MERGE));
+  }
+
+  /** Runs tasks and timers only at multiples of {@code iterationNanos}, as a busy loop does. */
+  private Object invokeInIteration(Object proxy, Method method, Object[] arguments)
+      throws Exception {
+    return switch (method.getName()) {
+      case "execute" -> scheduleInIteration(0, (Runnable) arguments[0]);
+      case "schedule" -> scheduleInIteration((long) arguments[0], (Runnable) arguments[1]);
+      default -> method.invoke(process, arguments);
+    };
+  }
+
+  private EventLoop.Timer scheduleInIteration(long delayNanos, Runnable task) {
+    long dueNanos = process.getMonotonicNanos() + delayNanos;
+    return process.schedule(
+        delayNanos + iterationNanos - Math.floorMod(dueNanos, iterationNanos), task);
   }
 
   /** Returns the rate of all classes in the third second under these conditions. */
