@@ -67,6 +67,8 @@ Linux gave all processes of one session a single share of the CPU. Each model se
 | Bounded batches and audits | 2.0, 1.5, 1.7; 2.1, 2.0, 2.0 | 53 to 59 |
 
 A failover of 1.7 s after SIGSTOP had 0.75 s of silence, 0.2 s for the digest, 0.3 s for the election and synchronization, 0.1 s for the session, 0.25 s for the digest again, and 0.1 s for the last comparison.
+Hashing the digest in parallel gave 1.3, 1.6, 1.9 s after SIGKILL and 2.1, 1.9, 2.2 s after SIGSTOP, at a load average of about 20, and was dropped. The term then waits
+0.2 to 0.4 s for the preload, which updates the references and builds the other indexes one after the other.
 
 Commits of up to 80 s had two causes. The listener accepted one connection in each iteration of a busy loop. And a backlog delayed heartbeats beyond their timeout, so servers
 reconnected and repeated their commits; one starved run committed nothing for 25 s. The time slices address that, but were not measured under the same starvation.
