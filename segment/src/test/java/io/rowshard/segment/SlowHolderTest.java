@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Slow holders cause no repeated work, and background work yields. Durations are virtual. */
 final class SlowHolderTest {
@@ -84,6 +86,18 @@ final class SlowHolderTest {
 
     assertThat(files).anyMatch(file -> file.getServerIdsList().contains(3));
     assertThat(awaitRuns(backlog)).hasSize(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FLUSH, 48, RECOVERY", "MERGE, 200, FLUSH"})
+  void urgentRunsOvertakeABacklog(WriteClass backlogClass, int runCount, WriteClass urgentClass) {
+    setBandwidth(32 * MIB);
+    List<CompletableFuture<FileInfo>> backlog = startRuns(log, backlogClass, runCount, MIB);
+    simulation.runFor(ofMillis(50));
+
+    assertThat(awaitRuns(startRuns(log, urgentClass, 2, MIB))).hasSize(2);
+
+    assertThat(backlog.stream().filter(file -> !file.isDone())).hasSizeGreaterThan(24);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.segment.RunFiles.WriteClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,19 @@ class LostRecordTest {
     replayAndFlush(fixture.redoRecords.subList(3, 4));
 
     assertThat(fixture.get("log")).isEqualTo(Map.of("text", "kept"));
+  }
+
+  @Test
+  void onlyTheFlushOfReplayedRecordsHasThePriorityOfARecovery() {
+    fixture.apply(put("log", "text", "replayed"));
+    fixture.reopen(1, "", "");
+    fixture.simulation.await(fixture.store.replay(fixture.redoRecords));
+
+    fixture.flush();
+    fixture.apply(put("log", "text", "new"));
+    fixture.flush();
+
+    assertThat(fixture.files.writeClasses).containsExactly(WriteClass.RECOVERY, WriteClass.FLUSH);
   }
 
   @Test

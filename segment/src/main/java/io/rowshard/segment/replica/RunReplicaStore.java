@@ -4,8 +4,6 @@ import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadRunRequest;
@@ -13,7 +11,6 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop.Pool;
-import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
@@ -40,15 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class RunReplicaStore implements Scrubber.Store {
   private static final Logger LOG = LoggerFactory.getLogger(RunReplicaStore.class);
 
-  /** For each {@link WriteClass}, so that a backlog of merges refuses no flush. */
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  /** Only flushes may use the second half, so that a backlog of merges refuses none. */
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
 
   private final SegmentContext context;
   private final LocalDisk disk;
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final DamagedReplicas damage;
-  private final Multiset<WriteClass> queuedBytesByClass = EnumMultiset.create(WriteClass.class);
+  private long queuedBytes;
 
   public RunReplicaStore(
       SegmentContext context,
@@ -92,12 +89,11 @@ public final class RunReplicaStore implements Scrubber.Store {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
     RunUpload upload = admitWrite(request);
-    WriteClass writeClass = request.writeClass();
-    queuedBytesByClass.add(writeClass, byteCount);
+    queuedBytes += byteCount;
     context.metrics().runBytes.increment(byteCount);
     return upload
         .write(request)
-        .whenComplete((written, failure) -> queuedBytesByClass.remove(writeClass, byteCount))
+        .whenComplete((written, failure) -> queuedBytes -= byteCount)
         .thenApply(
             written -> {
               if (request.last() && uploads.remove(fileId, upload)) {
@@ -191,8 +187,7 @@ public final class RunReplicaStore implements Scrubber.Store {
           "run %s does not continue with firstBlockIndex=%d and byteCount=%d"
               .formatted(ReplicaName.formatId(fileId), request.firstBlockIndex(), byteCount));
     }
-    int queuedBytes = queuedBytesByClass.count(request.writeClass());
-    if (queuedBytes > MAX_QUEUED_BYTES) {
+    if (queuedBytes > (request.writeClass().isFlush() ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2)) {
       throw new RpcException(
           Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);
     }
