@@ -1,10 +1,10 @@
 package io.rowshard.protocol.cluster;
 
+import java.util.function.IntUnaryOperator;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.protocol.proto.RangeRoute;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -102,14 +102,25 @@ final class RouteIndex {
 
   /** Visits every row. Merges are too rare to pay for an index in key order. */
   private void removeCoveredRoutes(RangeMap<RouteKey, Long> coveringVersions) {
+    IntUnaryOperator lowerOrder = createComparison(coveringVersions.span().lowerEndpoint());
+    IntUnaryOperator upperOrder = createComparison(coveringVersions.span().upperEndpoint());
     for (int row = 0; row < rowCount; row++) {
-      ByteString startKey =
-          UnsafeByteOperations.unsafeWrap(keys, keyOffsets[row], getKeyLength(row));
-      Long coveringVersion = coveringVersions.get(new RouteKey(tableIds[row], startKey));
-      if (coveringVersion != null && coveringVersion > versions[row]) {
-        markReplaced(row);
+      if (lowerOrder.applyAsInt(row) > 0 && upperOrder.applyAsInt(row) < 0) {
+        Long coveringVersion = coveringVersions.get(new RouteKey(tableIds[row], getStartKey(row)));
+        if (coveringVersion != null && coveringVersion > versions[row]) {
+          markReplaced(row);
+        }
       }
     }
+  }
+
+  /** Returns a comparison of a row's start with {@code bound} that allocates nothing. */
+  private IntUnaryOperator createComparison(RouteKey bound) {
+    byte[] key = bound.rowKey().toByteArray();
+    return row ->
+        tableIds[row] != bound.tableId()
+            ? Integer.compare(tableIds[row], bound.tableId())
+            : Arrays.compareUnsigned(keys, keyOffsets[row], keyOffsets[row + 1], key, 0, key.length);
   }
 
   private void markReplaced(int row) {
@@ -119,8 +130,8 @@ final class RouteIndex {
     }
   }
 
-  private int getKeyLength(int row) {
-    return keyOffsets[row + 1] - keyOffsets[row];
+  private ByteString getStartKey(int row) {
+    return ByteString.copyFrom(keys, keyOffsets[row], keyOffsets[row + 1] - keyOffsets[row]);
   }
 
   /** Replaces the route with the same table and start key, if any. */
@@ -180,7 +191,7 @@ final class RouteIndex {
     }
     return route
         .setTableId(tableIds[row])
-        .setStartKey(ByteString.copyFrom(keys, keyOffsets[row], getKeyLength(row)))
+        .setStartKey(getStartKey(row))
         .setRangeId(rangeIds[row])
         .setEpoch(epochs[row])
         .setServerId(serverIds[row])
