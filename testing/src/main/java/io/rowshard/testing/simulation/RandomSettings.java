@@ -67,7 +67,7 @@ final class RandomSettings {
         .commitIntervalNanos(choices.chooseNanos(20, 1_000))
         .garbageScanIntervalNanos(choices.chooseNanos(500, 10_000))
         .segment(chooseSegmentConfig(choices))
-        .storage(chooseStorageConfig(choices));
+        .storage(chooseStorageConfig(choices, favorsMerges));
   }
 
   private static SegmentConfig chooseSegmentConfig(Choices choices) {
@@ -89,7 +89,7 @@ final class RandomSettings {
         .build();
   }
 
-  private static StorageConfig chooseStorageConfig(Choices choices) {
+  private static StorageConfig chooseStorageConfig(Choices choices, boolean favorsMerges) {
     int fanIn = choices.chooseInt(2, 8);
     return StorageConfig.builder(choices.chooseLong(1 << 10, 1 << 20))
         .memtableChunkBytes(1 << choices.chooseCount(8, 11))
@@ -102,7 +102,8 @@ final class RandomSettings {
         .minRunBytes(choices.chooseLong(256, 16 << 10))
         .maxWindowCount(choices.chooseCount(1, 4))
         .maxFileBytes(choices.chooseLong(256, 64 << 10))
-        .idleMillis(choices.chooseLong(500, 20_000))
+        // A range that is idle for this long flushes, and trims its inherited runs by itself.
+        .idleMillis(favorsMerges && choices.isChosen(0.7) ? 120_000 : choices.chooseLong(500, 20_000))
         .compactionConcurrency(choices.chooseCount(1, 3))
         .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
         .loadBytes(choices.chooseLong(1 << 10, 4 << 20))
