@@ -56,7 +56,7 @@ the first 100 ms of merges, and resume the load as one starts.
 | `MERGE_WITH_SESSIONS` | 2 of 80 | An acknowledged put is missing |
 | `MERGE_WITH_INHERITED_RUNS` | 7 of 100, by the check that a merged range shares no run | A deleted row returns |
 | `MERGE_WITHOUT_FLUSH` | 1 of 40, by an abort | An idempotency key is lost |
-| `MERGE_KEEPS_ONE_FLOOR` | Not tried | An expired request is applied again |
+| `MERGE_KEEPS_ONE_FLOOR` | Not tried | An expired request is not refused |
 | `MERGE_REMOVES_USER_BOUND` | Not checked by seeds | The bound is gone |
 
 At first no seed of 120 found the inherited runs: the simulation's short idle time made each range trim them long before a merge.

@@ -266,6 +266,27 @@ class CommitTest {
   }
 
   @Test
+  void mergeAcrossABoundThatAUserChoseClosesTheLogAndChangesNothing() {
+    ByteString splitKey =
+        cluster.readRange(rangeId).getStartKey().concat(ByteString.copyFromUtf8("a"));
+    cluster.runCommand(AdminRequests.splitRange(rangeId, splitKey));
+    cluster.runForSeconds(1);
+    CommitRequest.Builder request =
+        createCommit(SEQUENCE, cluster.readRange(11).getEpoch(), unusedFileId);
+    request
+        .getRangesBuilder(0)
+        .setKind(RangeUpdate.Kind.MERGE)
+        .setRangeId(11)
+        .setUpperRangeId(12)
+        .setUpperEpoch(cluster.readRange(12).getEpoch());
+
+    assertThat(sendCommit(request).getLogClosed()).isTrue();
+
+    assertThat(cluster.getCount("commits.invalid")).isOne();
+    assertThat(cluster.readRange(12).getStartKey()).isEqualTo(splitKey);
+  }
+
+  @Test
   void shardIsGarbageOnlyWhenNoFileListsIt() {
     long firstId = owner.allocateFileIds(9);
     FileInfo original = createCodedFile(firstId);

@@ -1,6 +1,5 @@
 package io.rowshard.protocol.cluster;
 
-import java.util.function.IntUnaryOperator;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +120,8 @@ final class RouteIndex {
     return row ->
         tableIds[row] != bound.tableId()
             ? Integer.compare(tableIds[row], bound.tableId())
-            : Arrays.compareUnsigned(keys, keyOffsets[row], keyOffsets[row + 1], key, 0, key.length);
+            : Arrays.compareUnsigned(
+                keys, keyOffsets[row], keyOffsets[row + 1], key, 0, key.length);
   }
 
   private void markReplaced(int row) {

@@ -103,7 +103,8 @@ final class RandomSettings {
         .maxWindowCount(choices.chooseCount(1, 4))
         .maxFileBytes(choices.chooseLong(256, 64 << 10))
         // A range that is idle for this long flushes, and trims its inherited runs by itself.
-        .idleMillis(favorsMerges && choices.isChosen(0.7) ? 120_000 : choices.chooseLong(500, 20_000))
+        .idleMillis(
+            favorsMerges && choices.isChosen(0.7) ? 120_000 : choices.chooseLong(500, 20_000))
         .compactionConcurrency(choices.chooseCount(1, 3))
         .maintenanceIntervalNanos(choices.chooseNanos(300, 2_000))
         .loadBytes(choices.chooseLong(1 << 10, 4 << 20))
