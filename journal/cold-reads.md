@@ -94,3 +94,7 @@ Three real servers with 9.5 million keys each and 3,000 single increments a seco
 
 Half of the keys fell into ranges whose filters stayed cached. A bulk load gained nothing measurable: a round of about 90 keys already shared its
 partitions, and now reads most pages instead, about 5 KB a key. Its rate still falls to a third once the filters exceed the cache.
+
+Random row keys have the same problem, so rows now get such a file too, once partition reads that miss their Bloom filter pay for it. Keys of a device and a time never
+cause that. In one range of 25 million counters and 16 runs, a get or an increment fell from 4.8 reads to 2.8; with 30 million in 12 runs, from 3.4. The layout kept each
+partition's last key on the heap, about 460 MB per server at day 30 by calculation. It now keeps four bytes after the group's common prefix, and tests both filters after a tie.

@@ -40,6 +40,7 @@ such files: 519 to 537 bytes, of which 484 are shards and about 33 the open wind
 
 The first 60 seeds with 9 to 13 servers passed, but only one brought a file down to six shards. With the fault `SHARD_LOSS`, and a last phase that deletes three servers'
 shards and empties all caches, 41 of 150 seeds with disk faults do.
+The counters `shard_holder_fault.*` show each fault that strikes a holder of a committed shard. In 150 seeds with disk faults, each of the 12 kinds did so in 8 to 19.
 
 ## Repair rate
 
@@ -55,3 +56,5 @@ That is 50 minutes without flushes and merges, so the delay fell from 15 minutes
 
 About a twentieth of a server's bytes are replicas. Their copies stayed in the copysets of its eight predecessors, which by calculation adds over 100 GB to each of
 those disks. A copy of at least one stripe is now coded, which spreads it. Random replicas would also spread, but any three failures could then lose a file.
+
+On 12 real servers of one busy machine, all 11 survivors shared the repair of 123 MB of shards, and `wait-replicated` returned after 3.8 s. That is too little data for a rate.
