@@ -50,6 +50,9 @@ public record RetentionModel(
   /** A new cluster's 200 ranges are each flushed once in 256 MiB of log. */
   private static final double NEW_CLUSTER_FILES_PER_ROW = 200 * UnitCosts.LOG_BYTES / (256 << 20);
 
+  /** The compilers' CPU is about constant until this age, and is assumed to fall inversely. */
+  private static final double COMPILATION_SECONDS = 300;
+
   public Prediction predictUsage() {
     double putsPerSecond = rowsPerSecond * (1 - keyedWriteShare);
     double keysPerSecond = rowsPerSecond * keyedWriteShare;
@@ -76,8 +79,7 @@ public record RetentionModel(
     Usage server = Usage.NONE.add(putRange, putRangeCount).add(keyRange, keyRangeCount);
 
     double liveRowCount = putsPerSecond * tables.timeToLiveSeconds();
-    double keySeconds =
-        Math.min(2.25 * tables.timeToLiveSeconds(), Limits.DEFAULT_KEY_RETENTION_MILLIS / 1e3);
+    double keySeconds = Math.min(getAgeSeconds(), Limits.DEFAULT_KEY_RETENTION_MILLIS / 1e3);
     // An old row needs a directory, and a partition of each run until the one that has it.
     double readsPerRow =
         readsPerWrite
@@ -86,11 +88,17 @@ public record RetentionModel(
                 * (1 + (1 + putRange.visitedRunCount()) / 2)
             + keyedWriteShare
                 * computeMissRatio(keysPerSecond * keySeconds * UnitCosts.FILTER_BYTES_PER_KEY);
+    double probesPerRow =
+        readsPerWrite * putRange.fileCount() + keyedWriteShare * keyRange.fileCount();
     return new Prediction(
         putRangeCount * putRange.mergedBytesPerSecond() / UnitCosts.ROW_BYTES / putsPerSecond,
         putRange.fileCount(),
         putRangeCount * computeDiskBytes(putRange) / liveRowCount,
-        computeMicros(server, readsPerRow));
+        computeMicros(server, readsPerRow, probesPerRow));
+  }
+
+  private double getAgeSeconds() {
+    return 2.25 * tables.timeToLiveSeconds();
   }
 
   private Usage measureRange(RangeModel.Load load, StorageConfig config) {
@@ -118,16 +126,24 @@ public record RetentionModel(
         + coldRedundancy * usage.coldFileBytes();
   }
 
-  private Micros computeMicros(Usage server, double readsPerRow) {
+  private Micros computeMicros(Usage server, double readsPerRow, double probesPerRow) {
     double scale = 1e6 / newClusterRate / UnitCosts.NEW_CLUSTER_MICROS;
     double scrubbedBytes = computeDiskBytes(server) / SCRUB_PERIOD.toSeconds() / rowsPerSecond;
     double mergedRows = server.mergedBytesPerSecond() / UnitCosts.ROW_BYTES / rowsPerSecond;
     double copiedRows = server.copiedBytesPerSecond() / UnitCosts.ROW_BYTES / rowsPerSecond;
+    double baseMicros =
+        UnitCosts.NEW_CLUSTER_MICROS
+            - NEW_CLUSTER_FILES_PER_ROW * UnitCosts.FILE_CREATION_MICROS
+            - UnitCosts.FINAL_FLUSH_MICROS
+            - Math.max(0, 1 - COMPILATION_SECONDS / getAgeSeconds()) * UnitCosts.COMPILATION_MICROS
+            + UnitCosts.COLLECTION_MICROS;
+    double fileMicros = UnitCosts.FILE_CREATION_MICROS + UnitCosts.FILE_DELETION_MICROS;
     return new Micros(
-        scale * (UnitCosts.NEW_CLUSTER_MICROS - NEW_CLUSTER_FILES_PER_ROW * UnitCosts.FILE_MICROS),
-        scale * server.filesPerSecond() / rowsPerSecond * UnitCosts.FILE_MICROS,
+        scale * baseMicros,
+        scale * server.filesPerSecond() / rowsPerSecond * fileMicros,
         scale * (mergedRows * UnitCosts.MERGE_MICROS - copiedRows * UnitCosts.COMPRESSION_MICROS),
-        scale * readsPerRow * UnitCosts.RUN_READ_MICROS,
+        scale
+            * (readsPerRow * UnitCosts.RUN_READ_MICROS + probesPerRow * UnitCosts.RUN_PROBE_MICROS),
         scale * scrubbedBytes * UnitCosts.SCRUB_MICROS_PER_BYTE);
   }
 }

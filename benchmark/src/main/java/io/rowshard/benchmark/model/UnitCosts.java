@@ -17,14 +17,29 @@ final class UnitCosts {
   /** A row's cost in a new cluster on the machine that gave the following times. */
   static final double NEW_CLUSTER_MICROS = 57;
 
-  /** Creating, listing and deleting a file on three machines, with a flush's checkpoint. */
-  static final double FILE_MICROS = 1_750;
+  /** The part of {@link #NEW_CLUSTER_MICROS} in the benchmark's final flush. */
+  static final double FINAL_FLUSH_MICROS = 1.5;
+
+  /** The part of {@link #NEW_CLUSTER_MICROS} in the compilers. */
+  static final double COMPILATION_MICROS = 3.5;
+
+  /** The further garbage collection for each row once the caches are full. */
+  static final double COLLECTION_MICROS = 2;
+
+  /** Creating and listing a file on three machines, with a flush's checkpoint. */
+  static final double FILE_CREATION_MICROS = 2_600;
+
+  /** Deleting it, and the later creations' search for a free inode. */
+  static final double FILE_DELETION_MICROS = 1_100;
 
   /** Reading and merging {@link #ROW_BYTES}, and writing them to three machines. */
-  static final double MERGE_MICROS = 7;
+  static final double MERGE_MICROS = 5.1;
 
   /** The part of {@link #MERGE_MICROS} that copying a compressed block saves. */
-  static final double COMPRESSION_MICROS = 2;
+  static final double COMPRESSION_MICROS = 1.8;
+
+  /** Looking a key up in one file's cached indexes. */
+  static final double RUN_PROBE_MICROS = 3;
 
   static final double RUN_READ_MICROS = 350;
   static final double SCRUB_MICROS_PER_BYTE = 0.6 / 1_024;
