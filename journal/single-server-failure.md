@@ -39,6 +39,19 @@ for one reader and 65 ms for all 29, so copying and compressing the pages domina
 | When does a suspicion end? | After 10 s without a late probe. A probe does no I/O. | Creating a file: by calculation nine probers would saturate a disk of 30 IOPS. So an idle slow disk is still used again. |
 | Balancing | No move to a server that others find late, and none from one that finds its own disk late | Shedding its ranges: each move waits for that disk. |
 | Background I/O on a busy event loop | The scheduler's window includes the loop's delay | A fixed 15 ms: an iteration took up to 100 ms after a restart and started one write of 512 KiB, far below the minimum rate. |
+| Pending records on a busy event loop | A slice lasts an eighth of its wait, from 1 to 10 ms | A fixed 1 ms: one server needed 5.6 s from its last flush to its last open. |
+
+## Result
+
+One power cut each, on the same kind of machines. The last run also has waiting reads and cheaper credits, so it isolates no change.
+
+| Commit | Puts, s | Counters | Slowest get | Other ranges | Reading the log | Location requests per client |
+|---|---|---|---|---|---|---|
+| `0a8c7102` | 1.4 | 2.9 | 2.7 | 1.6 | 0.9-1.1 | 1.8 |
+| `facf5ed9` | 1.3 | 3.2 | 2.4 | 1.6 | 0.7-1.0 | 1.9 |
+| `d417ff68` | 1.3 | 1.6 | 1.8 | 0.8 | 0.4-0.6 | 1.0 |
+
+After a restart of all servers, the median one opened its last range 7 s earlier at `d417ff68` than at `facf5ed9`. The longer slices came later.
 
 ## Not built
 
