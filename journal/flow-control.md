@@ -62,6 +62,7 @@ Two seconds later the server took 3 to 6 MB/s, and most of its limit was unused.
 | The window followed the number of waiters, so it closed, and all 4,000 clients needed credits. | It stays open while the waiting bytes fit the limit. |
 | A request was held for half of its oldest row's age. Each write cost up to four empty responses, and seven by calculation. | One hold of 200 ms, then long ones. The poll for evictions runs while a request is 800 ms old. |
 | Longer holds make the requested size stale. | A small credit grows with the age of its oldest row. |
+| After a restart, requests named 40 ranges, and a lagging server checked 40,000 a second. | A request names the oldest ranges that one credit covers. Not measured on machines. |
 | A client that had sent nothing for 2 s counted as idle, and acknowledged its outcomes to every server. | One with unfinished writes does not. |
 
 A long first hold would save another round trip, but delay the reaction to a paused server. Always granting 16 KiB would leave most of the limit unused.

@@ -42,6 +42,18 @@ The rest was saturation: a survivor's JVM got 1.2 cores, and its event loop 0.37
 | Paced flushes, and those that release degraded segments, beside the replays | They wait while the server replays. Flushes that a limit requires continue, so the log grows by a quarter at most. |
 | 2.7 location requests per client when the rack returned | A poll for evictions ignores the return of an evicted server. |
 
+| One run each; other changes also landed | Puts; counters; other ranges, s | Saved in 10 s | Location requests |
+|---|---|---|---|
+| `1bf5edce` | 10.2; 17.0; 10.5 | 72% | 6.9 |
+| `facf5ed9`: flushes wait, replay flushes go first, reads are held | 6.8; 15.6; 7.2 | 80% | 4.3 |
+| `d417ff68`: the changes to credits; empty responses fell from 438,000 to 35,000 | 6.8; 12.8; 6.1 | 87% | 4.9 |
+
+The targets of 4, 8 and 1 s and 90% are missed. Two causes are known:
+
+- The backlog arrives while the credit limit is at its minimum of 2 MiB and the loop runs ten times a second. A credit's round trip then takes a second,
+  so the slower servers take 2 MB/s instead of 8, and their windows close.
+- Some other ranges stall for nearly 4 s from the cut itself. They are probably being moved, which needs a flush and a coordinator.
+
 A fixed pause of flushes was rejected by reasoning: `reprotectDelayNanos` is one, and ended after 5 s of a replay of 15 s.
 
 The timeout of 1.5 s after a server's return was to be removed, and stays. In one second after a restart of all nodes, 23 pings and 46 probes of healthy servers

@@ -43,5 +43,8 @@ public final class Limits {
    */
   public static final int MAX_RECOVERY_SERVER_COUNT = 32;
 
+  /** The credit that a backlog gets at least. A smaller request would cost more than its rows. */
+  public static final int MIN_CREDIT_BYTES = 16 << 10;
+
   private Limits() {}
 }

@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import static io.rowshard.protocol.Limits.MIN_CREDIT_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
@@ -23,9 +24,6 @@ public final class CreditPool {
   static final long TARGET_QUEUE_NANOS = Admission.WRITE_TIMEOUT_NANOS / 4;
 
   static final long MIN_LIMIT_BYTES = 2 << 20;
-
-  /** A smaller request would cost more than its rows. */
-  static final int MIN_CREDIT_BYTES = 16 << 10;
 
   /** The window of a server that many clients wait for, unless it is behind. */
   static final int MIN_WINDOW_BYTES = 4 << 10;

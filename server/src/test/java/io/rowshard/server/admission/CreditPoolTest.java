@@ -1,6 +1,6 @@
 package io.rowshard.server.admission;
 
-import static io.rowshard.server.admission.CreditPool.MIN_CREDIT_BYTES;
+import static io.rowshard.protocol.Limits.MIN_CREDIT_BYTES;
 import static io.rowshard.server.admission.CreditPool.MIN_LIMIT_BYTES;
 import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -29,11 +29,14 @@ final class CreditCall {
   /** When the server answers at the latest. */
   final long dueNanos;
 
-  /** Creates a call for {@code ranges}, none of which is empty. */
+  /**
+   * Creates a call for {@code ranges}, none of which is empty, among rows of {@code backlogBytes}.
+   */
   CreditCall(
       ClientContext context,
       ServerQueue server,
       List<RangeQueue> ranges,
+      long backlogBytes,
       boolean waitsForRange,
       long nowNanos) {
     this.server = server;
@@ -55,7 +58,6 @@ final class CreditCall {
         CreditRequest.newBuilder()
             .setWaitMillis((int) NANOSECONDS.toMillis(waitNanos))
             .setWaitsForRange(waitsForRange);
-    long sizeBytes = 0;
     for (RangeQueue range :
         ranges.subList(0, Math.min(ranges.size(), Limits.MAX_REQUEST_MUTATION_COUNT))) {
       PendingWrite head = requireNonNull(range.getHead());
@@ -64,10 +66,11 @@ final class CreditCall {
           .addEpochs(range.epoch)
           .addNeedsReplay(!head.type.isBlindWrite())
           .addAgeMillis(Ints.saturatedCast(NANOSECONDS.toMillis(nowNanos - head.enqueueNanos)));
-      sizeBytes += range.getSizeBytes();
     }
     request =
-        builder.setByteCount((int) Math.min(sizeBytes, context.tuning().maxRequestBytes())).build();
+        builder
+            .setByteCount((int) Math.min(backlogBytes, context.tuning().maxRequestBytes()))
+            .build();
   }
 
   boolean isValid(CreditResponse response) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.OverflowPolicy;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ServerQueueTest {
@@ -49,6 +51,19 @@ class ServerQueueTest {
 
     server.grantCredit(10_000, 0);
     assertThat(fixture.startCall(server).writes).hasSize(10);
+  }
+
+  @Test
+  void creditRequestNamesOnlyTheOldestRangesThatACreditCovers() {
+    List<RangeQueue> ranges =
+        Stream.generate(() -> fixture.createRange(server, 10)).limit(20).toList();
+    assertThat(server.startCreditCall(/* waitsForRange= */ false, 0).ranges)
+        .isEqualTo(ranges.subList(0, 2));
+
+    server.finishCreditCall(Set.copyOf(ranges.subList(0, 2)), 0);
+
+    assertThat(server.startCreditCall(/* waitsForRange= */ false, 0).ranges)
+        .isEqualTo(ranges.subList(0, 6));
   }
 
   @Test
