@@ -126,9 +126,8 @@ public final class StorageServer {
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
-    clientRpc.register(
-        Methods.REQUEST_CREDIT,
-        new CreditService(loop, map, context.admission(), membership::getHost)::handleRequest);
+    CreditService credits = new CreditService(loop, map, context.admission(), membership::getHost);
+    clientRpc.register(Methods.REQUEST_CREDIT, credits::handleRequest);
     clientRpc.register(
         Methods.ACKNOWLEDGE,
         (request, responder) ->
@@ -136,7 +135,7 @@ public final class StorageServer {
                 responder, host -> host.getAcknowledgements().handleRequest(request, responder)));
     ReadGate reads =
         new ReadGate(loop, map, context.admission(), context.metrics(), server::findReadProcessor);
-    membership.setRangeListener(reads::scheduleCheck);
+    membership.setRangeListener(() -> { credits.scheduleCheck(); reads.scheduleCheck(); });
     clientRpc.register(Methods.GET, reads::handleGet);
     clientRpc.register(Methods.SCAN, reads::handleScan);
     clientRpc.register(

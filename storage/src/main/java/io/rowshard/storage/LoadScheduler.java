@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.CoalescedTask;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.runtime.EventLoop;
@@ -20,7 +21,7 @@ import java.util.Set;
  * more than such a share gets an <em>exclusive</em> round, of which one runs at a time.
  */
 final class LoadScheduler {
-  private final EventLoop loop;
+  private final CoalescedTask poller;
   private final BatchLookup.Context lookupContext;
   private final ReadQueue filterWrites;
   private final long capacityBytes;
@@ -28,10 +29,9 @@ final class LoadScheduler {
   private final Set<RangeLoader> exclusiveQueue = new LinkedHashSet<>();
   private long sharedBytes;
   private long exclusiveBytes;
-  private boolean isPollScheduled;
 
   LoadScheduler(StorageConfig config, EventLoop loop, MeterRegistry registry) {
-    this.loop = loop;
+    poller = new CoalescedTask(loop, this::pollQueues);
     filterWrites = new ReadQueue(loop, 0);
     long readBufferBytes = config.loadBytes() / 4;
     capacityBytes = config.loadBytes() - readBufferBytes;
@@ -72,14 +72,12 @@ final class LoadScheduler {
   }
 
   private void schedulePoll() {
-    if (!isPollScheduled && !(sharedQueue.isEmpty() && exclusiveQueue.isEmpty())) {
-      isPollScheduled = true;
-      loop.execute(this::pollQueues);
+    if (!sharedQueue.isEmpty() || !exclusiveQueue.isEmpty()) {
+      poller.requestRun();
     }
   }
 
   private void pollQueues() {
-    isPollScheduled = false;
     if (advanceExclusiveQueue() || advanceSharedQueue()) {
       schedulePoll();
     }

@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import io.rowshard.runtime.StepTimer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -46,12 +47,14 @@ public final class Admission {
   private final FairScheduler writeScheduler;
   private final FairScheduler readScheduler;
   private final Set<ClientAccount> clientsWithUnreadResponses = new LinkedHashSet<>();
+  private final StepTimer unreadPoll;
   private int usedReadSlotCount;
   private long lastRetryNanos;
 
   public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
     this.loop = loop;
     this.budget = budget;
+    unreadPoll = new StepTimer(loop, this::pollUnreadResponses);
     credits = new CreditPool(loop, budget.requests().getLimitBytes());
     writeScheduler = new FairScheduler(loop, sliceNanos, WRITE_TIMEOUT_NANOS, isSparse -> true);
     readScheduler =
@@ -114,10 +117,8 @@ public final class Admission {
 
   /** Counts what has been sent to {@code client} as used memory, until the client has read it. */
   private void trackSentResponses(ClientAccount client) {
-    if (client.updateUnreadBytes()
-        && clientsWithUnreadResponses.add(client)
-        && clientsWithUnreadResponses.size() == 1) {
-      loop.schedule(UNREAD_POLL_NANOS, this::pollUnreadResponses);
+    if (client.updateUnreadBytes() && clientsWithUnreadResponses.add(client)) {
+      unreadPoll.runBy(loop.getMonotonicNanos() + UNREAD_POLL_NANOS);
     }
   }
 
@@ -126,7 +127,7 @@ public final class Admission {
     clientsWithUnreadResponses.forEach(client -> client.enforceReadTimeout(nowNanos));
     clientsWithUnreadResponses.removeIf(client -> !client.updateUnreadBytes());
     if (!clientsWithUnreadResponses.isEmpty()) {
-      loop.schedule(UNREAD_POLL_NANOS, this::pollUnreadResponses);
+      unreadPoll.runBy(nowNanos + UNREAD_POLL_NANOS);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import io.rowshard.runtime.CoalescedTask;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -35,9 +36,6 @@ public final class FairScheduler {
   private static final int MIN_PAUSED_OVERRUN_COUNT = 2;
 
   private static final long THROTTLE_NANOS = MILLISECONDS.toNanos(5);
-
-  /** An estimate of the heap that a retained task takes, apart from its request. */
-  private static final int TASK_OVERHEAD_BYTES = 512;
 
   private final EventLoop loop;
   private final long sliceNanos;
@@ -75,14 +73,12 @@ public final class FairScheduler {
     if (status == Status.DONE) {
       return;
     }
-    int byteCount = TASK_OVERHEAD_BYTES + task.getRequestBytes();
-    if (!task.client.tryReserveRequest(byteCount)) {
+    task.hold = HeldRequest.tryHold(loop, task.client, task.getRequestBytes(), timeoutNanos, () -> cancel(task));
+    if (task.hold == null) {
       task.refuse();
       return;
     }
-    task.reservedBytes = byteCount;
     task.retainRequest();
-    task.timeout = loop.schedule(timeoutNanos, () -> cancel(task));
     if (status != Status.PARKED) {
       enqueue(task);
     }
@@ -215,9 +211,8 @@ public final class FairScheduler {
   }
 
   private static void release(Task task) {
-    requireNonNull(task.timeout).cancel();
-    task.timeout = null;
-    task.client.releaseRequest(task.reservedBytes);
+    requireNonNull(task.hold).release();
+    task.hold = null;
   }
 
   private boolean hasRunnableFlows() {

@@ -22,10 +22,9 @@ public abstract class Task {
   protected final ClientAccount client;
   final Flow clientFlow;
   final Flow rangeFlow;
-  int reservedBytes;
 
   /** Not null exactly while the scheduler retains the task. */
-  EventLoop.@Nullable Timer timeout;
+  @Nullable HeldRequest hold;
 
   protected Task(ClientAccount client, Flow clientFlow, Flow rangeFlow) {
     this.client = client;
@@ -58,6 +57,6 @@ public abstract class Task {
 
   /** Returns whether the task has outlived its submission and has not ended. */
   protected final boolean isRetained() {
-    return timeout != null;
+    return hold != null;
   }
 }

@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 /** Sends calls to the active coordinator, which it finds by trying each in turn. */
 public final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+
+  /** For a response, beyond the time for which the request asks the coordinator to hold it. */
+  static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
 
@@ -93,11 +97,13 @@ public final class CoordinatorClient {
   /**
    * Repeats a call until it succeeds, as long as {@code needed} holds. Each attempt calls {@code
    * requestFactory}, so that it carries the server's current metadata version.
+   *
+   * @param waitNanos how long the coordinator may hold the request
    */
   public <Q, R> void callUntilAnswered(
       Method<Q, R> method,
       Supplier<Q> requestFactory,
-      long timeoutNanos,
+      long waitNanos,
       BooleanSupplier needed,
       Consumer<R> onResponse) {
     if (!needed.getAsBoolean()) {
@@ -106,18 +112,18 @@ public final class CoordinatorClient {
     call(
         method,
         requestFactory.get(),
-        timeoutNanos,
+        waitNanos + TIMEOUT_NANOS,
         onResponse,
         failure -> {
           Code code = RpcException.getCode(failure);
           long delayNanos = loop.getRandom().nextLong(MAX_RETRY_DELAY_NANOS);
           if (code == Code.INVALID_ARGUMENT || code == Code.PERMISSION_DENIED) {
             LOG.error("The coordinator refused {}: {}", method.name(), failure.getMessage());
-            delayNanos += timeoutNanos;
+            delayNanos += TIMEOUT_NANOS;
           }
           loop.schedule(
               delayNanos,
-              () -> callUntilAnswered(method, requestFactory, timeoutNanos, needed, onResponse));
+              () -> callUntilAnswered(method, requestFactory, waitNanos, needed, onResponse));
         });
   }
 }

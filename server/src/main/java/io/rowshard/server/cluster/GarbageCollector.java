@@ -19,7 +19,6 @@ import java.util.List;
  */
 public final class GarbageCollector {
   private static final int PAGE_FILE_COUNT = 4096;
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final ServerConfig config;
   private final EventLoop loop;
@@ -70,7 +69,7 @@ public final class GarbageCollector {
     coordinator.call(
         Methods.FIND_GARBAGE,
         request,
-        TIMEOUT_NANOS,
+        CoordinatorClient.TIMEOUT_NANOS,
         garbage -> {
           deleteFiles(garbage.getFileIdsList(), garbage.getMetadataVersion());
           scanPages(pages);

@@ -1,5 +1,7 @@
 package io.rowshard.server.membership;
 
+import static java.util.Objects.requireNonNull;
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.cache.CacheBuilder;
@@ -57,11 +59,9 @@ public final class MapService {
           Methods.GET_MAP.maxRequestBytes());
 
   private static final long MAX_CACHED_BYTES = 16 << 20;
-  private static final int MAX_WAIT_MILLIS = 60_000;
   private static final String NO_LOG_MESSAGE = "the server has no open log, so its map may be old";
 
-  // Estimates of the heap that a retained request takes, apart from the text of its table names.
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  /** An estimate of the heap that a table name takes, apart from its text. */
   private static final int TABLE_NAME_OVERHEAD_BYTES = 56;
 
   private final EventLoop loop;
@@ -84,7 +84,7 @@ public final class MapService {
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher(
-              (Query query, byte[] update) -> estimateHeapBytes(query.tableNames()) + update.length)
+              (Query query, byte[] update) -> HeldRequest.OVERHEAD_BYTES + estimateHeapBytes(query.tableNames()) + update.length)
           .build(CacheLoader.from(this::encodeUpdate));
 
   /** The entries of the servers at the previous change of the map. Not iterated. */
@@ -101,21 +101,27 @@ public final class MapService {
   private final class Poll {
     final GetMapRequest request;
     final Responder<ByteBuf> responder;
-    final EventLoop.Timer timeout;
     final ClientAccount client;
+    @Nullable HeldRequest hold;
 
     Poll(ClientAccount client, GetMapRequest request, Responder<ByteBuf> responder) {
       this.client = client;
       this.request = request;
       this.responder = responder;
-      int waitMillis = Math.min(request.getWaitMillis(), MAX_WAIT_MILLIS);
-      timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), this::finish);
+    }
+
+    void start() {
+      hold = HeldRequest.tryHold(loop, client, estimateHeapBytes(request.getTableNamesList()), MILLISECONDS.toNanos(request.getWaitMillis()), this::finish);
+      if (hold == null) {
+        admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
+      } else {
+        polls.add(this);
+      }
     }
 
     void finish() {
-      timeout.cancel();
+      requireNonNull(hold).release();
       polls.remove(this);
-      client.releaseRequest(estimateHeapBytes(request.getTableNamesList()));
       admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
     }
   }
@@ -181,10 +187,8 @@ public final class MapService {
       respondIfUnfenced(host, client, request, responder);
     } else if (isAnswerable(request) || request.getWaitMillis() <= 0) {
       admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
-    } else if (client.tryReserveRequest(estimateHeapBytes(request.getTableNamesList()))) {
-      polls.add(new Poll(client, discardUnknownFields(request), responder));
     } else {
-      admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
+      new Poll(client, discardUnknownFields(request), responder).start();
     }
   }
 
@@ -195,22 +199,23 @@ public final class MapService {
       GetMapRequest request,
       Responder<ByteBuf> responder) {
     ResponseTask task = new ResponseTask(client, discardUnknownFields(request), responder);
+    long heldBytes = HeldRequest.OVERHEAD_BYTES + (long) task.getRequestBytes();
     if (host == null) {
       responder.fail(Code.UNAVAILABLE, NO_LOG_MESSAGE);
-    } else if (!client.tryReserveRequest(task.getRequestBytes())) {
+    } else if (!client.tryReserveRequest(heldBytes)) {
       task.refuse();
     } else {
       host.confirmOwnership(
           new GroupCommitter.Waiter() {
             @Override
             public void onCommit() {
-              client.releaseRequest(task.getRequestBytes());
+              client.releaseRequest(heldBytes);
               admission.getWriteScheduler().submit(task);
             }
 
             @Override
             public void onAbort() {
-              client.releaseRequest(task.getRequestBytes());
+              client.releaseRequest(heldBytes);
               responder.fail(Code.UNAVAILABLE, NO_LOG_MESSAGE);
             }
           });
@@ -268,8 +273,7 @@ public final class MapService {
   }
 
   private static int estimateHeapBytes(Collection<String> tableNames) {
-    return REQUEST_OVERHEAD_BYTES
-        + tableNames.stream().mapToInt(name -> TABLE_NAME_OVERHEAD_BYTES + name.length()).sum();
+    return tableNames.stream().mapToInt(name -> TABLE_NAME_OVERHEAD_BYTES + name.length()).sum();
   }
 
   private ByteBuf encodeResponse(GetMapRequest request, PeerIdentity caller) {

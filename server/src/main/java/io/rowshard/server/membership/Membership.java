@@ -35,7 +35,6 @@ public final class Membership {
   /** A new log always has an update, so this bounds only the wait for a source of the map. */
   private static final int JOIN_WAIT_MILLIS = 1_000;
 
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final ServerContext context;
   private final ClusterNetwork network;
@@ -82,7 +81,7 @@ public final class Membership {
     return firstRegistration;
   }
 
-  /** Sets the task that runs after the map or the assignments change, and after a range opens. */
+  /** Sets the task that runs after a change of the map, the assignments or a range's availability. */
   public void setRangeListener(Runnable rangeListener) {
     this.rangeListener = rangeListener;
   }
@@ -115,7 +114,7 @@ public final class Membership {
         .callUntilAnswered(
             Methods.REGISTER,
             () -> request.setHighestMetadataVersion(identity.getMetadataVersion()).build(),
-            TIMEOUT_NANOS,
+            /* waitNanos= */ 0,
             () -> true,
             response -> {
               identity.setClusterId(response.getClusterId());
@@ -181,7 +180,7 @@ public final class Membership {
               .setAcceptsReferral(mapReceiver.acceptsReferral())
               .setAssignmentTag(assignmentTag)
               .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS);
-      long timeoutNanos = MILLISECONDS.toNanos(request.getWaitMillis()) + TIMEOUT_NANOS;
+      long waitNanos = MILLISECONDS.toNanos(request.getWaitMillis());
       context
           .coordinator()
           .callUntilAnswered(
@@ -190,7 +189,7 @@ public final class Membership {
                   request
                       .setHighestMetadataVersion(context.identity().getMetadataVersion())
                       .build(),
-              timeoutNanos,
+              waitNanos,
               this::isCurrent,
               response ->
                   context

@@ -1,5 +1,8 @@
 package io.rowshard.server.read;
 
+import io.rowshard.server.range.RangeWaiters;
+import static java.util.Objects.requireNonNull;
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -32,11 +35,6 @@ import org.jspecify.annotations.Nullable;
  * is obsolete. It lives as long as the process, and is confined to the event loop.
  */
 public final class ReadGate {
-  private static final int MAX_WAIT_MILLIS = 60_000;
-
-  /** An estimate of the heap that a waiting read takes, apart from its request. */
-  private static final int OVERHEAD_BYTES = 512;
-
   /** A range in one epoch, as the client's map of {@code mapVersion} names it. */
   private record Route(long rangeId, int epoch, long mapVersion) {}
 
@@ -45,9 +43,7 @@ public final class ReadGate {
   private final Admission admission;
   private final ServerMetrics metrics;
   private final Supplier<@Nullable ReadProcessor> processorSupplier;
-  private final SlicedExecutor executor;
-  private final SetMultimap<Route, Call> callsByRoute = LinkedHashMultimap.create();
-  private boolean isCheckScheduled;
+  private final RangeWaiters<Route, Call> waiters;
 
   /** {@code processorSupplier} returns the processor of the current log, or null between logs. */
   public ReadGate(
@@ -61,7 +57,7 @@ public final class ReadGate {
     this.admission = admission;
     this.metrics = metrics;
     this.processorSupplier = processorSupplier;
-    executor = new SlicedExecutor(loop);
+    waiters = new RangeWaiters<>(loop, (route, call) -> awaitRange(route, findRange(route)), Call::resume);
   }
 
   public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
@@ -78,20 +74,7 @@ public final class ReadGate {
 
   /** Must be called after a change of the map or the assignments, and after a range has opened. */
   public void scheduleCheck() {
-    if (!isCheckScheduled && !callsByRoute.isEmpty()) {
-      isCheckScheduled = true;
-      executor.execute(this::checkRoutes);
-    }
-  }
-
-  private void checkRoutes() {
-    isCheckScheduled = false;
-    for (Route route : List.copyOf(callsByRoute.keySet())) {
-      Range range = findRange(route);
-      if (!awaitRange(route, range)) {
-        callsByRoute.removeAll(route).forEach(Call::resume);
-      }
-    }
+    waiters.scheduleCheck();
   }
 
   private @Nullable Range findRange(Route route) {
@@ -122,7 +105,7 @@ public final class ReadGate {
     private final Route route;
     private final Responder<ByteBuf> responder;
     private final BiConsumer<ReadProcessor, Range> reader;
-    private Runnable releaseResources = () -> {};
+    private @Nullable HeldRequest hold;
 
     Call(Route route, Responder<ByteBuf> responder, BiConsumer<ReadProcessor, Range> reader) {
       this.route = route;
@@ -138,22 +121,16 @@ public final class ReadGate {
         return;
       }
       // Half of the pool stays available to the requests of open ranges.
-      long byteCount = OVERHEAD_BYTES + (long) request.getSerializedSize();
-      ClientAccount client = admission.getAccount(responder.getPeer());
-      if (!admission.getBudget().requests().isSpare(byteCount)
-          || !client.tryReserveRequest(byteCount)) {
+      long byteCount = request.getSerializedSize();
+      if (admission.getBudget().requests().isSpare(byteCount)) {
+        hold = HeldRequest.tryHold(loop, admission.getAccount(responder.getPeer()), byteCount, MILLISECONDS.toNanos(waitMillis), () -> waiters.resumeWaiter(route, this));
+      }
+      if (hold == null) {
         metrics.refusedReads.increment();
         admission.refuseAsOverloaded(responder, "too many reads wait for their ranges");
-        return;
+      } else {
+        waiters.addWaiter(route, this);
       }
-      EventLoop.Timer timeout =
-          loop.schedule(MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS)), this::expire);
-      releaseResources =
-          () -> {
-            timeout.cancel();
-            client.releaseRequest(byteCount);
-          };
-      callsByRoute.put(route, this);
     }
 
     private boolean isDenied(@Nullable Range range) {
@@ -162,19 +139,9 @@ public final class ReadGate {
           && Grants.findReadDenial(responder.getCaller(), range.getTable()) != null;
     }
 
-    private void expire() {
-      if (callsByRoute.remove(route, this)) {
-        resume();
-      }
-    }
-
-    /** Thousands of reads may wait for one range, so they continue over several steps. */
     void resume() {
-      executor.execute(
-          () -> {
-            releaseResources.run();
-            dispatch();
-          });
+      requireNonNull(hold).release();
+      dispatch();
     }
 
     private void dispatch() {

@@ -1,5 +1,6 @@
 package io.rowshard.server.session;
 
+import io.rowshard.runtime.CoalescedTask;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -21,17 +22,18 @@ public final class SessionMemory {
   private static final int TABLE_HEADROOM_FACTOR = 4;
 
   private final EventLoop loop;
+  private final CoalescedTask poller;
   private final MemoryPool pool;
   private final Counter evictions;
   private final EvictionQueue evictionQueue = new EvictionQueue();
   private final Set<Reservation> waitingReservations = new LinkedHashSet<>();
   private long outcomeBytes;
   private int grantedReservationCount;
-  private boolean isPollScheduled;
 
   /** Counts in {@code evictions} each time that a session loses its outcomes in a range. */
   public SessionMemory(EventLoop loop, MemoryPool pool, Counter evictions) {
     this.loop = loop;
+    poller = new CoalescedTask(loop, this::poll);
     this.pool = pool;
     this.evictions = evictions;
   }
@@ -72,7 +74,6 @@ public final class SessionMemory {
 
   /** Evicts the outcomes that restores have added beyond their limit, and grants reservations. */
   public void poll() {
-    isPollScheduled = false;
     boolean areOutcomesWithinLimit = evictUntil(() -> outcomeBytes <= getMaxOutcomeBytes());
     for (Reservation reservation : List.copyOf(waitingReservations)) {
       // One restore at a time may exceed the pool, so that new sessions cannot starve it.
@@ -129,9 +130,8 @@ public final class SessionMemory {
   }
 
   private void schedulePoll() {
-    if (!isPollScheduled && !waitingReservations.isEmpty()) {
-      isPollScheduled = true;
-      loop.execute(this::poll);
+    if (!waitingReservations.isEmpty()) {
+      poller.requestRun();
     }
   }
 

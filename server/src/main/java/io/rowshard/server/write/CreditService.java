@@ -1,5 +1,8 @@
 package io.rowshard.server.write;
 
+import io.rowshard.server.range.RangeWaiters;
+import static java.util.Objects.requireNonNull;
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -50,14 +53,7 @@ public final class CreditService {
     MOVED
   }
 
-  private static final int MAX_WAIT_MILLIS = 10_000;
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(5);
-
-  /** Keeps the polling of thousands of ranges below 1% of the loop's time. */
-  private static final long POLL_NANOS_PER_RANGE = MICROSECONDS.toNanos(20);
-
-  // Estimates of the heap that a waiting request takes.
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  /** An estimate of the heap that a waiting request takes for each range. */
   private static final int RANGE_OVERHEAD_BYTES = 96;
 
   private final EventLoop loop;
@@ -69,8 +65,7 @@ public final class CreditService {
   /** Not iterated. */
   private final Map<ClientAccount, Call> callsByClient = new HashMap<>();
 
-  private final SetMultimap<RangeKey, Call> callsByPendingRange = LinkedHashMultimap.create();
-  private boolean isPollScheduled;
+  private final RangeWaiters<RangeKey, Call> rangeWaiters;
 
   /** Creates a service for the owner that {@code ownerSupplier} returns, or null between logs. */
   public CreditService(
@@ -83,6 +78,12 @@ public final class CreditService {
     this.admission = admission;
     this.ownerSupplier = ownerSupplier;
     credits = admission.getCredits();
+    rangeWaiters = new RangeWaiters<>(loop, (range, call) -> getStatus(range, call.responder.getCaller()) == RangeStatus.PENDING, Call::resume);
+  }
+
+  /** Must follow each event after which a range may take writes, or may have moved. */
+  public void scheduleCheck() {
+    rangeWaiters.scheduleCheck();
   }
 
   public void handleRequest(CreditRequest request, Responder<CreditResponse> responder) {
@@ -103,17 +104,14 @@ public final class CreditService {
       replaced.finish(CreditResponse.getDefaultInstance());
     }
     credits.revokeCredit(client);
-    if (client.tryReserveRequest(estimateHeapBytes(rangeCount))) {
-      Call call = new Call(client, request, responder);
+    Call call = new Call(client, request, responder);
+    call.hold = HeldRequest.tryHold(loop, client, (long) RANGE_OVERHEAD_BYTES * rangeCount, MILLISECONDS.toNanos(request.getWaitMillis()), () -> call.respond(0));
+    if (call.hold != null) {
       callsByClient.put(client, call);
       call.advance();
     } else {
       admission.refuseAsOverloaded(responder, "credit requests are behind");
     }
-  }
-
-  private static long estimateHeapBytes(int rangeCount) {
-    return REQUEST_OVERHEAD_BYTES + (long) RANGE_OVERHEAD_BYTES * rangeCount;
   }
 
   /** A final refusal counts as none, because only a write can report it. */
@@ -137,49 +135,6 @@ public final class CreditService {
         : RangeStatus.PENDING;
   }
 
-  private void schedulePoll() {
-    if (!isPollScheduled && !callsByPendingRange.isEmpty()) {
-      isPollScheduled = true;
-      loop.schedule(
-          POLL_NANOS + POLL_NANOS_PER_RANGE * callsByPendingRange.keySet().size(),
-          this::pollPendingRanges);
-    }
-  }
-
-  /** Checks each range once, however many clients wait for it. */
-  private void pollPendingRanges() {
-    isPollScheduled = false;
-    List<Call> changedCalls = new ArrayList<>();
-    callsByPendingRange
-        .asMap()
-        .forEach(
-            (range, calls) -> {
-              PeerIdentity caller = calls.iterator().next().responder.getCaller();
-              if (getStatus(range, caller) != RangeStatus.PENDING) {
-                changedCalls.addAll(calls);
-              }
-            });
-    advanceCalls(changedCalls, 0);
-  }
-
-  /** Thousands of clients may wait for one range, so their calls advance over several steps. */
-  private void advanceCalls(List<Call> calls, int startIndex) {
-    long endNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(1);
-    for (int index = startIndex; index < calls.size(); index++) {
-      if (loop.getMonotonicNanos() >= endNanos) {
-        int nextIndex = index;
-        isPollScheduled = true;
-        loop.execute(() -> advanceCalls(calls, nextIndex));
-        return;
-      }
-      if (calls.get(index).stopWatchingRanges()) {
-        calls.get(index).advance();
-      }
-    }
-    isPollScheduled = false;
-    schedulePoll();
-  }
-
   /** One unanswered request. */
   private final class Call {
     private final ClientAccount client;
@@ -188,7 +143,7 @@ public final class CreditService {
     private final int requestedBytes;
     private final long[] firstRowNanos;
     private final boolean waitsForRange;
-    private final EventLoop.Timer timeout;
+    private @Nullable HeldRequest hold;
     private boolean isWatchingRanges;
     private CreditPool.@Nullable Waiter waiter;
 
@@ -204,8 +159,6 @@ public final class CreditService {
       }
       requestedBytes = request.getByteCount();
       waitsForRange = request.getWaitsForRange();
-      int waitMillis = Ints.constrainToRange(request.getWaitMillis(), 0, MAX_WAIT_MILLIS);
-      timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), () -> respond(0));
     }
 
     void advance() {
@@ -224,21 +177,24 @@ public final class CreditService {
         waiter = credits.addWaiter(client, requestedBytes, oldestRowNanos, this::respond);
       } else if (waitsForRange) {
         isWatchingRanges = true;
-        ranges.forEach(range -> callsByPendingRange.put(range, this));
-        schedulePoll();
+        ranges.forEach(range -> rangeWaiters.addWaiter(range, this));
       } else {
         respond(0);
       }
     }
 
-    /** Returns whether the call was watching its ranges. */
-    boolean stopWatchingRanges() {
-      if (!isWatchingRanges) {
-        return false;
+    void resume() {
+      if (isWatchingRanges) {
+        stopWatchingRanges();
+        advance();
       }
-      isWatchingRanges = false;
-      ranges.forEach(range -> callsByPendingRange.remove(range, this));
-      return true;
+    }
+
+    private void stopWatchingRanges() {
+      if (isWatchingRanges) {
+        isWatchingRanges = false;
+        ranges.forEach(range -> rangeWaiters.removeWaiter(range, this));
+      }
     }
 
     private void respond(int creditBytes) {
@@ -270,13 +226,12 @@ public final class CreditService {
     }
 
     void finish(CreditResponse response) {
-      timeout.cancel();
-      boolean unused = stopWatchingRanges();
+      requireNonNull(hold).release();
+      stopWatchingRanges();
       if (waiter != null) {
         credits.removeWaiter(waiter);
       }
       callsByClient.remove(client);
-      client.releaseRequest(estimateHeapBytes(ranges.size()));
       responder.respond(response);
     }
   }

@@ -1,5 +1,7 @@
 package io.rowshard.server.write;
 
+import com.google.common.math.LongMath;
+import io.rowshard.runtime.StepTimer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
@@ -25,8 +27,6 @@ public final class GroupCommitter {
   private static final int MAX_GROUP_BYTES = 1 << 20;
   private static final int MAX_PARTIAL_GROUPS_IN_FLIGHT = 2;
   private static final long MAX_PIPELINE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long DUE = 0;
-  private static final long NOT_DUE = Long.MAX_VALUE;
 
   /** A reply that is held. Exactly one of its methods is called. */
   public interface Waiter {
@@ -43,6 +43,7 @@ public final class GroupCommitter {
   private final ServerMetrics metrics;
   private final ReplicatedLog log;
   private final Runnable afterAppend;
+  private final StepTimer dueTimer;
   private final CommitWindow window = new CommitWindow();
   private @Nullable ByteBuf group;
   private List<Waiter> groupWaiters = new ArrayList<>();
@@ -50,8 +51,7 @@ public final class GroupCommitter {
   /** The waiters of each group and barrier that the log has not completed, oldest first. */
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
-  private long dueNanos = NOT_DUE;
-  private EventLoop.@Nullable Timer dueTimer;
+  private long dueNanos = Long.MAX_VALUE;
   private int lastGroupBytes;
   private long appendedLsn;
   private long committedLsn;
@@ -73,6 +73,7 @@ public final class GroupCommitter {
     this.metrics = metrics;
     this.log = log;
     this.afterAppend = afterAppend;
+    dueTimer = new StepTimer(loop, this::appendIfDue);
   }
 
   /**
@@ -122,23 +123,17 @@ public final class GroupCommitter {
 
   /** Makes the open group due by {@code latestDueNanos}, unless it is empty. */
   void scheduleAppend(long latestDueNanos) {
-    if (latestDueNanos < dueNanos && getOpenBytes() > 0) {
-      cancelDueTimer();
-      dueNanos = latestDueNanos;
-      long delayNanos = dueNanos - loop.getMonotonicNanos();
-      if (delayNanos > 0) {
-        dueTimer = loop.schedule(delayNanos, this::markDue);
-      } else {
-        dueNanos = DUE;
-        loop.execute(this::appendIfDue);
-      }
+    if (latestDueNanos >= dueNanos || getOpenBytes() == 0) {
+      return;
     }
-  }
-
-  private void markDue() {
-    dueTimer = null;
-    dueNanos = DUE;
-    appendIfDue();
+    long nowNanos = loop.getMonotonicNanos();
+    if (latestDueNanos > nowNanos) {
+      dueNanos = latestDueNanos;
+      dueTimer.runBy(dueNanos);
+    } else if (dueNanos > nowNanos) {
+      dueNanos = nowNanos;
+      loop.execute(this::appendIfDue);
+    }
   }
 
   /** Holds a reply that reveals nothing of the open group. This costs a barrier, but no sync. */
@@ -159,8 +154,8 @@ public final class GroupCommitter {
     }
     int length = records.readableBytes();
     group = null;
-    dueNanos = NOT_DUE;
-    cancelDueTimer();
+    dueNanos = Long.MAX_VALUE;
+    dueTimer.cancelRun();
     heldWaiters.add(groupWaiters);
     groupWaiters = new ArrayList<>(groupWaiters.size());
     lastGroupBytes = length;
@@ -174,13 +169,12 @@ public final class GroupCommitter {
   }
 
   private void appendIfDue() {
-    if (dueNanos != DUE) {
-      return;
-    }
-    if (appendedLsn - committedLsn < MAX_PARTIAL_GROUPS_IN_FLIGHT) {
+    boolean isPipelineFull = appendedLsn - committedLsn >= MAX_PARTIAL_GROUPS_IN_FLIGHT;
+    long appendNanos = LongMath.saturatedAdd(dueNanos, isPipelineFull ? MAX_PIPELINE_WAIT_NANOS : 0);
+    if (loop.getMonotonicNanos() >= appendNanos) {
       appendGroup();
-    } else if (dueTimer == null) {
-      dueTimer = loop.schedule(MAX_PIPELINE_WAIT_NANOS, this::appendGroup);
+    } else {
+      dueTimer.runBy(appendNanos);
     }
   }
 
@@ -196,13 +190,6 @@ public final class GroupCommitter {
 
   private void releaseOldestWaiters() {
     heldWaiters.remove().forEach(Waiter::onCommit);
-  }
-
-  private void cancelDueTimer() {
-    if (dueTimer != null) {
-      dueTimer.cancel();
-      dueTimer = null;
-    }
   }
 
   private int getOpenBytes() {
@@ -227,7 +214,7 @@ public final class GroupCommitter {
   public void close() {
     isClosed = true;
     memory.release(appendedBytes - committedBytes);
-    cancelDueTimer();
+    dueTimer.close();
     if (group != null) {
       group.release();
       group = null;

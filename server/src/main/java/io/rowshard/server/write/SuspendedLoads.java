@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.EventLoop;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * journal/cold-counters.md. Confined to the event loop.
  */
 final class SuspendedLoads {
-  /** Exceeds the longest retry hint plus the write timeout of a request that precedes the retry. */
+  /** Exceeds the client's longest backoff plus the write timeout of a request that precedes the retry. */
   static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** An open load, and the size of the copy of the batch that it holds. */
@@ -24,7 +25,7 @@ final class SuspendedLoads {
 
   private record Key(ClientAccount client, Range range) {}
 
-  private record Suspension(OpenLoad load, EventLoop.Timer timeout) {}
+  private record Suspension(OpenLoad load, HeldRequest hold) {}
 
   private final EventLoop loop;
   private final Map<Key, Suspension> suspensions = new HashMap<>();
@@ -36,9 +37,9 @@ final class SuspendedLoads {
   /** Takes ownership of {@code load}, and closes it at once if the client has no request memory. */
   void suspendLoad(ClientAccount client, Range range, OpenLoad load) {
     closeLoad(client, range);
-    if (client.tryReserveRequest(load.batchBytes)) {
-      EventLoop.Timer timeout = loop.schedule(TIMEOUT_NANOS, () -> closeLoad(client, range));
-      suspensions.put(new Key(client, range), new Suspension(load, timeout));
+    HeldRequest hold = HeldRequest.tryHold(loop, client, load.batchBytes, TIMEOUT_NANOS, () -> closeLoad(client, range));
+    if (hold != null) {
+      suspensions.put(new Key(client, range), new Suspension(load, hold));
     } else {
       load.handle.close();
     }
@@ -51,8 +52,7 @@ final class SuspendedLoads {
     if (suspension == null) {
       return null;
     }
-    suspension.timeout.cancel();
-    client.releaseRequest(suspension.load.batchBytes);
+    suspension.hold.release();
     return suspension.load;
   }
 

@@ -35,7 +35,7 @@ final class CoordinatorClientTest {
       client.callUntilAnswered(
           Methods.REGISTER,
           RegisterRequest::getDefaultInstance,
-          SECONDS.toNanos(2),
+          /* waitNanos= */ 0,
           () -> true,
           response -> {});
       simulation.runFor(Duration.ofSeconds(25));

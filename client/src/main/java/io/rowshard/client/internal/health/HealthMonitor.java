@@ -2,7 +2,7 @@ package io.rowshard.client.internal.health;
 
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.client.internal.StepTimer;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.client.internal.routing.ServerChannels;

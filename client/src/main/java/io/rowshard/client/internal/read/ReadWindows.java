@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.RetrySchedule;
-import io.rowshard.client.internal.StepTimer;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.health.MonitoredServer;
 import io.rowshard.client.internal.health.RequestQueue;

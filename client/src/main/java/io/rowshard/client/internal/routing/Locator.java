@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
-import io.rowshard.client.internal.StepTimer;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;

@@ -3,7 +3,7 @@ package io.rowshard.client.internal.write;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.client.internal.StepTimer;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.rpc.RpcChannel;

@@ -6,7 +6,7 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
-import io.rowshard.client.internal.StepTimer;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;

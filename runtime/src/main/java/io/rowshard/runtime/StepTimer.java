@@ -1,6 +1,5 @@
-package io.rowshard.client.internal;
+package io.rowshard.runtime;
 
-import io.rowshard.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ public final class StepTimer {
   /** Runs the step at {@code nanos} or earlier. {@link Long#MAX_VALUE} requests nothing. */
   public void runBy(long nanos) {
     if (nanos < dueNanos && !isClosed) {
-      cancelTimer();
+      cancelRun();
       dueNanos = nanos;
       timer = loop.schedule(Math.max(0, nanos - loop.getMonotonicNanos()), this::runStep);
     }
@@ -31,12 +30,15 @@ public final class StepTimer {
 
   public void close() {
     isClosed = true;
-    cancelTimer();
+    cancelRun();
   }
 
-  private void cancelTimer() {
+  /** Withdraws all requests so far. */
+  public void cancelRun() {
     if (timer != null) {
       timer.cancel();
+      timer = null;
+      dueNanos = Long.MAX_VALUE;
     }
   }
 
