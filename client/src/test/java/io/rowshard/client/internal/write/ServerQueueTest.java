@@ -97,6 +97,18 @@ class ServerQueueTest {
   }
 
   @Test
+  void rangesOfALongBacklogAdvanceTogether() {
+    for (int index = 0; index < 8; index++) {
+      fixture.createRange(server, 10);
+    }
+    server.grantCredit(10_000, 0);
+
+    assertThat(fixture.startCall(server).ranges)
+        .extracting(range -> range.sentCount)
+        .containsExactly(5, 5);
+  }
+
+  @Test
   void refusingRangeIsProbedWithOneRow() {
     fixture.createRange(server, 20).isRefusing = true;
 
