@@ -135,7 +135,11 @@ public final class StorageServer {
                 responder, host -> host.getAcknowledgements().handleRequest(request, responder)));
     ReadGate reads =
         new ReadGate(loop, map, context.admission(), context.metrics(), server::findReadProcessor);
-    membership.setRangeListener(() -> { credits.scheduleCheck(); reads.scheduleCheck(); });
+    membership.setRangeListener(
+        () -> {
+          credits.scheduleCheck();
+          reads.scheduleCheck();
+        });
     clientRpc.register(Methods.GET, reads::handleGet);
     clientRpc.register(Methods.SCAN, reads::handleScan);
     clientRpc.register(

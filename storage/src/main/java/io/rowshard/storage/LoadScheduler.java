@@ -1,8 +1,8 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.CoalescedTask;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.BlockBufferPool;

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /** Repeats the few actions that no caller could repeat, until the heap has space for them. */
 final class AllocationRetrier {
   /** Each failed allocation costs the application a full garbage collection. */
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   static {
     LockSupport.parkNanos(0); // Linking the call later could need memory.

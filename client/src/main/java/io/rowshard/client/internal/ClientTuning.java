@@ -13,7 +13,8 @@ import com.google.auto.value.AutoBuilder;
  * @param maxInFlightRequests the write requests outstanding per server
  * @param maxInFlightBytes the write bytes outstanding per server; at most a quarter of the buffer
  * @param lateNanos the wait for a reply after which the client watches the map for a new owner
- * @param unhealthyNanos the wait for a reply after which a server counts as unhealthy
+ * @param unhealthyNanos the wait for a reply after which a server counts as unhealthy, and the
+ *     least interval between probes of a closed port
  * @param requestTimeoutNanos how long a first attempt's server may be silent; it doubles after each
  *     timeout
  * @param longPollNanos how long a server may hold a map request

@@ -33,9 +33,6 @@ public final class RetrySchedule {
 
   private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  /** A former owner that cannot confirm its ownership refuses requests as if it were overloaded. */
-  private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
   private final ClientContext context;
   private final ExponentialBackoff backoff;
   private int failureCount;
@@ -84,11 +81,14 @@ public final class RetrySchedule {
     return waitStartNanos;
   }
 
-  /** Returns whether the target has refused for so long that its range may have another owner. */
+  /**
+   * Returns whether the target has refused for so long that its range may have another owner. A
+   * former owner that cannot confirm its ownership refuses requests as if it were overloaded.
+   */
   public boolean isOwnerSuspect() {
     return failureCount > 0
         && context.getNowNanos() - firstFailureNanos
-            >= Math.min(OWNER_TIMEOUT_NANOS, context.deliveryTimeoutNanos() / 2);
+            >= Math.min(context.tuning().unhealthyNanos(), context.deliveryTimeoutNanos() / 2);
   }
 
   public void recordProgress() {

@@ -1,7 +1,5 @@
 package io.rowshard.client.internal;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * and connections are discarded. The next generation begins with a call of each restart listener.
  */
 public final class SupervisedLoop implements EventLoop {
-  private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int HEAP_PROBE_BYTES = 256 << 10;
 
   private final EventLoop parent;
@@ -149,7 +146,7 @@ public final class SupervisedLoop implements EventLoop {
     if (restartTimer != null) {
       restartTimer.cancel();
     }
-    restartTimer = parent.schedule(RESTART_DELAY_NANOS, task);
+    restartTimer = parent.schedule(AllocationRetrier.RETRY_DELAY_NANOS, task);
   }
 
   @SuppressWarnings({

@@ -1,6 +1,5 @@
 package io.rowshard.server.admission;
 
-import io.rowshard.runtime.CoalescedTask;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -73,7 +72,9 @@ public final class FairScheduler {
     if (status == Status.DONE) {
       return;
     }
-    task.hold = HeldRequest.tryHold(loop, task.client, task.getRequestBytes(), timeoutNanos, () -> cancel(task));
+    task.hold =
+        HeldRequest.tryHold(
+            loop, task.client, task.getRequestBytes(), timeoutNanos, () -> cancel(task));
     if (task.hold == null) {
       task.refuse();
       return;

@@ -1,6 +1,5 @@
 package io.rowshard.server.admission;
 
-import io.rowshard.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**

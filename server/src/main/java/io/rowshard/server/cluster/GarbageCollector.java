@@ -1,7 +1,5 @@
 package io.rowshard.server.cluster;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;

@@ -1,7 +1,6 @@
 package io.rowshard.server.membership;
 
 import static java.util.Objects.requireNonNull;
-import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.cache.CacheBuilder;
@@ -31,6 +30,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.Flow;
+import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.admission.Task;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
@@ -84,7 +84,10 @@ public final class MapService {
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher(
-              (Query query, byte[] update) -> HeldRequest.OVERHEAD_BYTES + estimateHeapBytes(query.tableNames()) + update.length)
+              (Query query, byte[] update) ->
+                  HeldRequest.OVERHEAD_BYTES
+                      + estimateHeapBytes(query.tableNames())
+                      + update.length)
           .build(CacheLoader.from(this::encodeUpdate));
 
   /** The entries of the servers at the previous change of the map. Not iterated. */
@@ -111,7 +114,13 @@ public final class MapService {
     }
 
     void start() {
-      hold = HeldRequest.tryHold(loop, client, estimateHeapBytes(request.getTableNamesList()), MILLISECONDS.toNanos(request.getWaitMillis()), this::finish);
+      hold =
+          HeldRequest.tryHold(
+              loop,
+              client,
+              estimateHeapBytes(request.getTableNamesList()),
+              MILLISECONDS.toNanos(request.getWaitMillis()),
+              this::finish);
       if (hold == null) {
         admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
       } else {

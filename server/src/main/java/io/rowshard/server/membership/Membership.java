@@ -2,7 +2,6 @@ package io.rowshard.server.membership;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AssignmentList;
@@ -34,7 +33,6 @@ public final class Membership {
 
   /** A new log always has an update, so this bounds only the wait for a source of the map. */
   private static final int JOIN_WAIT_MILLIS = 1_000;
-
 
   private final ServerContext context;
   private final ClusterNetwork network;
@@ -81,7 +79,9 @@ public final class Membership {
     return firstRegistration;
   }
 
-  /** Sets the task that runs after a change of the map, the assignments or a range's availability. */
+  /**
+   * Sets the task that runs after a change of the map, the assignments or a range's availability.
+   */
   public void setRangeListener(Runnable rangeListener) {
     this.rangeListener = rangeListener;
   }

@@ -1,12 +1,8 @@
 package io.rowshard.server.read;
 
-import io.rowshard.server.range.RangeWaiters;
 import static java.util.Objects.requireNonNull;
-import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -16,14 +12,13 @@ import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
-import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeWaiters;
 import io.rowshard.server.range.ReplayPriority;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +52,9 @@ public final class ReadGate {
     this.admission = admission;
     this.metrics = metrics;
     this.processorSupplier = processorSupplier;
-    waiters = new RangeWaiters<>(loop, (route, call) -> awaitRange(route, findRange(route)), Call::resume);
+    waiters =
+        new RangeWaiters<>(
+            loop, (route, call) -> awaitRange(route, findRange(route)), Call::resume);
   }
 
   public void handleGet(GetRequest request, Responder<ByteBuf> responder) {
@@ -123,7 +120,13 @@ public final class ReadGate {
       // Half of the pool stays available to the requests of open ranges.
       long byteCount = request.getSerializedSize();
       if (admission.getBudget().requests().isSpare(byteCount)) {
-        hold = HeldRequest.tryHold(loop, admission.getAccount(responder.getPeer()), byteCount, MILLISECONDS.toNanos(waitMillis), () -> waiters.resumeWaiter(route, this));
+        hold =
+            HeldRequest.tryHold(
+                loop,
+                admission.getAccount(responder.getPeer()),
+                byteCount,
+                MILLISECONDS.toNanos(waitMillis),
+                () -> waiters.resumeWaiter(route, this));
       }
       if (hold == null) {
         metrics.refusedReads.increment();

@@ -1,9 +1,9 @@
 package io.rowshard.server.session;
 
-import io.rowshard.runtime.CoalescedTask;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
+import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.admission.MemoryPool;
 import java.util.LinkedHashSet;

@@ -1,14 +1,8 @@
 package io.rowshard.server.write;
 
-import io.rowshard.server.range.RangeWaiters;
 import static java.util.Objects.requireNonNull;
-import io.rowshard.server.admission.HeldRequest;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Ints;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -22,6 +16,8 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.CreditPool;
+import io.rowshard.server.admission.HeldRequest;
+import io.rowshard.server.range.RangeWaiters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,7 +74,11 @@ public final class CreditService {
     this.admission = admission;
     this.ownerSupplier = ownerSupplier;
     credits = admission.getCredits();
-    rangeWaiters = new RangeWaiters<>(loop, (range, call) -> getStatus(range, call.responder.getCaller()) == RangeStatus.PENDING, Call::resume);
+    rangeWaiters =
+        new RangeWaiters<>(
+            loop,
+            (range, call) -> getStatus(range, call.responder.getCaller()) == RangeStatus.PENDING,
+            Call::resume);
   }
 
   /** Must follow each event after which a range may take writes, or may have moved. */
@@ -105,7 +105,13 @@ public final class CreditService {
     }
     credits.revokeCredit(client);
     Call call = new Call(client, request, responder);
-    call.hold = HeldRequest.tryHold(loop, client, (long) RANGE_OVERHEAD_BYTES * rangeCount, MILLISECONDS.toNanos(request.getWaitMillis()), () -> call.respond(0));
+    call.hold =
+        HeldRequest.tryHold(
+            loop,
+            client,
+            (long) RANGE_OVERHEAD_BYTES * rangeCount,
+            MILLISECONDS.toNanos(request.getWaitMillis()),
+            () -> call.respond(0));
     if (call.hold != null) {
       callsByClient.put(client, call);
       call.advance();

@@ -1,10 +1,10 @@
 package io.rowshard.server.write;
 
 import com.google.common.math.LongMath;
-import io.rowshard.runtime.StepTimer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.StepTimer;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.MemoryPool;
@@ -170,7 +170,8 @@ public final class GroupCommitter {
 
   private void appendIfDue() {
     boolean isPipelineFull = appendedLsn - committedLsn >= MAX_PARTIAL_GROUPS_IN_FLIGHT;
-    long appendNanos = LongMath.saturatedAdd(dueNanos, isPipelineFull ? MAX_PIPELINE_WAIT_NANOS : 0);
+    long appendNanos =
+        LongMath.saturatedAdd(dueNanos, isPipelineFull ? MAX_PIPELINE_WAIT_NANOS : 0);
     if (loop.getMonotonicNanos() >= appendNanos) {
       appendGroup();
     } else {

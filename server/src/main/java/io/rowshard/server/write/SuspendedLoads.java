@@ -1,10 +1,10 @@
 package io.rowshard.server.write;
 
-import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.RangeStore;
 import java.util.HashMap;
@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * journal/cold-counters.md. Confined to the event loop.
  */
 final class SuspendedLoads {
-  /** Exceeds the client's longest backoff plus the write timeout of a request that precedes the retry. */
+  /**
+   * Exceeds the client's longest backoff plus the write timeout of a request that precedes the
+   * retry.
+   */
   static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** An open load, and the size of the copy of the batch that it holds. */
@@ -37,7 +40,9 @@ final class SuspendedLoads {
   /** Takes ownership of {@code load}, and closes it at once if the client has no request memory. */
   void suspendLoad(ClientAccount client, Range range, OpenLoad load) {
     closeLoad(client, range);
-    HeldRequest hold = HeldRequest.tryHold(loop, client, load.batchBytes, TIMEOUT_NANOS, () -> closeLoad(client, range));
+    HeldRequest hold =
+        HeldRequest.tryHold(
+            loop, client, load.batchBytes, TIMEOUT_NANOS, () -> closeLoad(client, range));
     if (hold != null) {
       suspensions.put(new Key(client, range), new Suspension(load, hold));
     } else {

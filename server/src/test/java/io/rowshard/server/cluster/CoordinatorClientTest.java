@@ -1,7 +1,6 @@
 package io.rowshard.server.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.protocol.Methods;

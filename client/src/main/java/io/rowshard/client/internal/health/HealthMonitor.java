@@ -2,12 +2,12 @@ package io.rowshard.client.internal.health;
 
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.runtime.StepTimer;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.client.internal.routing.ServerChannels;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.StepTimer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -31,9 +31,6 @@ public final class MonitoredServer {
   private static final ExponentialBackoff PROBE_BACKOFF =
       new ExponentialBackoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(4));
 
-  /** A connection attempt costs several requests' CPU, and the map announces a restart anyway. */
-  private static final long CLOSED_PORT_DELAY_NANOS = SECONDS.toNanos(2);
-
   /** A get of no range, which a running server refuses at once. */
   private static final GetRequest PROBE =
       GetRequest.newBuilder().setRowKey(ByteString.copyFromUtf8("probe")).build();
@@ -275,8 +272,9 @@ public final class MonitoredServer {
   /** The delay counts from {@code sendNanos}, so a probe that timed out is repeated at once. */
   private long chooseProbeNanos(IOException failure, long sendNanos) {
     long dueNanos = probes.recordFailure(failure, sendNanos) - (context.getNowNanos() - sendNanos);
+    // A connection attempt costs several requests' CPU, and the map announces a restart anyway.
     return RpcException.getCode(failure) == Code.CONNECTION_REFUSED
-        ? dueNanos + CLOSED_PORT_DELAY_NANOS
+        ? dueNanos + context.tuning().unhealthyNanos()
         : dueNanos;
   }
 

@@ -3,7 +3,6 @@ package io.rowshard.client.internal.write;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.internal.ClientContext;
-import io.rowshard.runtime.StepTimer;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -33,41 +32,34 @@ final class AcknowledgementSender {
   private final WriteLedger ledger;
   private final UUID session;
   private final Collection<ServerQueue> servers;
-  private final Runnable stepRequester;
-  private final StepTimer idleTimer;
 
   /** Of the writes that have been sent. */
   private long highestSequence;
 
-  /** When the client counts as idle, unless it sends another write. */
-  private long idleStartNanos;
+  private boolean hasUnacknowledgedOutcomes;
+
+  /** When the client counts as idle, or {@link Long#MAX_VALUE} while it has pending writes. */
+  private long idleStartNanos = Long.MAX_VALUE;
 
   /** {@code servers} is a live view. */
   AcknowledgementSender(
-      ClientContext context,
-      WriteLedger ledger,
-      UUID session,
-      Collection<ServerQueue> servers,
-      Runnable stepRequester) {
+      ClientContext context, WriteLedger ledger, UUID session, Collection<ServerQueue> servers) {
     this.context = context;
     this.ledger = ledger;
     this.session = session;
     this.servers = servers;
-    this.stepRequester = stepRequester;
-    idleTimer = new StepTimer(context.loop(), this::acknowledgeIfIdle);
   }
 
   /** Counts the outcomes that {@code call} may create. */
   void recordCall(WriteCall call) {
     ServerQueue server = call.server;
     server.hasSentWrites = true;
-    idleStartNanos = call.sendNanos + IDLE_NANOS;
     for (PendingWrite write : call.writes) {
       highestSequence = Math.max(highestSequence, write.sequence);
       if (write.type.isReadModifyWrite()) {
         server.unacknowledgedBytes +=
             OUTCOME_OVERHEAD_BYTES + write.getKeyLength() + (long) Long.BYTES * write.columnCount;
-        idleTimer.runBy(idleStartNanos);
+        hasUnacknowledgedOutcomes = true;
       }
     }
     if (server.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
@@ -80,7 +72,6 @@ final class AcknowledgementSender {
    * have finished.
    */
   void close() {
-    idleTimer.close();
     AcknowledgeRequest request =
         createRequest(highestSequence).setReleasesSession(!ledger.hasUnansweredAttempt()).build();
     servers.stream()
@@ -88,16 +79,18 @@ final class AcknowledgementSender {
         .forEach(server -> sendRequest(server, request));
   }
 
-  private void acknowledgeIfIdle() {
-    if (ledger.getOldest() != null) {
-      // A stalled client is not idle, and its servers are busy.
-      idleTimer.runBy(context.getNowNanos() + IDLE_NANOS);
-    } else if (context.getNowNanos() < idleStartNanos) {
-      idleTimer.runBy(idleStartNanos);
-    } else {
+  /** Acknowledges all outcomes of an idle client. Returns when to call again at the latest. */
+  long acknowledgeIfIdle(long nowNanos) {
+    idleStartNanos =
+        hasUnacknowledgedOutcomes && ledger.getOldest() == null
+            ? Math.min(idleStartNanos, nowNanos + IDLE_NANOS)
+            : Long.MAX_VALUE;
+    if (nowNanos >= idleStartNanos) {
+      hasUnacknowledgedOutcomes = false;
+      idleStartNanos = Long.MAX_VALUE;
       servers.forEach(this::scheduleAcknowledgement);
-      stepRequester.run();
     }
+    return idleStartNanos;
   }
 
   /** Acknowledges the outcomes on {@code server} once every write sent so far has finished. */

@@ -6,10 +6,10 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
-import io.rowshard.runtime.StepTimer;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.Locator;
+import io.rowshard.runtime.StepTimer;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -165,6 +165,7 @@ public final class WritePipeline {
     buffer.release(ledger.takeReleasedBytes());
     monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);
+    timer.runBy(sender.acknowledgeIfIdle(nowNanos));
     ledger.finishFlushes();
     PendingWrite oldest = ledger.getOldest();
     if (oldest != null) {

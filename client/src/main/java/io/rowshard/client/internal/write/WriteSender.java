@@ -70,8 +70,7 @@ final class WriteSender {
     loop = context.loop();
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
     this.session = session;
-    acknowledgements =
-        new AcknowledgementSender(context, ledger, session, servers.values(), stepRequester);
+    acknowledgements = new AcknowledgementSender(context, ledger, session, servers.values());
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */
@@ -138,6 +137,11 @@ final class WriteSender {
         lingeringServers.remove(server);
       }
     }
+  }
+
+  /** See {@link AcknowledgementSender#acknowledgeIfIdle}. */
+  long acknowledgeIfIdle(long nowNanos) {
+    return acknowledgements.acknowledgeIfIdle(nowNanos);
   }
 
   /** Releases the session on the servers, and stops the timers. All writes must have finished. */
