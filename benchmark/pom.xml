@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.rowshard</groupId>
-      <artifactId>rowshard-client</artifactId>
+      <artifactId>rowshard-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rowshard</groupId>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.rowshard</groupId>
-      <artifactId>rowshard-client</artifactId>
+      <artifactId>rowshard-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rowshard</groupId>
@@ -60,36 +60,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- Writes target/rowshard-VERSION.tar.gz. -->
-    <profile>
-      <id>release</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.7.1</version>
-            <configuration>
-              <descriptors>
-                <descriptor>src/assembly/release.xml</descriptor>
-              </descriptors>
-              <finalName>rowshard-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-            </configuration>
-            <executions>
-              <execution>
-                <phase>verify</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

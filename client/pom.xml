@@ -10,8 +10,8 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
 
-  <artifactId>rowshard-client</artifactId>
-  <description>The Java client: buffering, routing, retries, reads and administration.</description>
+  <artifactId>rowshard-client-core</artifactId>
+  <description>The Java client without relocation, for the other modules. Applications use rowshard-client.</description>
 
   <dependencies>
     <dependency>
@@ -24,51 +24,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
-
-  <profiles>
-    <profile>
-      <id>release</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-source-plugin</artifactId>
-            <version>3.3.1</version>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>jar-no-fork</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-javadoc-plugin</artifactId>
-            <version>3.11.3</version>
-            <configuration>
-              <doclint>all,-missing</doclint>
-              <excludePackageNames>io.rowshard.client.internal,io.rowshard.client.internal.*</excludePackageNames>
-              <detectOfflineLinks>false</detectOfflineLinks>
-              <javadocExecutable>${java.home}/bin/javadoc</javadocExecutable>
-              <quiet>true</quiet>
-            </configuration>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>jar</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -17,9 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** {@code rowshard classpath}. */
-@Command(
-    name = "classpath",
-    description = "Prints the class path of the Java client and its dependencies.")
+@Command(name = "classpath", description = "Prints the class path of the Java client and SLF4J.")
 final class ClasspathCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 

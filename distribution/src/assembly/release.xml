@@ -30,15 +30,15 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>target/lib</directory>
+      <directory>../cli/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../client/target/lib</directory>
+      <directory>../client-shaded/target/lib</directory>
       <outputDirectory>client</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../client/target</directory>
+      <directory>../client-shaded/target</directory>
       <outputDirectory>client-docs</outputDirectory>
       <includes>
         <include>*-sources.jar</include>
@@ -46,4 +46,10 @@
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../hbase/target/rowshard-hbase-${project.version}.jar</source>
+      <outputDirectory>hbase</outputDirectory>
+    </file>
+  </files>
 </assembly>

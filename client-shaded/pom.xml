@@ -1,0 +1,139 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.rowshard</groupId>
+    <artifactId>rowshard-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>rowshard-client</artifactId>
+  <description>The Java client of Rowshard, with its dependencies relocated.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <optional>true</optional>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <!-- minimizeJar, the source jar and Javadoc all start from a module's own classes. -->
+    <sourceDirectory>../client/src/main/java</sourceDirectory>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <excludes>
+              <exclude>io.micrometer</exclude>
+              <exclude>org.hdrhistogram</exclude>
+              <exclude>org.slf4j</exclude>
+            </excludes>
+          </artifactSet>
+          <filters combine.children="append">
+            <!-- These load classes by reflection or from JNI, which minimizeJar cannot follow. -->
+            <filter>
+              <artifact>io.netty:*</artifact>
+              <includes>
+                <include>**</include>
+              </includes>
+            </filter>
+            <filter>
+              <artifact>com.google.protobuf:*</artifact>
+              <includes>
+                <include>**</include>
+              </includes>
+            </filter>
+          </filters>
+          <relocations>
+            <relocation>
+              <pattern>com.google</pattern>
+              <shadedPattern>io.rowshard.shaded.com.google</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.netty</pattern>
+              <shadedPattern>io.rowshard.shaded.io.netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>it.unimi</pattern>
+              <shadedPattern>io.rowshard.shaded.it.unimi</shadedPattern>
+            </relocation>
+            <!-- Netty derives the names of its native libraries from the prefix of its package. -->
+            <relocation>
+              <pattern>META-INF/native/libnetty</pattern>
+              <shadedPattern>META-INF/native/libio_rowshard_shaded_netty</shadedPattern>
+              <rawString>true</rawString>
+            </relocation>
+          </relocations>
+        </configuration>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>flatten-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>collect-dependencies</id>
+            <configuration>
+              <includeArtifactIds>slf4j-api</includeArtifactIds>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.3</version>
+            <configuration>
+              <doclint>all,-missing</doclint>
+              <excludePackageNames>io.rowshard.client.internal,io.rowshard.client.internal.*</excludePackageNames>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <javadocExecutable>${java.home}/bin/javadoc</javadocExecutable>
+              <quiet>true</quiet>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
+</project>
