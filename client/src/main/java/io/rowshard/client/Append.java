@@ -17,9 +17,26 @@ public final class Append extends Mutation {
     return add(encodeColumn(column), suffix);
   }
 
-  /** See {@link Increment#idempotencyKey}. */
+  /** See {@link Increment#idempotencyKey(byte[])}. */
   public Append idempotencyKey(byte[] key) {
-    setIdempotencyKey(key);
+    return idempotencyKey(key, NO_TIMESTAMP);
+  }
+
+  /** See {@link Increment#idempotencyKey(byte[], long)}. */
+  public Append idempotencyKey(byte[] key, long eventTimeMillis) {
+    setIdempotencyKey(key, eventTimeMillis);
+    return this;
+  }
+
+  /** Makes the {@link WriteResult} hold the new values, of at most 1 MiB, and their timestamp. */
+  public Append returnCells() {
+    setReturnsCells();
+    return this;
+  }
+
+  @Override
+  public Append condition(Condition condition) {
+    setCondition(condition);
     return this;
   }
 }

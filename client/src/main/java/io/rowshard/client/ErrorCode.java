@@ -14,10 +14,17 @@ public enum ErrorCode {
   TABLE_EXISTS,
   /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
   INVALID_ARGUMENT,
+  /** A different mutation of the row has used the idempotency key. */
+  KEY_CONFLICT,
+  /** The event time is older than the table's retention for keys, so a replay is undetectable. */
+  KEY_EXPIRED,
   PERMISSION_DENIED,
   /** The client's process lacked memory or threads, or too many callbacks are blocked. */
   RESOURCE_EXHAUSTED,
-  /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
+  /**
+   * A server refused a write because of a missing write grant, full disks, an expired timestamp or
+   * a wrong clock.
+   */
   REFUSED,
   /** The server runs a release that does not know the request. */
   UNSUPPORTED,

@@ -32,7 +32,28 @@ public final class Increment extends Mutation {
    * later increment or append to this row with the same {@code key} succeeds without taking effect.
    */
   public Increment idempotencyKey(byte[] key) {
-    setIdempotencyKey(key);
+    return idempotencyKey(key, NO_TIMESTAMP);
+  }
+
+  /**
+   * Like {@link #idempotencyKey(byte[])}, but a replay that is older than the retention fails with
+   * {@link ErrorCode#KEY_EXPIRED} instead of taking effect again. The retention starts at the later
+   * of the first use and {@code eventTimeMillis}, which must be the same in every replay.
+   */
+  public Increment idempotencyKey(byte[] key, long eventTimeMillis) {
+    setIdempotencyKey(key, eventTimeMillis);
+    return this;
+  }
+
+  /** Makes the {@link WriteResult} hold the timestamp of the new values too. */
+  public Increment returnCells() {
+    setReturnsCells();
+    return this;
+  }
+
+  @Override
+  public Increment condition(Condition condition) {
+    setCondition(condition);
     return this;
   }
 }

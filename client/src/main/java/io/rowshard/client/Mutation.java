@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A mutation is not thread-safe and does not copy the arrays that it is given. {@link
  * RowshardClient#write} copies their contents, so they may be reused once it returns.
  */
-public abstract sealed class Mutation permits Put, Increment, Append, Delete {
+public abstract sealed class Mutation permits Put, Increment, Append, Delete, RowMutations {
+  /** Stands for a timestamp or event time that is not set. */
+  public static final long NO_TIMESTAMP = MutationView.NO_TIMESTAMP;
+
   static final byte[] EMPTY = new byte[0];
   private static final int INITIAL_COLUMN_CAPACITY = 4;
 
@@ -25,6 +29,9 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete {
 
   private int columnCount;
   private byte @Nullable [] idempotencyKey;
+  private long eventTimeMillis = NO_TIMESTAMP;
+  private @Nullable Condition condition;
+  private boolean returnsCells;
 
   Mutation(String table, byte[] rowKey) {
     this.table = requireNonNull(table, "table");
@@ -57,9 +64,37 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete {
     return cells[2 * checkIndex(index, columnCount) + 1];
   }
 
-  /** Returns the idempotency key of an increment or append, or null if none is set. */
+  /** Returns the idempotency key, or null if none is set. */
   public final byte @Nullable [] getIdempotencyKey() {
     return idempotencyKey;
+  }
+
+  /** Returns the event time of the idempotency key, or {@link #NO_TIMESTAMP}. */
+  public final long getEventTimeMillis() {
+    return eventTimeMillis;
+  }
+
+  /**
+   * Applies the mutation only if {@code condition} holds, which {@link WriteResult#isApplied}
+   * reports. Like an increment, it is then evaluated exactly once and can be resolved.
+   */
+  public abstract Mutation condition(Condition condition);
+
+  public final @Nullable Condition getCondition() {
+    return condition;
+  }
+
+  /** Returns whether {@code returnCells} was called. */
+  public final boolean returnsCells() {
+    return returnsCells;
+  }
+
+  final void setCondition(Condition condition) {
+    this.condition = requireNonNull(condition, "condition");
+  }
+
+  final void setReturnsCells() {
+    returnsCells = true;
   }
 
   final void addCell(byte[] column, byte[] value) {
@@ -73,7 +108,8 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete {
     columnCount++;
   }
 
-  final void setIdempotencyKey(byte[] key) {
+  final void setIdempotencyKey(byte[] key, long eventTimeMillis) {
+    this.eventTimeMillis = eventTimeMillis;
     idempotencyKey = requireNonNull(key, "key");
   }
 

@@ -22,6 +22,12 @@ public final class Limits {
   /** The limit on the columns of an increment, append or delete, which each take an object. */
   public static final int MAX_EVALUATED_COLUMN_COUNT = 1 << 16;
 
+  /** The limit on the cells that one mutation returns, which its session retains. */
+  public static final int MAX_RESULT_BYTES = 1 << 20;
+
+  /** How far a client's timestamp may be ahead of its mutation's deadline. */
+  public static final long MAX_TIMESTAMP_LEAD_MILLIS = 24 * 3_600_000L;
+
   /** The limit on a request's mutations, which bounds the size of its response. */
   public static final int MAX_REQUEST_MUTATION_COUNT = 1 << 16;
 

@@ -1,19 +1,25 @@
 package io.rowshard.storage;
 
+import io.rowshard.storage.entry.ColumnRanges;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.CellId;
+import io.rowshard.storage.run.ColumnListing;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what an increment or append depends on without any I/O: in one range's memtables, in the
- * results of its open loads, and in the cache.
+ * Finds what a mutation depends on without any I/O: in one range's memtables, in the results of its
+ * open loads, and in the cache.
  */
 final class CellResolver {
   private final RangeState state;
@@ -44,17 +50,60 @@ final class CellResolver {
     if (resolveInMemtables(key, lookup)) {
       return true;
     }
-    for (Run run : state.getRuns().reverse()) {
+    List<Run> runs = state.getRuns();
+    int expiredCount = RangeState.countExpiredRuns(runs, cutoffs);
+    for (int index = runs.size() - 1; index >= expiredCount; index--) {
+      Run run = runs.get(index);
       offerLoadedCells(run, key, lookup);
       if (lookup.isComplete()) {
         break;
       }
-      if (run.getSummary().hasLiveEntries(key.getNamespace(), cutoffs)
-          && !offerCachedCells(run, key, lookup)) {
+      if (run.getSummary().hasRows() && !offerCachedCells(run, key, lookup)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** The result of {@link #listColumns}. */
+  enum Listing {
+    COMPLETE,
+    NEEDS_LOAD,
+    TOO_LARGE
+  }
+
+  /** Passes {@code consumer} at least the columns within {@code ranges} that have a live cell. */
+  Listing listColumns(
+      EntryKey key, ColumnRanges ranges, Cutoffs cutoffs, Consumer<Slice> consumer) {
+    for (Memtable memtable : state.getMemtables()) {
+      byte[] version = memtable.read(key, state.engine.workspace());
+      if (version == null) {
+        continue;
+      }
+      for (VersionCursor cell = new VersionCursor().wrap(Slice.of(version)); cell.next(); ) {
+        if (!cell.hasFlag(Version.CELL_TOMBSTONE) && ranges.contains(cell.getName())) {
+          consumer.accept(new Slice().wrap(cell.getName()));
+        }
+      }
+      if (Version.hasFlag(Slice.of(version), Version.HIDES_OLDER)) {
+        return Listing.COMPLETE;
+      }
+    }
+    Set<Run> liveRuns =
+        Set.copyOf(RangeState.selectLiveRuns(state.getRuns(), key.getNamespace(), cutoffs));
+    for (Run run : state.getRuns().reverse()) {
+      for (LoadRound round : pinnedRounds) {
+        ColumnListing listing = round.findListing(run, key, ranges);
+        if (listing != null) {
+          listing.getColumns().forEach(consumer);
+          return listing.isComplete() ? Listing.COMPLETE : Listing.TOO_LARGE;
+        }
+      }
+      if (liveRuns.contains(run) && run.peekPresence(key) != Run.Presence.ABSENT) {
+        return Listing.NEEDS_LOAD;
+      }
+    }
+    return Listing.COMPLETE;
   }
 
   private void offerLoadedCells(Run run, EntryKey key, ColumnLookup lookup) {

@@ -14,13 +14,23 @@ import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.run.StoredCell;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the current cell of each column that an increment or append names, from the row's versions
- * as they are offered, newest first. Reusable.
+ * Finds the current cell of each column that a mutation depends on, from the row's versions as they
+ * are offered, newest first. Reusable.
  */
 final class ColumnLookup {
+  /** Which values of a column are copied. */
+  enum Need {
+    /** Those of at most 8 bytes. */
+    COUNTER,
+    /** Those that an append cannot extend with a suffix in the active memtable. */
+    APPEND_BASE,
+    VALUE
+  }
+
   /** One column of the mutation, and what is known of its current cell. */
   static final class Column {
     final Slice name = new Slice();
@@ -28,25 +38,39 @@ final class ColumnLookup {
     /** The mutation's delta or suffix. */
     final Slice operand = new Slice();
 
-    /**
-     * The current value, as far as the mutation needs it: a counter for an increment, and for an
-     * append a cell that is not in the active memtable.
-     */
+    /** The current value, as far as {@link #need} requires. */
     byte[] value = Bytes.EMPTY;
 
     boolean exists;
+
+    /** Whether the newest cell is in the active memtable, and is not guarded. */
     boolean isInActiveMemtable;
+
     int valueLength;
+    long timestampMillis;
+    Need need = Need.COUNTER;
 
     private boolean isResolved;
+
+    /** Whether a guarded cell was offered, so that an older one may replace the current cell. */
+    private boolean isGuarded;
+
+    private boolean needsSuffixBase;
+
+    private void setCell(long cellMillis, boolean isLive) {
+      timestampMillis = cellMillis;
+      exists = isLive;
+      value = Bytes.EMPTY;
+      valueLength = 0;
+    }
 
     private void reset() {
       name.wrap(Bytes.EMPTY, 0, 0);
       operand.wrap(name);
-      value = Bytes.EMPTY;
-      exists = false;
+      setCell(0, false);
       isInActiveMemtable = false;
-      valueLength = 0;
+      isGuarded = false;
+      needsSuffixBase = false;
       isResolved = false;
     }
   }
@@ -61,24 +85,35 @@ final class ColumnLookup {
   private int columnCount;
   private int unresolvedCount;
   private long cutoffMillis;
-  private boolean isAppend;
 
   /** Starts a lookup, in which cells older than {@code cutoffMillis} are absent. */
   void start(MutationView mutation, long cutoffMillis) {
     resetColumns();
     this.cutoffMillis = cutoffMillis;
-    isAppend = mutation.getType() == MutationType.APPEND;
+    Need need = mutation.getType() == MutationType.APPEND ? Need.APPEND_BASE : Need.COUNTER;
     Version.appendHeader(mutationCopy, 0, 0);
     mutationCopy.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
-    for (operands.wrap(mutationCopy.slice(0, view)); operands.next(); columnCount++) {
-      if (columnCount == columns.size()) {
-        columns.add(new Column());
-      }
-      Column column = columns.get(columnCount);
-      column.name.wrap(operands.getName());
-      column.operand.wrap(operands.getValue());
+    for (operands.wrap(mutationCopy.slice(0, view)); operands.next(); ) {
+      addColumn(operands.getName(), need).operand.wrap(operands.getValue());
     }
-    unresolvedCount = columnCount;
+  }
+
+  /** Like the other overload, for the columns of {@code needs}. */
+  void start(SortedMap<Slice, Need> needs, long cutoffMillis) {
+    resetColumns();
+    this.cutoffMillis = cutoffMillis;
+    needs.forEach(this::addColumn);
+  }
+
+  private Column addColumn(Slice name, Need need) {
+    if (columnCount == columns.size()) {
+      columns.add(new Column());
+    }
+    Column column = columns.get(columnCount++);
+    column.name.wrap(name);
+    column.need = need;
+    unresolvedCount++;
+    return column;
   }
 
   /** Drops the references to the last mutation and its cells, which may be large. */
@@ -95,6 +130,7 @@ final class ColumnLookup {
   private void resetColumns() {
     mutationCopy.clear().slice(0, view);
     operands.clear();
+    unresolvedCount = 0;
     for (; columnCount > 0; columnCount--) {
       columns.get(columnCount - 1).reset();
     }
@@ -113,11 +149,11 @@ final class ColumnLookup {
     return unresolvedCount == 0;
   }
 
-  /** Returns whether an append knows each cell that it must copy to the active memtable. */
+  /** Returns whether each column has the value that it needs. */
   boolean hasStoredValues() {
     for (int index = 0; index < columnCount; index++) {
       Column column = columns.get(index);
-      if (!column.isInActiveMemtable && column.value.length != column.valueLength) {
+      if (needsValue(column) && column.value.length != column.valueLength) {
         return false;
       }
     }
@@ -167,8 +203,9 @@ final class ColumnLookup {
   /** Resolves a column with the newest cell of all remaining runs. */
   void offerLoaded(int index, StoredCell stored) {
     Column column = columns.get(index);
-    if (stored.isLive(cutoffMillis)) {
-      column.exists = true;
+    if (stored.isLive(cutoffMillis)
+        && (!column.isGuarded || stored.timestampMillis() > column.timestampMillis)) {
+      column.setCell(stored.timestampMillis(), true);
       column.valueLength = stored.valueLength();
       column.value = stored.value();
     }
@@ -196,22 +233,37 @@ final class ColumnLookup {
 
   private void takeCell(Column column, boolean isActive) {
     // A suffix renews the cells that it extends, so only the newest timestamp counts.
-    boolean isLive =
-        column.exists
-            || (!cell.hasFlag(Version.CELL_TOMBSTONE)
-                && cell.readTimestampMillis() >= cutoffMillis);
-    if (isLive) {
-      column.exists = true;
-      column.isInActiveMemtable = isActive;
+    boolean isCurrent = column.needsSuffixBase;
+    boolean isGuarded = !column.needsSuffixBase && cell.hasFlag(Version.CELL_GUARDED);
+    if (!column.needsSuffixBase) {
+      long timestampMillis = cell.readTimestampMillis();
+      boolean isTombstone = cell.hasFlag(Version.CELL_TOMBSTONE);
+      isCurrent = !column.isGuarded || (!isTombstone && timestampMillis > column.timestampMillis);
+      column.isGuarded |= isGuarded;
+      if (isCurrent) {
+        column.setCell(timestampMillis, !isTombstone && timestampMillis >= cutoffMillis);
+      }
+    }
+    if (isCurrent && column.exists) {
+      column.isInActiveMemtable = isActive && !column.isGuarded;
       column.valueLength += cell.getValueLength();
-      if (isAppend ? !isActive : column.valueLength <= Long.BYTES) {
+      if (needsValue(column)) {
         byte[] prefix = cell.readValue();
         column.value = column.value.length == 0 ? prefix : concat(prefix, column.value);
       }
     }
-    if (!isLive || !cell.hasFlag(Version.CELL_SUFFIX)) {
+    column.needsSuffixBase = isCurrent && column.exists && cell.hasFlag(Version.CELL_SUFFIX);
+    if (!column.needsSuffixBase && (!isGuarded || cell.hidesOlderVersions())) {
       markResolved(column);
     }
+  }
+
+  private static boolean needsValue(Column column) {
+    return switch (column.need) {
+      case COUNTER -> column.valueLength <= Long.BYTES;
+      case APPEND_BASE -> !column.isInActiveMemtable;
+      case VALUE -> true;
+    };
   }
 
   private void markResolved(Column column) {

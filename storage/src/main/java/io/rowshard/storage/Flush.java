@@ -11,7 +11,6 @@ import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.MemtableSource;
 import io.rowshard.storage.run.Run;
@@ -61,7 +60,7 @@ final class Flush implements RunWriteJob.Plan {
             state,
             this,
             writeClass,
-            VersionMerger.Mode.PARTIAL,
+            state.getRuns(),
             state.engine.metrics().flush,
             runs -> result.complete(getOnlyElement(runs)),
             this::handleFailure);

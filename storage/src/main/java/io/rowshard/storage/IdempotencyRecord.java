@@ -3,16 +3,19 @@ package io.rowshard.storage;
 import com.google.protobuf.TextFormat;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.storage.RangeStore.Result;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version that is stored under one mutation's idempotency key. It has one cell, whose name is
- * the mutation's fingerprint and whose value is its result. Reusable.
+ * the mutation's fingerprint and whose value is its result. Its retention starts at the cell's
+ * timestamp. Reusable.
  */
 final class IdempotencyRecord {
   private final ByteBuilder bytes = new ByteBuilder();
@@ -23,8 +26,10 @@ final class IdempotencyRecord {
   void beginEntry(RedoRecord record, MutationView mutation, byte[] result, long nowMillis) {
     int flags = Version.HIDES_OLDER | Version.HAS_FINGERPRINT;
     record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, flags, nowMillis);
+    long eventTimeMillis = mutation.getEventTimeMillis();
+    int cellFlags = eventTimeMillis > nowMillis ? Version.CELL_TIMESTAMP : 0;
     record
-        .beginCell(0, computeFingerprint(mutation), result.length)
+        .beginCell(cellFlags, eventTimeMillis, computeFingerprint(mutation), result.length)
         .append(result, 0, result.length);
   }
 
@@ -34,14 +39,30 @@ final class IdempotencyRecord {
         && cell.getName().compare(computeFingerprint(mutation)) == 0) {
       return new Result.Applied(cell.getValue().toByteArray(), true);
     }
+    return new Result.Rejected(
+        WriteOutcome.KEY_CONFLICT,
+        describeKey(mutation)
+            + " was already used in this row by a mutation with a different type, columns or operands, or another condition");
+  }
+
+  /** Returns the rejection of {@code mutation} if an earlier use of its key may have expired. */
+  static @Nullable Result checkEventTime(MutationView mutation, long cutoffMillis) {
+    long eventTimeMillis = mutation.getEventTimeMillis();
+    return eventTimeMillis == MutationView.NO_TIMESTAMP || eventTimeMillis > cutoffMillis
+        ? null
+        : new Result.Rejected(
+            WriteOutcome.KEY_EXPIRED,
+            "%s has eventTimeMillis %d, but the table's retention only detects replays after %d"
+                .formatted(describeKey(mutation), eventTimeMillis, cutoffMillis));
+  }
+
+  private static String describeKey(MutationView mutation) {
     byte[] key =
         ByteBufUtil.getBytes(
             mutation.getBuffer(),
             mutation.getIdempotencyKeyOffset(),
             mutation.getIdempotencyKeyLength());
-    return new Result.Rejected(
-        "idempotency key \"%s\" was already used in this row by a mutation with a different type, columns or operands"
-            .formatted(TextFormat.escapeBytes(key)));
+    return "idempotency key \"" + TextFormat.escapeBytes(key) + "\"";
   }
 
   /**

@@ -1,9 +1,14 @@
 package io.rowshard.storage;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.storage.ColumnLookup.Column;
+import io.rowshard.storage.ColumnLookup.Need;
+import io.rowshard.storage.entry.ColumnRanges;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -11,6 +16,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellId;
 import io.rowshard.storage.run.CellRequest;
+import io.rowshard.storage.run.ColumnListing;
 import io.rowshard.storage.run.CombinedFilter;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
@@ -44,6 +50,13 @@ final class LoadRound {
   /** What is set aside for a cell that an append extends, as far as the round's limit allows. */
   private static final int APPENDED_CELL_BYTES = 256 << 10;
 
+  /** For about 400 columns of a range delete. A longer listing needs an exclusive round. */
+  private static final int SHARED_LISTING_BYTES = 64 << 10;
+
+  /** With a key's record, it fits in the half of {@link #MAX_VALUE_BYTES} that cells do not use. */
+  private static final int MAX_LISTING_BYTES =
+      Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_RESULT_BYTES;
+
   private final RangeState state;
   private final CellResolver resolver;
   private final List<Run> runs;
@@ -52,6 +65,8 @@ final class LoadRound {
   private final Map<Namespace, List<CellRequest>> requestsByNamespace =
       new EnumMap<>(Namespace.class);
   private final ColumnLookup lookup = new ColumnLookup();
+  private final ListMultimap<EntryKey, ColumnListing> listings = LinkedListMultimap.create();
+  private int listingBytes = SHARED_LISTING_BYTES;
   private long requestBytes;
   private long recordBytes;
   private long appendedBytes;
@@ -68,19 +83,32 @@ final class LoadRound {
   void allowLargestValues() {
     recordBytes = Limits.MAX_MUTATION_BYTES;
     appendedBytes = Limits.MAX_MUTATION_BYTES;
+    listingBytes = MAX_LISTING_BYTES;
   }
 
-  /** Returns the memory that adding a valid increment or append takes, without appended cells. */
+  /** Returns the memory that adding a valid read-modify-write takes, without appended cells. */
   static long computeCostBytes(RangeState state, MutationView mutation) {
     long bytesPerRequest = REQUEST_BYTES + (long) REQUEST_BYTES_PER_RUN * state.getRuns().size();
     long byteCount = mutation.getKeyLength();
-    for (CellCursor cell = mutation.openCells(); cell.next(); ) {
-      byteCount += bytesPerRequest + cell.getNameLength();
+    if (mutation.getType() == MutationType.COMPOUND) {
+      for (Slice column : CompoundEvaluation.listNeeds(mutation.getCompound()).keySet()) {
+        byteCount += bytesPerRequest + column.getLength();
+      }
+      byteCount += hasColumnRanges(mutation) ? SHARED_LISTING_BYTES : 0;
+    } else {
+      for (CellCursor cell = mutation.openCells(); cell.next(); ) {
+        byteCount += bytesPerRequest + cell.getNameLength();
+      }
     }
     if (mutation.getIdempotencyKeyLength() > 0) {
       byteCount += REQUEST_BYTES + mutation.getKeyLength() + mutation.getIdempotencyKeyLength();
     }
     return byteCount + computeRecordBytes(mutation);
+  }
+
+  private static boolean hasColumnRanges(MutationView mutation) {
+    return mutation.getType() == MutationType.COMPOUND
+        && mutation.getCompound().steps().stream().anyMatch(step -> step.kind().hasColumnRange());
   }
 
   private static int computeRecordBytes(MutationView mutation) {
@@ -99,15 +127,23 @@ final class LoadRound {
     recordBytes += computeRecordBytes(mutation);
     requestBytes += costBytes - computeRecordBytes(mutation);
     List<CellRequest> added = new ArrayList<>(2);
-    for (CellId id : listMissingCells(mutation)) {
+    for (MissingCell missing : listMissingCells(mutation)) {
+      CellId id = missing.id;
       CellRequest request = requests.computeIfAbsent(id, this::createRequest);
       if (id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
         request.requestLongValue();
-      } else if (mutation.getType() == MutationType.APPEND) {
+      } else if (missing.needsLongValue) {
         request.requestLongValue();
         appendedBytes = Math.min(appendedBytes + APPENDED_CELL_BYTES, Limits.MAX_MUTATION_BYTES);
       }
       added.add(request);
+    }
+    if (hasColumnRanges(mutation)) {
+      EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
+      ColumnListing listing =
+          new ColumnListing(key, ColumnRanges.of(mutation.getCompound()), listingBytes);
+      listings.put(key, listing);
+      added.add(listing.getRequest());
     }
     return added;
   }
@@ -122,9 +158,12 @@ final class LoadRound {
 
   /** As {@link #addMutation}, but returns null instead of adding a request. */
   @Nullable List<CellRequest> findRequests(MutationView mutation) {
+    if (hasColumnRanges(mutation)) {
+      return null;
+    }
     List<CellRequest> found = new ArrayList<>(2);
-    for (CellId id : listMissingCells(mutation)) {
-      CellRequest request = requests.get(id);
+    for (MissingCell missing : listMissingCells(mutation)) {
+      CellRequest request = requests.get(missing.id);
       if (request == null) {
         return null;
       }
@@ -133,21 +172,31 @@ final class LoadRound {
     return found;
   }
 
-  private List<CellId> listMissingCells(MutationView mutation) {
-    List<CellId> ids = new ArrayList<>(2);
+  private record MissingCell(CellId id, boolean needsLongValue) {}
+
+  private List<MissingCell> listMissingCells(MutationView mutation) {
+    List<MissingCell> missingCells = new ArrayList<>(2);
     EntryKey rowKey = EntryKey.forMutation(Namespace.ROW, mutation);
-    lookup.start(mutation, Long.MAX_VALUE); // Every cell counts as expired, so none is copied.
+    // Every cell counts as expired, so none is copied.
+    if (mutation.getType() == MutationType.COMPOUND) {
+      lookup.start(CompoundEvaluation.listNeeds(mutation.getCompound()), Long.MAX_VALUE);
+    } else {
+      lookup.start(mutation, Long.MAX_VALUE);
+    }
     resolver.resolveInMemtables(rowKey, lookup);
     for (int index = lookup.findUnresolved(0);
         index < lookup.getColumnCount();
         index = lookup.findUnresolved(index + 1)) {
-      ids.add(new CellId(rowKey, Slice.of(lookup.getColumn(index).name.toByteArray())));
+      Column column = lookup.getColumn(index);
+      CellId id = new CellId(rowKey, Slice.of(column.name.toByteArray()));
+      missingCells.add(new MissingCell(id, column.need != Need.COUNTER));
     }
     lookup.clear();
     if (mutation.getIdempotencyKeyLength() > 0) {
-      ids.add(CellId.forWholeVersion(EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation)));
+      EntryKey key = EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation);
+      missingCells.add(new MissingCell(CellId.forWholeVersion(key), true));
     }
-    return ids;
+    return missingCells;
   }
 
   /** Returns the most memory that the round will hold, apart from the buffers of its reads. */
@@ -171,14 +220,47 @@ final class LoadRound {
           CombinedFilter filter = filters.apply(namespace);
           lookups.add(BatchLookup.findCells(context, liveRuns, selected, budget, filter));
         });
+    for (ColumnListing listing : listings.values()) {
+      List<Run> liveRuns = RangeState.selectLiveRuns(runs, Namespace.ROW, cutoffs);
+      lookups.add(listing.readCells(context, liveRuns, cutoffs.rowMillis()));
+    }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> budget.isExhausted());
   }
 
   /** Returns the newest cell in {@code run} and all older runs, or null if it is not known. */
   @Nullable StoredCell findCell(Run run, CellId id) {
-    boolean isCovered = !runs.isEmpty() && runs.get(runs.size() - 1).equals(run);
-    CellRequest request = isCovered ? requests.get(id) : null;
-    return request == null ? null : request.getCell();
+    if (!endsWith(run)) {
+      return null;
+    }
+    CellRequest request = requests.get(id);
+    StoredCell cell = request == null ? null : request.getCell();
+    if (cell == null && !listings.isEmpty()) {
+      for (ColumnListing listing : listings.get(id.key())) {
+        cell = cell == null ? listing.findCell(id.column()) : cell;
+      }
+    }
+    return cell;
+  }
+
+  /**
+   * Returns a listing of {@code ranges} in {@code run} and all older runs, or null. It is
+   * incomplete only if no round could hold it.
+   */
+  @Nullable ColumnListing findListing(Run run, EntryKey key, ColumnRanges ranges) {
+    for (ColumnListing listing : endsWith(run) ? listings.get(key) : List.<ColumnListing>of()) {
+      boolean isTooLarge =
+          listingBytes == MAX_LISTING_BYTES
+              && listing.getRequest().isTruncated()
+              && ranges.encloses(listing.getRanges());
+      if ((listing.isComplete() || isTooLarge) && listing.getRanges().encloses(ranges)) {
+        return listing;
+      }
+    }
+    return null;
+  }
+
+  private boolean endsWith(Run run) {
+    return !runs.isEmpty() && runs.get(runs.size() - 1).equals(run);
   }
 }

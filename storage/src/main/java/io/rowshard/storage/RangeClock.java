@@ -8,8 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * Applies the {@link StorageClock} and the table's options to one range. Neither its timestamps nor
- * its row cutoff ever decrease, and runs carry both to the next owner. So a newer cell never
- * expires before an older one, and dropping an expired cell or tombstone cannot reveal what it hid.
+ * its row cutoff ever decrease, and runs carry both to the next owner.
  */
 final class RangeClock {
   private final StorageClock clock;

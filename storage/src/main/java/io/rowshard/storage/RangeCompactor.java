@@ -20,7 +20,6 @@ import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -221,12 +220,14 @@ final class RangeCompactor {
 
   private RangeSummary summarizeRange(Predicate<Run> isBusy) {
     List<SortedRun> sortedRuns = new ArrayList<>();
+    long olderMaxMillis = 0;
     for (List<Run> runs : state.getSortedRuns()) {
       SortedRun sortedRun = estimator.describeRun(runs.get(0), isBusy.test(runs.get(0)));
       for (Run run : runs.subList(1, runs.size())) {
         sortedRun = sortedRun.add(estimator.describeRun(run, isBusy.test(run)));
       }
-      sortedRuns.add(sortedRun);
+      sortedRuns.add(sortedRun.deferRowExpiry(olderMaxMillis));
+      olderMaxMillis = Math.max(olderMaxMillis, sortedRun.rows().maxCellMillis());
     }
     Cutoffs cutoffs = state.clock.readCutoffs();
     return new RangeSummary(
@@ -398,11 +399,6 @@ final class RangeCompactor {
     updateDueMerge();
   }
 
-  /** Returns whether no run is older than {@code inputs}, so that their tombstones hide nothing. */
-  private boolean includesOldestRun(List<Run> inputs) {
-    return inputs.get(0).equals(state.getRuns().get(0));
-  }
-
   /** Work on consecutive runs, which no other job may use meanwhile. */
   private abstract class Job {
     final List<Run> inputs;
@@ -492,7 +488,7 @@ final class RangeCompactor {
               state,
               this,
               writeClass,
-              includesOldestRun(inputs) ? VersionMerger.Mode.COMPLETE : VersionMerger.Mode.PARTIAL,
+              state.getRuns().subList(0, state.getRuns().indexOf(inputs.get(0))),
               counters,
               this::installOutputs,
               this::handleFailure);

@@ -10,6 +10,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunContext;
+import io.rowshard.storage.run.RunSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,20 +98,37 @@ final class RangeState {
     return sortedRuns;
   }
 
-  /** Returns the newest timestamp of a row in the runs, or 0 if they have none. */
+  /** Returns the newest write time of a row in the runs, or 0 if they have none. */
   long findNewestRunMillis() {
     return runs.stream().mapToLong(run -> run.getSummary().newestRowMillis()).max().orElse(0);
   }
 
-  /** Returns those of {@code runs} with an unexpired entry in {@code namespace}, newest first. */
+  /** Returns those of {@code runs} that a read of {@code namespace} needs, newest first. */
   static List<Run> selectLiveRuns(List<Run> runs, Namespace namespace, Cutoffs cutoffs) {
     List<Run> liveRuns = new ArrayList<>(runs.size());
+    int expiredCount = countExpiredRuns(runs, cutoffs);
     for (int index = runs.size() - 1; index >= 0; index--) {
-      if (runs.get(index).getSummary().hasLiveEntries(namespace, cutoffs)) {
+      RunSummary summary = runs.get(index).getSummary();
+      if (namespace == Namespace.ROW
+          ? index >= expiredCount && summary.hasRows()
+          : summary.hasLiveEntries(namespace, cutoffs)) {
         liveRuns.add(runs.get(index));
       }
     }
     return liveRuns;
+  }
+
+  /**
+   * Returns how many of the oldest {@code runs} have no unexpired row. In any later run, an expired
+   * cell or tombstone may hide an older cell to which a client gave a higher timestamp.
+   */
+  static int countExpiredRuns(List<Run> runs, Cutoffs cutoffs) {
+    int count = 0;
+    while (count < runs.size()
+        && !runs.get(count).getSummary().hasLiveEntries(Namespace.ROW, cutoffs)) {
+      count++;
+    }
+    return count;
   }
 
   void addRun(Run run) {

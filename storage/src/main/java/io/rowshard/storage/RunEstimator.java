@@ -7,6 +7,7 @@ import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.storage.compaction.RowSample;
 import io.rowshard.storage.compaction.SortedRun;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.KeyIntervals;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunSummary;
@@ -134,19 +135,22 @@ final class RunEstimator {
     long fileBytes = state.isMeasured(run) ? state.getStoredBytes(run) : length;
     RunFooter footer = run.peekFooter();
     RunSummary summary = run.getSummary();
+    long maxRowMillis = summary.getMaxCellMillis(Namespace.ROW);
+    long maxKeyMillis = summary.getMaxCellMillis(Namespace.IDEMPOTENCY_KEY);
     if (footer == null) {
       long rowMillis = summary.newestRowMillis();
       long keyMillis = summary.newestIdempotencyKeyMillis();
       return new SortedRun(
           fileBytes,
-          new SortedRun.Entries(summary.hasRows() ? fileBytes : 0, rowMillis, rowMillis),
-          new SortedRun.Entries(0, keyMillis, keyMillis),
+          new SortedRun.Entries(
+              summary.hasRows() ? fileBytes : 0, maxRowMillis, rowMillis, maxRowMillis),
+          new SortedRun.Entries(0, maxKeyMillis, keyMillis, maxKeyMillis),
           SortedRun.Garbage.NONE,
           0,
           isBusy);
     }
     double ownShare = Math.min(1, (double) fileBytes / length);
-    SortedRun.Entries rows = describeEntries(footer.getRows(), ownShare);
+    SortedRun.Entries rows = describeEntries(footer.getRows(), maxRowMillis, ownShare);
     long allRowBytes = footer.getRows().getRawBytes();
     Estimate estimate = estimates.get(run);
     double hiddenShare = estimate == null ? 0 : estimate.sample.getHiddenShare();
@@ -154,7 +158,7 @@ final class RunEstimator {
     return new SortedRun(
         fileBytes,
         rows,
-        describeEntries(footer.getIdempotencyKeys(), ownShare),
+        describeEntries(footer.getIdempotencyKeys(), maxKeyMillis, ownShare),
         new SortedRun.Garbage(
             (long) (Math.min(hiddenShare, ownShare) * allRowBytes),
             (long) (tombstoneShare * rows.rawBytes()),
@@ -164,12 +168,14 @@ final class RunEstimator {
   }
 
   /** Format versions 1 and 2 have no oldest timestamp, so their entries expire all at once. */
-  private static SortedRun.Entries describeEntries(NamespaceStatistics entries, double share) {
+  private static SortedRun.Entries describeEntries(
+      NamespaceStatistics entries, long maxCellMillis, double share) {
     long oldestMillis = entries.getOldestTimestampMillis();
     long newestMillis = entries.getNewestTimestampMillis();
     return new SortedRun.Entries(
         (long) (share * entries.getRawBytes()),
         oldestMillis == RunSummary.NO_TIMESTAMP ? newestMillis : oldestMillis,
-        newestMillis);
+        newestMillis,
+        maxCellMillis);
   }
 }

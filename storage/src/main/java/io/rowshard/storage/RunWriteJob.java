@@ -71,7 +71,11 @@ final class RunWriteJob {
   private final boolean isFlush;
   private final VersionMerger.Mode mode;
   private final StorageMetrics.JobCounters counters;
+  private final Cutoffs rangeCutoffs;
+
+  /** Below which entries are dropped. An expired row stays while it may hide an unexpired one. */
   private final Cutoffs cutoffs;
+
   private final Consumer<List<Run>> onSuccess;
   private final Consumer<IOException> onFailure;
 
@@ -100,6 +104,7 @@ final class RunWriteJob {
   /**
    * Exactly one of the callbacks runs, after the last use of the sources.
    *
+   * @param olderRuns the runs that precede all sources
    * @param onSuccess must put the runs into the range's list, which then protects their files; the
    *     last one holds the checkpoint
    */
@@ -107,21 +112,28 @@ final class RunWriteJob {
       RangeState state,
       Plan plan,
       RunFiles.WriteClass writeClass,
-      VersionMerger.Mode mode,
+      List<Run> olderRuns,
       StorageMetrics.JobCounters counters,
       Consumer<List<Run>> onSuccess,
       Consumer<IOException> onFailure) {
     this.state = state;
     this.plan = plan;
     this.writeClass = writeClass;
-    this.mode = mode;
+    mode =
+        olderRuns.isEmpty() && !writeClass.isFlush()
+            ? VersionMerger.Mode.COMPLETE
+            : VersionMerger.Mode.PARTIAL;
     this.counters = counters;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     config = state.engine.config();
     loop = state.engine.loop();
     isFlush = writeClass.isFlush();
-    cutoffs = state.clock.readCutoffs();
+    rangeCutoffs = state.clock.readCutoffs();
+    cutoffs =
+        RangeState.countExpiredRuns(olderRuns, rangeCutoffs) == olderRuns.size()
+            ? rangeCutoffs
+            : rangeCutoffs.withoutRowExpiry();
     builder = createBuilder();
   }
 
@@ -292,7 +304,7 @@ final class RunWriteJob {
   private void addOutput(FileInfo file, Step step) {
     boolean isContinuation = !outputs.isEmpty() || plan.isContinuation();
     try {
-      outputs.add(builder.open(file, state.rangeId, isContinuation, cutoffs));
+      outputs.add(builder.open(file, state.rangeId, isContinuation, rangeCutoffs));
     } catch (IOException e) {
       throw new IllegalStateException("a run that was just written is malformed", e);
     }

@@ -23,6 +23,10 @@ public final class CellCursor {
     return target.writeShort(nameLength).writeInt(valueLength);
   }
 
+  public static void writeCell(ByteBuf target, byte[] name, byte[] value) {
+    writeHeader(target, name.length, value.length).writeBytes(name).writeBytes(value);
+  }
+
   /** Positions the cursor before the first cell of a block. */
   public CellCursor wrap(ByteBuf buffer, int offset, int length) {
     this.buffer = buffer;

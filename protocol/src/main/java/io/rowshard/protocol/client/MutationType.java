@@ -12,10 +12,17 @@ public enum MutationType {
   /** Each value is a suffix. */
   APPEND(4),
   /**
-   * Asks for the outcome of an earlier increment or append, and prevents its later application. Its
+   * Asks for the outcome of an earlier read-modify-write, and prevents its later application. Its
    * one cell has an empty name, and holds that mutation's sequence and deadline, 8 bytes each.
    */
-  RESOLVE(5);
+  RESOLVE(5),
+  /**
+   * A put in which each value follows its 8-byte timestamp, or {@link MutationView#NO_TIMESTAMP}
+   * for the server's.
+   */
+  TIMESTAMPED_PUT(6),
+  /** A {@link CompoundMutation} takes the position of the cell block. */
+  COMPOUND(7);
 
   private static final MutationType[] VALUES = values();
 
@@ -35,11 +42,11 @@ public enum MutationType {
 
   /** Returns whether the outcome is the same in any state of the row and of the session. */
   public boolean isBlindWrite() {
-    return this == PUT || this == DELETE;
+    return this == PUT || this == DELETE || this == TIMESTAMPED_PUT;
   }
 
   /** Returns whether the mutation depends on the row's current cells. */
   public boolean isReadModifyWrite() {
-    return this == INCREMENT || this == APPEND;
+    return this == INCREMENT || this == APPEND || this == COMPOUND;
   }
 }

@@ -8,6 +8,7 @@ import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.rpc.RpcException;
 import java.io.IOException;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * length:u32 (of the whole mutation)  type:u8  sequence:u64  deadlineMillis:u64
- * keyLength:u16  idempotencyKeyLength:u16 (0 for none)  key  idempotencyKey  cell block
+ * keyLength:u16  idempotencyKeyLength:u16 (0 for none)  key  idempotencyKey
+ * [eventTimeMillis:i64, if 128 is added to the type]  cell block
  * </pre>
  *
  * Sequences start at 1. The deadline is on the servers' wall clock, never decreases with the
@@ -27,6 +29,12 @@ public final class MutationView {
   public static final int KEY_LENGTH_OFFSET = 21;
   public static final int HEADER_BYTES = 25;
 
+  /** Stands for a timestamp or event time that the client did not set. */
+  public static final long NO_TIMESTAMP = Long.MIN_VALUE;
+
+  private static final int TYPE_OFFSET = 4;
+  private static final int HAS_EVENT_TIME = 0x80;
+
   private final CellCursor cells = new CellCursor();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int offset;
@@ -34,6 +42,8 @@ public final class MutationView {
   private MutationType type = MutationType.PUT;
   private int keyLength;
   private int idempotencyKeyLength;
+  private int eventTimeLength;
+  private @Nullable CompoundMutation compound;
 
   /** Appends everything before the cell block, whose size is {@code cellsLength}. */
   public static void writePrefix(
@@ -44,15 +54,45 @@ public final class MutationView {
       byte[] key,
       byte[] idempotencyKey,
       int cellsLength) {
+    writePrefix(
+        target, type, sequence, deadlineMillis, key, idempotencyKey, NO_TIMESTAMP, cellsLength);
+  }
+
+  /** Like the other overload, with the event time of the idempotency key. */
+  public static void writePrefix(
+      ByteBuf target,
+      MutationType type,
+      long sequence,
+      long deadlineMillis,
+      byte[] key,
+      byte[] idempotencyKey,
+      long eventTimeMillis,
+      int cellsLength) {
+    boolean hasEventTime = eventTimeMillis != NO_TIMESTAMP;
     target
-        .writeInt(HEADER_BYTES + key.length + idempotencyKey.length + cellsLength)
-        .writeByte(type.getId())
+        .writeInt(getPrefixBytes(key, idempotencyKey, eventTimeMillis) + cellsLength)
+        .writeByte(type.getId() | (hasEventTime ? HAS_EVENT_TIME : 0))
         .writeLong(sequence)
         .writeLong(deadlineMillis)
         .writeShort(key.length)
         .writeShort(idempotencyKey.length)
         .writeBytes(key)
         .writeBytes(idempotencyKey);
+    if (hasEventTime) {
+      target.writeLong(eventTimeMillis);
+    }
+  }
+
+  /** Returns the size of everything before the cell block. */
+  public static int getPrefixBytes(byte[] key, byte[] idempotencyKey, long eventTimeMillis) {
+    return HEADER_BYTES
+        + key.length
+        + idempotencyKey.length
+        + (eventTimeMillis == NO_TIMESTAMP ? 0 : Long.BYTES);
+  }
+
+  private static int getEventTimeLength(int typeByte) {
+    return (typeByte & HAS_EVENT_TIME) == 0 ? 0 : Long.BYTES;
   }
 
   /** Checks that a whole mutation starts at {@code offset} and ends by {@code endOffset}. */
@@ -62,10 +102,11 @@ public final class MutationView {
         || length > endOffset - offset
         || length - HEADER_BYTES
             < buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET)
-                + buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2)) {
+                + buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2)
+                + getEventTimeLength(buffer.getByte(offset + TYPE_OFFSET))) {
       throw new IOException("mutation at offset " + offset + " has an invalid header");
     }
-    int typeId = buffer.getByte(offset + 4);
+    int typeId = buffer.getUnsignedByte(offset + TYPE_OFFSET) & ~HAS_EVENT_TIME;
     if (MutationType.fromId(typeId) == null) {
       throw RpcException.createUnsupported("mutation type " + typeId);
     }
@@ -77,7 +118,10 @@ public final class MutationView {
     this.buffer = buffer;
     this.offset = offset;
     length = buffer.getInt(offset);
-    type = requireNonNull(MutationType.fromId(buffer.getByte(offset + 4)));
+    int typeByte = buffer.getUnsignedByte(offset + TYPE_OFFSET);
+    type = requireNonNull(MutationType.fromId(typeByte & ~HAS_EVENT_TIME));
+    eventTimeLength = getEventTimeLength(typeByte);
+    compound = null;
     keyLength = buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET);
     idempotencyKeyLength = buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2);
     return this;
@@ -105,33 +149,96 @@ public final class MutationView {
       return type + " has no column";
     }
     try {
-      return findCellViolation();
+      String violation =
+          type == MutationType.COMPOUND ? getCompound().findViolation() : findCellViolation();
+      return violation != null ? violation : findTimestampViolation();
     } catch (IndexOutOfBoundsException e) {
-      return "cell block is truncated";
+      return type == MutationType.COMPOUND
+          ? "compound body is malformed"
+          : "cell block is truncated";
     }
   }
 
+  /** Compares with the deadline and not a clock, so that every attempt has the same result. */
+  private @Nullable String findTimestampViolation() {
+    String violation = null;
+    if (mayHaveTimestamps()) {
+      LongSummaryStatistics timestamps = summarizeTimestamps();
+      violation = findTimeViolation("timestamp", timestamps.getMin(), timestamps.getMax());
+    }
+    return violation == null && eventTimeLength > 0
+        ? findTimeViolation("eventTimeMillis", getEventTimeMillis(), getEventTimeMillis())
+        : violation;
+  }
+
+  private @Nullable String findTimeViolation(String subject, long minMillis, long maxMillis) {
+    if (minMillis < 0) {
+      return subject + " " + minMillis + " is negative";
+    }
+    return maxMillis > getDeadlineMillis() + Limits.MAX_TIMESTAMP_LEAD_MILLIS
+        ? subject + " " + maxMillis + " is over a day ahead; its unit must be epoch milliseconds"
+        : null;
+  }
+
+  private boolean mayHaveTimestamps() {
+    return type == MutationType.TIMESTAMPED_PUT || type == MutationType.COMPOUND;
+  }
+
+  /** Returns the lowest timestamp that the client gave a cell, or {@link Long#MAX_VALUE}. */
+  public long findOldestTimestampMillis() {
+    return mayHaveTimestamps() ? summarizeTimestamps().getMin() : Long.MAX_VALUE;
+  }
+
+  private LongSummaryStatistics summarizeTimestamps() {
+    LongSummaryStatistics timestamps = new LongSummaryStatistics();
+    if (type == MutationType.COMPOUND) {
+      getCompound().steps().stream()
+          .filter(step -> step.kind() == CompoundMutation.Kind.PUT && step.hasTimestamp())
+          .forEach(step -> timestamps.accept(step.timestampMillis()));
+      return timestamps;
+    }
+    for (openCells(); cells.next(); ) {
+      long timestampMillis = buffer.getLong(cells.getValueOffset());
+      if (timestampMillis != NO_TIMESTAMP) {
+        timestamps.accept(timestampMillis);
+      }
+    }
+    return timestamps;
+  }
+
+  /** Returns which of the {@link Limits} a cell exceeds, or null. */
+  public static @Nullable String findCellExcess(int nameLength, int valueLength) {
+    if (nameLength > Limits.MAX_COLUMN_NAME_BYTES) {
+      return describeExcess("column name", nameLength, Limits.MAX_COLUMN_NAME_BYTES);
+    }
+    return valueLength > Limits.MAX_CELL_BYTES
+        ? describeExcess("cell", valueLength, Limits.MAX_CELL_BYTES)
+        : null;
+  }
+
   private @Nullable String findCellViolation() {
+    int timestampLength = type == MutationType.TIMESTAMPED_PUT ? Long.BYTES : 0;
     int previousOffset = -1;
     int previousLength = 0;
     long previousPrefix = 0;
     int columnCount = 0;
     for (openCells(); cells.next(); ) {
-      if (++columnCount > Limits.MAX_EVALUATED_COLUMN_COUNT && type != MutationType.PUT) {
+      if (++columnCount > Limits.MAX_EVALUATED_COLUMN_COUNT
+          && type != MutationType.PUT
+          && type != MutationType.TIMESTAMPED_PUT) {
         return type + " exceeds the limit of " + Limits.MAX_EVALUATED_COLUMN_COUNT + " columns";
       }
       int nameOffset = cells.getNameOffset();
       int nameLength = cells.getNameLength();
       int valueLength = cells.getValueLength();
-      if (nameLength > Limits.MAX_COLUMN_NAME_BYTES) {
-        return describeExcess("column name", nameLength, Limits.MAX_COLUMN_NAME_BYTES);
-      }
-      if (valueLength > Limits.MAX_CELL_BYTES) {
-        return describeExcess("cell", valueLength, Limits.MAX_CELL_BYTES);
+      String excess = findCellExcess(nameLength, valueLength - timestampLength);
+      if (excess != null) {
+        return excess;
       }
       int expectedLength =
           switch (type) {
-            case PUT, APPEND -> valueLength;
+            case PUT, APPEND, COMPOUND -> valueLength;
+            case TIMESTAMPED_PUT -> Math.max(valueLength, Long.BYTES);
             case DELETE -> 0;
             case INCREMENT -> Long.BYTES;
             case RESOLVE -> 2 * Long.BYTES;
@@ -174,6 +281,19 @@ public final class MutationView {
     return cells.wrap(buffer, getCellsOffset(), getCellsLength());
   }
 
+  /** Decodes the body of a {@link MutationType#COMPOUND}, once for each {@link #wrap}. */
+  public CompoundMutation getCompound() {
+    if (compound == null) {
+      compound = CompoundMutation.decode(buffer.slice(getCellsOffset(), getCellsLength()));
+    }
+    return compound;
+  }
+
+  /** Returns the event time of the idempotency key, or {@link #NO_TIMESTAMP}. */
+  public long getEventTimeMillis() {
+    return eventTimeLength == 0 ? NO_TIMESTAMP : buffer.getLong(getCellsOffset() - Long.BYTES);
+  }
+
   public ByteBuf getBuffer() {
     return buffer;
   }
@@ -211,7 +331,7 @@ public final class MutationView {
   }
 
   public int getCellsOffset() {
-    return getIdempotencyKeyOffset() + idempotencyKeyLength;
+    return getIdempotencyKeyOffset() + idempotencyKeyLength + eventTimeLength;
   }
 
   public int getCellsLength() {

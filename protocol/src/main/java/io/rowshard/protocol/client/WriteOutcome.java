@@ -20,7 +20,7 @@ import java.io.IOException;
 public enum WriteOutcome {
   /**
    * Applied once and committed. An increment's payload is its new values, 8 bytes for each cell in
-   * order. For a resolve: the original was saved.
+   * order, and a compound's is a {@link CompoundResult}. For a resolve: the original was saved.
    */
   SAVED(1),
   /**
@@ -44,9 +44,9 @@ public enum WriteOutcome {
    */
   RETRY(5),
   /**
-   * A refusal that retries will not resolve: a missing grant, a full cluster, or a deadline that is
-   * too old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
-   * applied only if it has no unanswered attempt.
+   * A refusal that retries will not resolve: a missing grant, a full cluster, an expired timestamp,
+   * or a deadline that is too old or too far ahead. The payload is a UTF-8 message. The client
+   * fails the mutation, as not applied only if it has no unanswered attempt.
    */
   DENIED(6),
   /**
@@ -59,7 +59,11 @@ public enum WriteOutcome {
    * that of the earlier mutation's {@link #SAVED}. A retry of a mutation that did take effect is
    * never a duplicate. For a resolve: the original was a duplicate.
    */
-  DUPLICATE(8);
+  DUPLICATE(8),
+  /** As {@link #REJECTED}, because a different mutation has used the idempotency key. */
+  KEY_CONFLICT(9),
+  /** As {@link #REJECTED}, because an earlier use of the idempotency key may have expired. */
+  KEY_EXPIRED(10);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;

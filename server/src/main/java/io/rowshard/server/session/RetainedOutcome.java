@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.client.WriteOutcome;
 
 /**
- * The result of an increment or append, kept until its client acknowledges it.
+ * The result of a read-modify-write, kept until its client acknowledges it.
  *
  * <pre>
  * sequence:u64 deadlineMillis:u64 kind:u8 payloadLength:u32 payload [keyLength:u16 rowKey]
@@ -32,7 +32,12 @@ public record RetainedOutcome(
   /** An outcome is stored as its index here, which is independent of the wire format. */
   private static final ImmutableList<WriteOutcome> STORED_OUTCOMES =
       ImmutableList.of(
-          WriteOutcome.SAVED, WriteOutcome.REJECTED, WriteOutcome.DUPLICATE, WriteOutcome.UNKNOWN);
+          WriteOutcome.SAVED,
+          WriteOutcome.REJECTED,
+          WriteOutcome.DUPLICATE,
+          WriteOutcome.UNKNOWN,
+          WriteOutcome.KEY_CONFLICT,
+          WriteOutcome.KEY_EXPIRED);
 
   public RetainedOutcome {
     checkArgument(STORED_OUTCOMES.contains(outcome), "outcome %s cannot be retained", outcome);

@@ -146,6 +146,10 @@ public final class WriteCall implements GroupCommitter.Waiter {
     return requestBytes;
   }
 
+  int getResponseBytes() {
+    return response.writerIndex();
+  }
+
   void addPart() {
     unfinishedPartCount++;
     batchCount++;

@@ -13,26 +13,36 @@ import io.rowshard.storage.run.RunSummary;
  */
 public record SortedRun(
     long fileBytes, Entries rows, Entries keys, Garbage garbage, double overlap, boolean isBusy) {
-  /** The entries of one namespace, with their size before compression. */
-  public record Entries(long rawBytes, long oldestMillis, long newestMillis) {
+  /**
+   * The entries of one namespace, with their size before compression.
+   *
+   * @param newestMillis the newest write time
+   * @param maxCellMillis the timestamp whose expiry is that of the last entry
+   */
+  public record Entries(long rawBytes, long oldestMillis, long newestMillis, long maxCellMillis) {
     public static final Entries NONE =
         new Entries(0, RunSummary.NO_TIMESTAMP, RunSummary.NO_TIMESTAMP);
+
+    /** Describes entries whose timestamps are their write times. */
+    public Entries(long rawBytes, long oldestMillis, long newestMillis) {
+      this(rawBytes, oldestMillis, newestMillis, newestMillis);
+    }
 
     boolean isEmpty() {
       return newestMillis == RunSummary.NO_TIMESTAMP;
     }
 
     boolean hasLiveEntries(long cutoffMillis) {
-      return !isEmpty() && newestMillis >= cutoffMillis;
+      return !isEmpty() && maxCellMillis >= cutoffMillis;
     }
 
     /** Returns the bytes older than {@code cutoffMillis}, assuming a constant write rate. */
     public long estimateExpiredBytes(long cutoffMillis) {
-      if (newestMillis < cutoffMillis) {
+      if (maxCellMillis < cutoffMillis) {
         return rawBytes;
       }
       double expiredMillis = Math.max(0, cutoffMillis - oldestMillis);
-      return (long) (rawBytes * expiredMillis / (newestMillis - oldestMillis + 1));
+      return (long) (rawBytes * expiredMillis / (maxCellMillis - oldestMillis + 1));
     }
 
     public Entries add(Entries other) {
@@ -42,7 +52,8 @@ public record SortedRun(
       return new Entries(
           rawBytes + other.rawBytes,
           Math.min(oldestMillis, other.oldestMillis),
-          Math.max(newestMillis, other.newestMillis));
+          Math.max(newestMillis, other.newestMillis),
+          Math.max(maxCellMillis, other.maxCellMillis));
     }
   }
 
@@ -70,6 +81,20 @@ public record SortedRun(
 
   long getNewestMillis() {
     return Math.max(rows.newestMillis, keys.newestMillis);
+  }
+
+  /** Returns this run with no row expiring before {@code olderMaxMillis}, which it may hide. */
+  public SortedRun deferRowExpiry(long olderMaxMillis) {
+    if (rows.isEmpty()) {
+      return this;
+    }
+    Entries deferred =
+        new Entries(
+            rows.rawBytes,
+            Math.max(rows.oldestMillis, olderMaxMillis),
+            rows.newestMillis,
+            Math.max(rows.maxCellMillis, olderMaxMillis));
+    return new SortedRun(fileBytes, deferred, keys, garbage, overlap, isBusy);
   }
 
   /** Returns the sorted run that has the files of this one and of {@code other}. */

@@ -8,6 +8,11 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
  * @param nowMillis the timestamp of a write at that moment
  */
 public record Cutoffs(long nowMillis, long rowMillis, long idempotencyKeyMillis) {
+  /** Returns cutoffs at which no row is expired. */
+  public Cutoffs withoutRowExpiry() {
+    return new Cutoffs(nowMillis, 0, idempotencyKeyMillis);
+  }
+
   public long getCutoffMillis(Namespace namespace) {
     return namespace == Namespace.ROW ? rowMillis : idempotencyKeyMillis;
   }

@@ -47,7 +47,10 @@ public final class FragmentMerger {
   /** The inputs that must advance before the next column is known, newest first. */
   private final List<Input> consumed = new ArrayList<>();
 
-  /** Inputs of at least this age are expired, or hidden by a newer version. */
+  /** The input with the winner so far of a column whose older cells remain to be compared. */
+  private @Nullable Input candidate;
+
+  /** Inputs of at least this age are hidden by a newer version. */
   private int hiddenAge = Integer.MAX_VALUE;
 
   private int versionFlags;
@@ -93,16 +96,38 @@ public final class FragmentMerger {
         return Status.READY;
       }
       Input newest = ready.remove();
-      consumed.add(newest);
       if (newest.deferredColumn != null) {
+        consumed.add(newest);
         break;
       }
-      appendCell(newest.cell);
-      while (!ready.isEmpty() && ready.element().getColumn().compare(newest.getColumn()) == 0) {
-        consumed.add(ready.remove());
-      }
+      takeCell(newest);
     }
     return Status.NEEDS_FETCH;
+  }
+
+  /** Takes the newest remaining cell of the least column, and ends the column if it can. */
+  private void takeCell(Input input) {
+    Input current = input;
+    if (candidate != null) {
+      boolean survives = input.cell.survives(candidate.cell);
+      consumed.add(survives ? candidate : input);
+      current = survives ? input : candidate;
+      candidate = null;
+    }
+    boolean isGuarded = input.cell.hasFlag(Version.CELL_GUARDED);
+    if (isGuarded && hasOlderCell(input)) {
+      candidate = current;
+      return;
+    }
+    appendCell(current.cell, isGuarded);
+    consumed.add(current);
+    while (hasOlderCell(input)) {
+      consumed.add(ready.remove());
+    }
+  }
+
+  private boolean hasOlderCell(Input input) {
+    return !ready.isEmpty() && ready.element().getColumn().compare(input.getColumn()) == 0;
   }
 
   /** Returns false if an input needs a fetch. */
@@ -149,9 +174,7 @@ public final class FragmentMerger {
   private void applyHeader(Slice fragment, int age) {
     versionFlags |= Version.getFlags(fragment) & ~Version.HAS_CELL_FLAGS;
     timestampMillis = Math.max(timestampMillis, Version.getTimestampMillis(fragment));
-    if (Version.getTimestampMillis(fragment) < cutoffMillis) {
-      hideInputsFrom(age);
-    } else if (Version.hasFlag(fragment, Version.HIDES_OLDER)) {
+    if (Version.hasFlag(fragment, Version.HIDES_OLDER)) {
       hideInputsFrom(age + 1);
     }
   }
@@ -161,9 +184,9 @@ public final class FragmentMerger {
     ready.removeIf(input -> input.age >= age);
   }
 
-  private void appendCell(VersionCursor cell) {
+  private void appendCell(VersionCursor cell, boolean isGuarded) {
     if (mode.keepsCell(cell, cutoffMillis)) {
-      int cellFlags = mode.getCellFlags(cell, timestampMillis);
+      int cellFlags = mode.getCellFlags(cell, timestampMillis, isGuarded);
       hasCellFlags |= cellFlags != 0;
       cell.appendPrefix(output, cellFlags, cell.getValueLength()).append(cell.getValue());
     }

@@ -9,8 +9,9 @@ package io.rowshard.storage.entry;
  * </pre>
  *
  * Cells ascend by name. A cell with no flag is encoded as in a mutation and in a read's response,
- * so a put's cell block is copied verbatim from the request to the run and back to a reader.
- * Timestamps never decrease within a range, and a version has that of its newest write.
+ * so a put's cell block is copied verbatim from the request to the run and back to a reader. A
+ * version's timestamp is the time of its newest write, which never decreases within a range. A
+ * cell's may be any that a client chose.
  */
 public final class Version {
   public static final int HEADER_BYTES = 9;
@@ -27,7 +28,7 @@ public final class Version {
   /** The version of an idempotency key identifies its mutation. Format version 1 lacks this. */
   public static final int HAS_FINGERPRINT = 8;
 
-  /** The cell has its own timestamp, which is older than the version's. */
+  /** The cell has its own timestamp, instead of the version's. */
   public static final int CELL_TIMESTAMP = 0x8000;
 
   /** The cell deletes its column. */
@@ -36,9 +37,13 @@ public final class Version {
   /** The value extends the column's previous value, which is in the same memtable. */
   public static final int CELL_SUFFIX = 0x2000;
 
+  /** The cell replaces an older one only if that has no higher timestamp. It is a whole value. */
+  public static final int CELL_GUARDED = 0x1000;
+
   public static final int CELL_HEADER_BYTES = 6;
   static final int NAME_LENGTH_MASK = 0x0fff;
-  private static final int CELL_FLAGS_MASK = CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX;
+  private static final int CELL_FLAGS_MASK =
+      CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX | CELL_GUARDED;
 
   private Version() {}
 

@@ -76,6 +76,11 @@ public final class VersionCursor {
     }
   }
 
+  /** Returns whether this cell survives {@code guarded}, a newer {@link Version#CELL_GUARDED}. */
+  boolean survives(VersionCursor guarded) {
+    return timestampMillis > guarded.timestampMillis && !hasFlag(Version.CELL_TOMBSTONE);
+  }
+
   public boolean hasFlag(int cellFlag) {
     return (flagsAndNameLength & cellFlag) != 0;
   }

@@ -15,16 +15,21 @@ public final class VersionMerger {
     /** As {@link #COMPLETE}, and without cell timestamps, so the cells are a plain cell block. */
     READ;
 
-    /** Returns whether the result includes {@code cell}, which is the newest of its column. */
+    /** Returns whether the result includes {@code cell}, which is the current one of its column. */
     boolean keepsCell(VersionCursor cell, long cutoffMillis) {
       return cell.getTimestampMillis() >= cutoffMillis
           && (this == PARTIAL || !cell.hasFlag(Version.CELL_TOMBSTONE));
     }
 
-    /** Returns the flags of {@code cell} in a result with the timestamp {@code versionMillis}. */
-    int getCellFlags(VersionCursor cell, long versionMillis) {
+    /**
+     * Returns the flags of {@code cell} in a result with the timestamp {@code versionMillis}.
+     *
+     * @param isGuarded whether all merged cells of the column are guarded
+     */
+    int getCellFlags(VersionCursor cell, long versionMillis, boolean isGuarded) {
       boolean hasTimestamp = this != READ && cell.getTimestampMillis() != versionMillis;
       return (hasTimestamp ? Version.CELL_TIMESTAMP : 0)
+          | (isGuarded && this == PARTIAL ? Version.CELL_GUARDED : 0)
           | (cell.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0);
     }
   }
@@ -55,17 +60,17 @@ public final class VersionMerger {
       return null;
     }
     Slice newest = versions.get(0);
-    long timestampMillis = Version.getTimestampMillis(newest);
-    if (timestampMillis < cutoffMillis) {
-      return null;
-    }
+    boolean isExpired = Version.getTimestampMillis(newest) < cutoffMillis;
     boolean needsNoMerge =
         (versions.size() == 1 || Version.hasFlag(newest, Version.HIDES_OLDER))
             && !Version.hasFlag(newest, Version.HAS_CELL_FLAGS);
+    if (needsNoMerge && isExpired) {
+      return null;
+    }
     Slice merged = needsNoMerge ? newest : mergeCells(versions, mode, cutoffMillis);
     boolean isNeeded =
         merged.getLength() > Version.HEADER_BYTES
-            || (mode == Mode.PARTIAL && Version.hasFlag(merged, Version.HIDES_OLDER));
+            || (mode == Mode.PARTIAL && !isExpired && Version.hasFlag(merged, Version.HIDES_OLDER));
     return isNeeded ? merged : null;
   }
 
@@ -76,7 +81,9 @@ public final class VersionMerger {
     Version.appendHeader(output, 0, timestampMillis);
     while (!cursors.isEmpty()) {
       findLeastColumn();
-      if (mode.keepsCell(column.get(0), cutoffMillis) && appendColumn(mode, timestampMillis) != 0) {
+      int index = findCurrentIndex();
+      if (mode.keepsCell(column.get(index), cutoffMillis)
+          && appendColumn(index, mode, timestampMillis) != 0) {
         flags |= Version.HAS_CELL_FLAGS;
       }
       skipColumn();
@@ -95,7 +102,8 @@ public final class VersionMerger {
     for (openCursors(versions); !cursors.isEmpty(); skipColumn()) {
       findLeastColumn();
       outputBytes += Version.CELL_HEADER_BYTES + Long.BYTES + column.get(0).getName().getLength();
-      for (int index = findBaseIndex(); index >= 0; index--) {
+      int currentIndex = findCurrentIndex();
+      for (int index = findBaseIndex(currentIndex); index >= currentIndex; index--) {
         outputBytes += column.get(index).getValueLength();
       }
     }
@@ -111,9 +119,31 @@ public final class VersionMerger {
     }
   }
 
+  /** Returns the index of the column's current cell: the newest, unless that is guarded. */
+  private int findCurrentIndex() {
+    int currentIndex = 0;
+    for (int index = 1;
+        index < column.size() && column.get(index - 1).hasFlag(Version.CELL_GUARDED);
+        index++) {
+      if (column.get(index).survives(column.get(currentIndex))) {
+        currentIndex = index;
+      }
+    }
+    return currentIndex;
+  }
+
+  private boolean isColumnGuarded() {
+    for (int index = 0; index < column.size(); index++) {
+      if (!column.get(index).hasFlag(Version.CELL_GUARDED)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the index of the oldest of the column's cells that make up its value. */
-  private int findBaseIndex() {
-    int baseIndex = 0;
+  private int findBaseIndex(int currentIndex) {
+    int baseIndex = currentIndex;
     while (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) && baseIndex + 1 < column.size()) {
       baseIndex++;
     }
@@ -151,19 +181,19 @@ public final class VersionMerger {
     }
   }
 
-  /** Appends the column's newest cell, joined to the cells that it extends. Returns its flags. */
-  private int appendColumn(Mode mode, long versionMillis) {
-    VersionCursor newest = column.get(0);
-    int baseIndex = findBaseIndex();
+  /** Appends the column's current cell, joined to the cells that it extends. Returns its flags. */
+  private int appendColumn(int currentIndex, Mode mode, long versionMillis) {
+    VersionCursor current = column.get(currentIndex);
+    int baseIndex = findBaseIndex(currentIndex);
     int valueLength = 0;
-    for (int index = 0; index <= baseIndex; index++) {
+    for (int index = currentIndex; index <= baseIndex; index++) {
       valueLength += column.get(index).getValueLength();
     }
     int cellFlags =
-        mode.getCellFlags(newest, versionMillis)
+        mode.getCellFlags(current, versionMillis, isColumnGuarded())
             | (column.get(baseIndex).hasFlag(Version.CELL_SUFFIX) ? Version.CELL_SUFFIX : 0);
-    newest.appendPrefix(output, cellFlags, valueLength);
-    for (int index = baseIndex; index >= 0; index--) {
+    current.appendPrefix(output, cellFlags, valueLength);
+    for (int index = baseIndex; index >= currentIndex; index--) {
       output.append(column.get(index).getValue());
     }
     return cellFlags;

@@ -93,12 +93,24 @@ final class CellExtractor {
     if (request.id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
       Slice bytes = version.getBytes();
       boolean isKept = budget.tryAcquire(Namespace.IDEMPOTENCY_KEY, bytes.getLength());
-      request.complete(StoredCell.ofVersion(bytes, isKept ? bytes.toByteArray() : Bytes.EMPTY));
-    } else if (cell.wrap(version).seek(request.id.column())) {
-      request.complete(
-          cell.hasFlag(Version.CELL_TOMBSTONE) ? StoredCell.ABSENT : copyCell(request));
-    } else if (cell.hidesOlderVersions()) {
-      request.complete(StoredCell.ABSENT);
+      request.setCell(StoredCell.ofVersion(bytes, isKept ? bytes.toByteArray() : Bytes.EMPTY));
+      request.finish();
+      return;
+    }
+    boolean isFound = cell.wrap(version).seek(request.id.column());
+    // Any cell from a newer run is guarded, and an absent one has the lowest timestamp.
+    StoredCell newer = request.getCell();
+    if (isFound
+        && newer != null
+        && !cell.hasFlag(Version.CELL_TOMBSTONE)
+        && cell.readTimestampMillis() > newer.timestampMillis()) {
+      if (newer.value().length > Long.BYTES) {
+        budget.releaseRowBytes(newer.value().length);
+      }
+      request.setCell(copyCell(request));
+    }
+    if (cell.hidesOlderVersions() || (isFound && !cell.hasFlag(Version.CELL_GUARDED))) {
+      request.finish();
     }
   }
 

@@ -71,9 +71,13 @@ public final class CellRequest {
     return isFinished;
   }
 
-  void complete(StoredCell result) {
-    isFinished = true;
+  /** Replaces the result, which is that of the newer runs until {@link #finish}. */
+  void setCell(StoredCell result) {
     cell = result;
+  }
+
+  void finish() {
+    isFinished = true;
   }
 
   void skip() {

@@ -35,21 +35,26 @@ final class FooterBuilder {
   /** The current entry, if it belongs in the sample. */
   private SampledRow.@Nullable Builder sampledRow;
 
+  private boolean isRow;
+  private long maxRowCellMillis;
+  private long maxKeyCellMillis;
+
   FooterBuilder(int minGapRatio) {
     rowIntervals = new KeyIntervalBuilder(minGapRatio, KeyIntervalBuilder.MAX_GAP_COUNT);
   }
 
   /** Starts an entry, whose version has the header of {@code firstFragment}. */
   void startEntry(Slice key, long keyHash, Slice firstFragment) {
-    boolean isRow = Namespace.of(key) == Namespace.ROW;
+    isRow = Namespace.of(key) == Namespace.ROW;
     (isRow ? rowIntervals : keyIntervals).addKey(key);
     statistics = isRow ? rows : idempotencyKeys;
     long timestampMillis = Version.getTimestampMillis(firstFragment);
     if (statistics.getEntryCount() == 0) {
-      statistics.setOldestTimestampMillis(timestampMillis);
+      statistics.setOldestTimestampMillis(Long.MAX_VALUE);
     }
     statistics.setEntryCount(statistics.getEntryCount() + 1);
-    addTimestamp(timestampMillis);
+    statistics.setNewestTimestampMillis(
+        Math.max(statistics.getNewestTimestampMillis(), timestampMillis));
     if (isRow && (sample.size() < SAMPLED_ROW_COUNT || keyHash < sample.element().getKeyHash())) {
       sampledRow =
           SampledRow.newBuilder()
@@ -63,11 +68,14 @@ final class FooterBuilder {
   /** Adds the cells of the current entry's version, or of its next fragment. */
   void addCells(Slice fragment) {
     addRawBytes(fragment.getLength() - Version.HEADER_BYTES);
-    if (sampledRow == null && !Version.hasFlag(fragment, Version.HAS_CELL_FLAGS)) {
-      return;
+    if (!Version.hasFlag(fragment, Version.HAS_CELL_FLAGS)) {
+      addCellTimestamp(Version.getTimestampMillis(fragment));
+      if (sampledRow == null) {
+        return;
+      }
     }
     for (cell.wrap(fragment); cell.next(); ) {
-      addTimestamp(cell.getTimestampMillis());
+      addCellTimestamp(cell.getTimestampMillis());
       if (sampledRow != null) {
         if (sampledRow.getCellCount() == 0) {
           sampledRow.setFirstColumnHash((int) cell.getName().computeHash());
@@ -100,10 +108,24 @@ final class FooterBuilder {
     }
   }
 
-  private void addTimestamp(long timestampMillis) {
-    statistics
-        .setOldestTimestampMillis(Math.min(statistics.getOldestTimestampMillis(), timestampMillis))
-        .setNewestTimestampMillis(Math.max(statistics.getNewestTimestampMillis(), timestampMillis));
+  private void addCellTimestamp(long timestampMillis) {
+    long knownMillis = Math.max(timestampMillis, RunSummary.NO_TIMESTAMP + 1);
+    statistics.setOldestTimestampMillis(
+        Math.min(statistics.getOldestTimestampMillis(), knownMillis));
+    if (isRow) {
+      maxRowCellMillis = Math.max(maxRowCellMillis, timestampMillis);
+    } else {
+      maxKeyCellMillis = Math.max(maxKeyCellMillis, timestampMillis);
+    }
+  }
+
+  /** Returns by how much the highest timestamp of a cell exceeds the newest write time, or 0. */
+  long getLeadMillis(Namespace namespace) {
+    return Math.max(
+        0,
+        namespace == Namespace.ROW
+            ? maxRowCellMillis - rows.getNewestTimestampMillis()
+            : maxKeyCellMillis - idempotencyKeys.getNewestTimestampMillis());
   }
 
   RunSample buildSample() {

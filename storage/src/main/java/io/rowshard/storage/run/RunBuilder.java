@@ -322,6 +322,8 @@ public final class RunBuilder {
             newestKeyMillis,
             cutoffs.nowMillis(),
             cutoffs.rowMillis(),
+            footerBuilder.getLeadMillis(Namespace.ROW),
+            footerBuilder.getLeadMillis(Namespace.IDEMPOTENCY_KEY),
             null);
     return new Run(
         context,

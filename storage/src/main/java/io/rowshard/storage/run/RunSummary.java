@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rangeId the range that wrote the run; another range got it in a split or merge
  * @param footerBytes the length of the file's last section, or 0 if it has no footer
- * @param newestRowMillis the newest timestamp of a row, or {@link #NO_TIMESTAMP}
+ * @param newestRowMillis the newest write time of a row, or {@link #NO_TIMESTAMP}
  * @param newestIdempotencyKeyMillis likewise, of an idempotency key
  * @param clockMillis the range's clock when the run was started
  * @param rowCutoffMillis cells older than this were left out, so they are expired in every run
+ * @param rowLeadMillis by how much a cell's timestamp exceeds {@code newestRowMillis}, or 0
+ * @param idempotencyKeyLeadMillis likewise, for the event time of an idempotency key
  * @param derivedFooter stands in for the footer that format versions 1 and 2 lack
  */
 public record RunSummary(
@@ -29,8 +31,10 @@ public record RunSummary(
     long newestIdempotencyKeyMillis,
     long clockMillis,
     long rowCutoffMillis,
+    long rowLeadMillis,
+    long idempotencyKeyLeadMillis,
     @Nullable RunFooter derivedFooter) {
-  /** Below every timestamp, because a range's clock starts at 1. */
+  /** Below every write time, because a range's clock starts at 1. */
   public static final long NO_TIMESTAMP = 0;
 
   private static final int FIRST_VERSION_WITH_FOOTER = 3;
@@ -50,8 +54,15 @@ public record RunSummary(
 
   /** Returns whether the run has an entry in {@code namespace} that is not expired. */
   public boolean hasLiveEntries(Namespace namespace, Cutoffs cutoffs) {
-    long newestMillis = namespace == Namespace.ROW ? newestRowMillis : newestIdempotencyKeyMillis;
-    return newestMillis != NO_TIMESTAMP && newestMillis >= cutoffs.getCutoffMillis(namespace);
+    long maxMillis = getMaxCellMillis(namespace);
+    return maxMillis != NO_TIMESTAMP && maxMillis >= cutoffs.getCutoffMillis(namespace);
+  }
+
+  /** Returns an upper bound on all timestamps in {@code namespace}, or {@link #NO_TIMESTAMP}. */
+  public long getMaxCellMillis(Namespace namespace) {
+    return namespace == Namespace.ROW
+        ? newestRowMillis + rowLeadMillis
+        : newestIdempotencyKeyMillis + idempotencyKeyLeadMillis;
   }
 
   ByteString encode() throws IOException {
@@ -68,6 +79,10 @@ public record RunSummary(
           rowCutoffMillis
         }) {
       output.writeUInt64NoTag(field);
+    }
+    if (rowLeadMillis > 0 || idempotencyKeyLeadMillis > 0) {
+      output.writeUInt64NoTag(rowLeadMillis);
+      output.writeUInt64NoTag(idempotencyKeyLeadMillis);
     }
     output.flush();
     return bytes.toByteString();
@@ -94,6 +109,8 @@ public record RunSummary(
         input.readUInt64(),
         input.readUInt64(),
         input.readUInt64(),
+        input.isAtEnd() ? 0 : input.readUInt64(),
+        input.isAtEnd() ? 0 : input.readUInt64(),
         null);
   }
 
@@ -127,6 +144,8 @@ public record RunSummary(
         newestKeyMillis,
         input.readUInt64(),
         input.readUInt64(),
+        0,
+        0,
         footer.build());
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.storage.run;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 
 /**
  * The newest content of a {@link CellId}.
@@ -11,16 +12,24 @@ import io.rowshard.storage.entry.Version;
  */
 @SuppressWarnings("ArrayRecordComponent") // The value is never modified or compared.
 public record StoredCell(long timestampMillis, int valueLength, byte[] value) {
-  /** The cell was deleted or never written. */
-  public static final StoredCell ABSENT = new StoredCell(RunSummary.NO_TIMESTAMP, 0, Bytes.EMPTY);
+  private static final long ABSENT_MILLIS = -1;
 
-  /** Describes the whole {@code version}, of which {@code value} is a copy or empty. */
+  /** The cell was deleted or never written. */
+  public static final StoredCell ABSENT = new StoredCell(ABSENT_MILLIS, 0, Bytes.EMPTY);
+
+  /**
+   * Describes the whole {@code version} of an idempotency key, of which {@code value} is a copy or
+   * empty.
+   */
   public static StoredCell ofVersion(Slice version, byte[] value) {
-    return new StoredCell(Version.getTimestampMillis(version), version.getLength(), value);
+    VersionCursor cell = new VersionCursor().wrap(version);
+    long timestampMillis =
+        cell.next() ? cell.getTimestampMillis() : Version.getTimestampMillis(version);
+    return new StoredCell(timestampMillis, version.getLength(), value);
   }
 
   public boolean isLive(long cutoffMillis) {
-    return timestampMillis != RunSummary.NO_TIMESTAMP && timestampMillis >= cutoffMillis;
+    return timestampMillis != ABSENT_MILLIS && timestampMillis >= cutoffMillis;
   }
 
   public boolean hasValue() {

@@ -28,6 +28,10 @@ public final class ValueBudget {
     return false;
   }
 
+  void releaseRowBytes(int byteCount) {
+    rowBytes.addAndGet(byteCount);
+  }
+
   /** Ends the read-ahead of the lookup. */
   void markExhausted() {
     isExhausted = true;

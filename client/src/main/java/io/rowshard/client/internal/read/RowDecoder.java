@@ -13,6 +13,7 @@ import io.rowshard.client.Row;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.MutationView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Copies rows and results out of response buffers. */
@@ -71,17 +72,31 @@ public final class RowDecoder {
         Increment increment = new Increment(table, key);
         yield addCells(
             view,
-            idempotencyKey.length == 0 ? increment : increment.idempotencyKey(idempotencyKey),
+            idempotencyKey.length == 0
+                ? increment
+                : increment.idempotencyKey(idempotencyKey, view.getEventTimeMillis()),
             (target, column, delta) -> target.add(column, Longs.fromByteArray(delta)));
       }
       case APPEND -> {
         Append append = new Append(table, key);
         yield addCells(
             view,
-            idempotencyKey.length == 0 ? append : append.idempotencyKey(idempotencyKey),
+            idempotencyKey.length == 0
+                ? append
+                : append.idempotencyKey(idempotencyKey, view.getEventTimeMillis()),
             Append::add);
       }
-      case RESOLVE -> throw new IllegalArgumentException("a resolve has no mutation");
+      case TIMESTAMPED_PUT ->
+          addCells(
+              view,
+              new Put(table, key),
+              (put, column, value) ->
+                  put.add(
+                      column,
+                      Longs.fromByteArray(value),
+                      Arrays.copyOfRange(value, Long.BYTES, value.length)));
+      case RESOLVE, COMPOUND ->
+          throw new IllegalArgumentException(view.getType() + " does not determine a mutation");
     };
   }
 

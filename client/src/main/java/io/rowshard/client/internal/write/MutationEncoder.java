@@ -13,6 +13,7 @@ import io.rowshard.client.Put;
 import io.rowshard.client.RowKeys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -30,8 +31,41 @@ public final class MutationEncoder {
    * @throws IllegalArgumentException if no server would accept the mutation
    */
   public static PendingWrite encode(Mutation mutation) {
+    if (CompoundBuilder.needsCompound(mutation)) {
+      CompoundMutation compound = CompoundBuilder.buildCompound(mutation);
+      ByteBuf target =
+          startEncoding(mutation, MutationType.COMPOUND, compound.computeEncodedBytes());
+      compound.encode(target);
+      return new PendingWrite(MutationType.COMPOUND, 0, mutation, target.array(), null);
+    }
     MutationType type = getType(mutation);
-    Mutation sorted = hasAscendingColumns(mutation) ? mutation : sortColumns(mutation, type);
+    Mutation sorted = sortColumns(mutation);
+    int columnCount = sorted.getColumnCount();
+    checkArgument(columnCount > 0 || type == MutationType.DELETE, "the mutation has no column");
+    int timestampLength = type == MutationType.TIMESTAMPED_PUT ? Long.BYTES : 0;
+    long cellsLength = 0;
+    for (int i = 0; i < columnCount; i++) {
+      int nameLength = sorted.getColumn(i).length;
+      int valueLength = sorted.getValue(i).length;
+      checkLimit("column name", nameLength, Limits.MAX_COLUMN_NAME_BYTES);
+      checkLimit("cell", valueLength, Limits.MAX_CELL_BYTES);
+      cellsLength += CellCursor.HEADER_BYTES + nameLength + timestampLength + valueLength;
+    }
+    ByteBuf target = startEncoding(mutation, type, cellsLength);
+    for (int i = 0; i < columnCount; i++) {
+      byte[] name = sorted.getColumn(i);
+      byte[] value = sorted.getValue(i);
+      CellCursor.writeHeader(target, name.length, timestampLength + value.length).writeBytes(name);
+      if (timestampLength > 0) {
+        target.writeLong(getTimestamp(sorted, i));
+      }
+      target.writeBytes(value);
+    }
+    return new PendingWrite(type, columnCount, mutation, target.array(), null);
+  }
+
+  /** Returns a buffer whose array has the size of the encoding, filled up to the cell block. */
+  private static ByteBuf startEncoding(Mutation mutation, MutationType type, long cellsLength) {
     byte[] key = mutation.getRowKey();
     checkRowKey(key);
     byte[] idempotencyKey = mutation.getIdempotencyKey();
@@ -41,28 +75,17 @@ public final class MutationEncoder {
       checkArgument(idempotencyKey.length > 0, "idempotency key is empty");
       checkLimit("idempotency key", idempotencyKey.length, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
     }
-    int columnCount = sorted.getColumnCount();
-    checkArgument(columnCount > 0 || type == MutationType.DELETE, "the mutation has no column");
-    long cellsLength = 0;
-    for (int i = 0; i < columnCount; i++) {
-      int nameLength = sorted.getColumn(i).length;
-      int valueLength = sorted.getValue(i).length;
-      checkLimit("column name", nameLength, Limits.MAX_COLUMN_NAME_BYTES);
-      checkLimit("cell", valueLength, Limits.MAX_CELL_BYTES);
-      cellsLength += CellCursor.HEADER_BYTES + nameLength + valueLength;
-    }
-    long length = cellsLength + MutationView.HEADER_BYTES + key.length + idempotencyKey.length;
+    long eventTimeMillis = mutation.getEventTimeMillis();
+    long length = cellsLength + MutationView.getPrefixBytes(key, idempotencyKey, eventTimeMillis);
     checkLimit("mutation", length, Limits.MAX_MUTATION_BYTES);
+    ByteBuf target = Unpooled.wrappedBuffer(new byte[(int) length]).clear();
+    MutationView.writePrefix(
+        target, type, 0, 0, key, idempotencyKey, eventTimeMillis, (int) cellsLength);
+    return target;
+  }
 
-    byte[] encoding = new byte[(int) length];
-    ByteBuf target = Unpooled.wrappedBuffer(encoding).clear();
-    MutationView.writePrefix(target, type, 0, 0, key, idempotencyKey, (int) cellsLength);
-    for (int i = 0; i < columnCount; i++) {
-      byte[] name = sorted.getColumn(i);
-      byte[] value = sorted.getValue(i);
-      CellCursor.writeHeader(target, name.length, value.length).writeBytes(name).writeBytes(value);
-    }
-    return new PendingWrite(type, columnCount, mutation, encoding, null);
+  static long getTimestamp(Mutation mutation, int index) {
+    return mutation instanceof Put put ? put.getTimestamp(index) : Mutation.NO_TIMESTAMP;
   }
 
   /** Returns the operation that asks for the outcome of {@code original}. */
@@ -91,8 +114,8 @@ public final class MutationEncoder {
   }
 
   private static MutationType getType(Mutation mutation) {
-    if (mutation instanceof Put) {
-      return MutationType.PUT;
+    if (mutation instanceof Put put) {
+      return put.hasTimestamps() ? MutationType.TIMESTAMPED_PUT : MutationType.PUT;
     }
     if (mutation instanceof Increment) {
       return MutationType.INCREMENT;
@@ -110,7 +133,11 @@ public final class MutationEncoder {
   }
 
   /** Returns the cells in column order, with the operands of a repeated column combined. */
-  private static Mutation sortColumns(Mutation mutation, MutationType type) {
+  static Mutation sortColumns(Mutation mutation) {
+    if (hasAscendingColumns(mutation)) {
+      return mutation;
+    }
+    MutationType type = getType(mutation);
     int[] order = new int[mutation.getColumnCount()];
     Arrays.setAll(order, index -> index);
     IntArrays.mergeSort(
@@ -121,12 +148,22 @@ public final class MutationEncoder {
     int position = 0;
     while (position < order.length) {
       byte[] column = mutation.getColumn(order[position]);
+      long timestampMillis = getTimestamp(mutation, order[position]);
       byte[] value = mutation.getValue(order[position++]);
-      while (position < order.length
-          && Arrays.equals(column, mutation.getColumn(order[position]))) {
-        value = combineOperands(type, column, value, mutation.getValue(order[position++]));
+      for (;
+          position < order.length && Arrays.equals(column, mutation.getColumn(order[position]));
+          position++) {
+        long laterMillis = getTimestamp(mutation, order[position]);
+        if (laterMillis == Mutation.NO_TIMESTAMP || laterMillis >= timestampMillis) {
+          value = combineOperands(type, column, value, mutation.getValue(order[position]));
+          timestampMillis = laterMillis;
+        }
       }
-      sorted.add(column, value);
+      if (timestampMillis == Mutation.NO_TIMESTAMP) {
+        sorted.add(column, value);
+      } else {
+        sorted.add(column, timestampMillis, value);
+      }
     }
     return sorted;
   }

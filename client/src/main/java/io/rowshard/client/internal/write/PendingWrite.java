@@ -61,6 +61,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Weak, because the mutation would double the memory of a buffered row. Null once finished. */
   private @Nullable WeakReference<Mutation> mutation;
 
+  /** Keeps a compound's mutation reachable, because its encoding does not determine its class. */
+  private @Nullable Mutation compoundMutation;
+
   private byte[] encoding;
 
   PendingWrite(
@@ -73,13 +76,15 @@ public final class PendingWrite extends Completion<WriteResult> {
     this.columnCount = columnCount;
     this.table = mutation.getTable();
     this.mutation = new WeakReference<>(mutation);
+    compoundMutation = type == MutationType.COMPOUND ? mutation : null;
     this.encoding = encoding;
     this.resolveTarget = resolveTarget;
   }
 
   /** Returns the user's mutation or, if nothing refers to that any more, an equivalent one. */
   Mutation getMutation() {
-    Mutation original = requireNonNull(mutation).get();
+    Mutation original =
+        compoundMutation != null ? compoundMutation : requireNonNull(mutation).get();
     return original != null ? original : RowDecoder.decodeMutation(table, encoding);
   }
 
@@ -117,6 +122,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Drops the data, which a user who keeps the future would otherwise retain. */
   void markFinished() {
     mutation = null;
+    compoundMutation = null;
     writer = null;
     encoding = RELEASED;
   }

@@ -1,17 +1,19 @@
 package io.rowshard.client.internal.write;
 
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.client.MutationType;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An increment or append that failed with an unanswered attempt. Requests to its range list it, so
+ * A read-modify-write that failed with an unanswered attempt. Requests to its range list it, so
  * that the server keeps its outcome for a resolve.
  */
 public final class UnknownWrite {
   /** Identifies the client that made the write. */
   public final WriteLedger ledger;
 
+  final MutationType type;
   final byte[] key;
   final long sequence;
   final long deadlineMillis;
@@ -30,6 +32,7 @@ public final class UnknownWrite {
 
   UnknownWrite(WriteLedger ledger, PendingWrite write, long expiryNanos) {
     this.ledger = ledger;
+    this.type = write.type;
     this.key = write.copyKey();
     this.sequence = write.sequence;
     this.deadlineMillis = write.deadlineMillis;

@@ -104,7 +104,10 @@ final class WriteLedger {
   /** Finishes a write that a server reported as saved. */
   void completeAsSaved(PendingWrite write, WriteResult result) {
     if (write.resolveTarget != null) {
-      finishResolve(write, write.resolveTarget, WriteStatus.SAVED);
+      finishResolve(
+          write,
+          write.resolveTarget,
+          result.isApplied() ? WriteStatus.SAVED : WriteStatus.NOT_APPLIED);
     } else {
       write.setOutcome(result, null);
       context.counters().savedRowCount.incrementAndGet();
@@ -113,11 +116,11 @@ final class WriteLedger {
   }
 
   /** Finishes a write that a server has guaranteed never to apply. */
-  void completeAsRejected(PendingWrite write, String reason) {
+  void completeAsRejected(PendingWrite write, ErrorCode code, String reason) {
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.NOT_APPLIED);
     } else {
-      finishFailure(write, WriteStatus.NOT_APPLIED, ErrorCode.INVALID_ARGUMENT, reason, null);
+      finishFailure(write, WriteStatus.NOT_APPLIED, code, reason, null);
     }
   }
 

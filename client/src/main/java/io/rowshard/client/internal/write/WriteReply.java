@@ -3,8 +3,11 @@ package io.rowshard.client.internal.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.read.RowDecoder;
+import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.client.WriteOutcome;
@@ -79,14 +82,37 @@ final class WriteReply {
   WriteResult getResult(int index) {
     PendingWrite write = writes.get(index);
     boolean isDuplicate = outcomes[index] == WriteOutcome.DUPLICATE;
+    if (hasCompoundResult(write)) {
+      CompoundResult result = decodeCompoundResult(index);
+      return new WriteResult(
+          result.cells().keySet().toArray(byte[][]::new),
+          result.cells().values().toArray(byte[][]::new),
+          result.timestampMillis(),
+          result.isApplied(),
+          isDuplicate);
+    }
     if (write.type != MutationType.INCREMENT) {
       return isDuplicate ? EMPTY_DUPLICATE : WriteResult.EMPTY;
     }
-    long[] values = new long[write.columnCount];
+    byte[][] values = new byte[write.columnCount][];
     for (int i = 0; i < values.length; i++) {
-      values[i] = body.getLong(getPayloadOffset(index) + i * Long.BYTES);
+      values[i] = ByteBufUtil.getBytes(body, getPayloadOffset(index) + i * Long.BYTES, Long.BYTES);
     }
-    return new WriteResult(RowDecoder.getColumns(write.getEncoding()), values, isDuplicate);
+    return new WriteResult(
+        RowDecoder.getColumns(write.getEncoding()),
+        values,
+        Mutation.NO_TIMESTAMP,
+        /* isApplied= */ true,
+        isDuplicate);
+  }
+
+  private static boolean hasCompoundResult(PendingWrite write) {
+    return (write.resolveTarget == null ? write.type : write.resolveTarget.type)
+        == MutationType.COMPOUND;
+  }
+
+  private CompoundResult decodeCompoundResult(int index) {
+    return CompoundResult.decode(body.slice(getPayloadOffset(index), getPayloadLength(index)));
   }
 
   private void readEntries() throws IOException {
@@ -161,6 +187,13 @@ final class WriteReply {
           + " result bytes for "
           + write.columnCount
           + " columns";
+    }
+    if (outcome.isSaved() && hasCompoundResult(write)) {
+      try {
+        decodeCompoundResult(index);
+      } catch (IndexOutOfBoundsException e) {
+        return "has a truncated result";
+      }
     }
     return null;
   }

@@ -1,0 +1,143 @@
+package io.rowshard.protocol.client;
+
+import com.google.common.collect.ImmutableList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a {@link MutationType#COMPOUND}: steps that are applied to one row in order and
+ * atomically, if a condition holds. Fingerprints cover this encoding, so it must not change.
+ *
+ * <pre>
+ * body:      returnsCells:u8  hasCheck:u8  [comparison:u8 operands]  step*
+ * step:      kind:u8  timestampMillis:i64  operands
+ * operands:  columnLength:u16  operandLength:u32  column  operand
+ * </pre>
+ *
+ * @param returnsCells whether the result includes appended cells, and not only counters
+ */
+@SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
+public record CompoundMutation(@Nullable Check check, List<Step> steps, boolean returnsCells) {
+  /** The condition, which is tested before the first step. */
+  public record Check(Comparison comparison, byte[] column, byte[] operand) {}
+
+  /**
+   * One change. Its kind gives the meaning of the other components.
+   *
+   * @param timestampMillis {@link MutationView#NO_TIMESTAMP} if it has none
+   */
+  public record Step(Kind kind, long timestampMillis, byte[] column, byte[] operand) {
+    public boolean hasTimestamp() {
+      return timestampMillis != MutationView.NO_TIMESTAMP;
+    }
+  }
+
+  /** The ordinal is the ID. */
+  public enum Kind {
+    /** Sets the cell to the operand, unless the step has a timestamp below the cell's. */
+    PUT,
+    /** The operand is an 8-byte delta. */
+    INCREMENT,
+    APPEND,
+    /** Deletes the cell, unless the step has a timestamp below the cell's. */
+    DELETE,
+    /** Deletes the cell if it has the step's timestamp. */
+    DELETE_EXACT,
+    /** As {@link #DELETE}, for the columns in [column, operand). An empty operand is unbounded. */
+    DELETE_RANGE,
+    /** As {@link #DELETE_EXACT}, for such a range. */
+    DELETE_RANGE_EXACT,
+    DELETE_ROW;
+
+    public boolean hasColumnRange() {
+      return this == DELETE_RANGE || this == DELETE_RANGE_EXACT;
+    }
+  }
+
+  private static final ImmutableList<Kind> KINDS = ImmutableList.copyOf(Kind.values());
+  private static final ImmutableList<Comparison> COMPARISONS =
+      ImmutableList.copyOf(Comparison.values());
+
+  /**
+   * Decodes all of {@code source}, but at most one step more than a valid mutation has.
+   *
+   * @throws IndexOutOfBoundsException if it is truncated or has an unknown ID
+   */
+  static CompoundMutation decode(ByteBuf source) {
+    boolean returnsCells = source.readBoolean();
+    Check check = null;
+    if (source.readBoolean()) {
+      Comparison comparison = COMPARISONS.get(source.readUnsignedByte());
+      byte[][] operands = readOperands(source);
+      check = new Check(comparison, operands[0], operands[1]);
+    }
+    List<Step> steps = new ArrayList<>();
+    while (source.isReadable() && steps.size() <= Limits.MAX_EVALUATED_COLUMN_COUNT) {
+      Kind kind = KINDS.get(source.readUnsignedByte());
+      long timestampMillis = source.readLong();
+      byte[][] operands = readOperands(source);
+      steps.add(new Step(kind, timestampMillis, operands[0], operands[1]));
+    }
+    return new CompoundMutation(check, steps, returnsCells);
+  }
+
+  private static byte[][] readOperands(ByteBuf source) {
+    int columnLength = source.readUnsignedShort();
+    int operandLength = (int) Math.min(source.readUnsignedInt(), Integer.MAX_VALUE);
+    return new byte[][] {
+      ByteBufUtil.getBytes(source.readSlice(columnLength)),
+      ByteBufUtil.getBytes(source.readSlice(operandLength))
+    };
+  }
+
+  public long computeEncodedBytes() {
+    long byteCount = 2;
+    if (check != null) {
+      byteCount += 1L + CellCursor.HEADER_BYTES + check.column.length + check.operand.length;
+    }
+    for (Step step : steps) {
+      byteCount +=
+          1L + Long.BYTES + CellCursor.HEADER_BYTES + step.column.length + step.operand.length;
+    }
+    return byteCount;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Both enums document it as their ID.
+  public void encode(ByteBuf target) {
+    target.writeBoolean(returnsCells).writeBoolean(check != null);
+    if (check != null) {
+      target.writeByte(check.comparison.ordinal());
+      CellCursor.writeCell(target, check.column, check.operand);
+    }
+    for (Step step : steps) {
+      target.writeByte(step.kind.ordinal()).writeLong(step.timestampMillis);
+      CellCursor.writeCell(target, step.column, step.operand);
+    }
+  }
+
+  /** Returns why the mutation can never be applied, apart from its timestamps, or null. */
+  public @Nullable String findViolation() {
+    if (steps.isEmpty()) {
+      return "the mutation has no column";
+    }
+    if (steps.size() > Limits.MAX_EVALUATED_COLUMN_COUNT) {
+      return "the mutation exceeds the limit of " + Limits.MAX_EVALUATED_COLUMN_COUNT + " columns";
+    }
+    String violation =
+        check == null
+            ? null
+            : MutationView.findCellExcess(check.column.length, check.operand.length);
+    for (int index = 0; violation == null && index < steps.size(); index++) {
+      Step step = steps.get(index);
+      violation =
+          step.kind == Kind.INCREMENT && step.operand.length != Long.BYTES
+              ? "INCREMENT has a value of " + step.operand.length + " bytes, expected 8"
+              : MutationView.findCellExcess(step.column.length, step.operand.length);
+    }
+    return violation;
+  }
+}
