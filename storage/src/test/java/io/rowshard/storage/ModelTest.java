@@ -1,5 +1,10 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.client.Comparison;
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Check;
+import io.rowshard.protocol.client.CompoundMutation.Kind;
+import io.rowshard.protocol.client.CompoundMutation.Step;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
@@ -38,6 +43,11 @@ class ModelTest {
     new Scenario(seed).run();
   }
 
+  @Property(tries = 250, seed = "2", shrinking = ShrinkingMode.OFF)
+  void matchesReferenceModelWithTimestampsAndCompounds(@ForAll long seed) {
+    new Scenario(seed).enableTimestampsAndCompounds().run();
+  }
+
   @Test
   void isDeterministicForOneSeed() {
     assertThat(new Scenario(7).run()).isEqualTo(new Scenario(7).run());
@@ -55,6 +65,7 @@ class ModelTest {
     private final List<CompletableFuture<?>> reads = new ArrayList<>();
     private long rangeId = 1;
     private int crashCount;
+    private boolean hasTimestampsAndCompounds;
     private String startKey = "";
     private String endKey = "";
     private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
@@ -84,6 +95,11 @@ class ModelTest {
       maxKeyLength = choose(1, 2, 4);
       flushPercent = choose(1, 5);
       largeValueInterval = choose(20, 1_000);
+    }
+
+    Scenario enableTimestampsAndCompounds() {
+      hasTimestampsAndCompounds = true;
+      return this;
     }
 
     @SafeVarargs
@@ -177,6 +193,53 @@ class ModelTest {
           type, generateRowKey(), cells, hasKey ? generateText(1 + random.nextInt(2)) : "");
     }
 
+    /** Returns a time up to 20 s before or after now. Many are equal. */
+    private long generateTimestamp() {
+      long stepMillis = choose(500, 4_000);
+      return random.nextInt(20) == 0 ? 0 : (getNowMillis() / stepMillis + random.nextInt(11) - 5) * stepMillis;
+    }
+
+    private long generateOptionalTimestamp() {
+      return random.nextInt(3) == 0 ? MutationView.NO_TIMESTAMP : generateTimestamp();
+    }
+
+    private TestMutation generateTimestampedPut() {
+      SortedMap<String, String> cells = new TreeMap<>();
+      for (int count = random.nextInt(3); count >= 0; count--) {
+        long timestampMillis = random.nextInt(8) == 0 ? MutationView.NO_TIMESTAMP : generateTimestamp();
+        cells.put(generateText(random.nextInt(3)), encodeLong(timestampMillis) + generateValue(MutationType.PUT));
+      }
+      return new TestMutation(MutationType.TIMESTAMPED_PUT, generateRowKey(), cells, "");
+    }
+
+    private TestMutation generateCompound() {
+      Check check =
+          random.nextBoolean()
+              ? null
+              : new Check(choose(Comparison.values()), toBytes(generateText(random.nextInt(2))), toBytes(generateText(choose(0, 1, 4))));
+      List<Step> steps = Stream.generate(this::generateStep).limit(choose(1, 2, 4)).toList();
+      TestMutation mutation = TestMutation.of(generateRowKey(), new CompoundMutation(check, steps, random.nextBoolean()));
+      return random.nextInt(3) > 0 ? mutation : mutation.withIdempotencyKey(generateText(2), generateOptionalTimestamp());
+    }
+
+    private Step generateStep() {
+      Kind kind = choose(Kind.PUT, choose(Kind.values()), choose(Kind.values()));
+      long timestampMillis =
+          switch (kind) {
+            case PUT, DELETE, DELETE_RANGE -> generateOptionalTimestamp();
+            case DELETE_EXACT, DELETE_RANGE_EXACT -> generateTimestamp();
+            case INCREMENT, APPEND, DELETE_ROW -> MutationView.NO_TIMESTAMP;
+          };
+      String operand =
+          switch (kind) {
+            case PUT, APPEND -> generateValue(MutationType.PUT);
+            case INCREMENT -> generateValue(MutationType.INCREMENT);
+            case DELETE_RANGE, DELETE_RANGE_EXACT -> generateText(random.nextInt(3));
+            case DELETE, DELETE_EXACT, DELETE_ROW -> "";
+          };
+      return new Step(kind, timestampMillis, toBytes(generateText(random.nextInt(3))), toBytes(operand));
+    }
+
     private String generateValue(MutationType type) {
       return switch (type) {
         case INCREMENT -> encodeLong(random.nextInt(20) == 0 ? random.nextLong() : 1);
@@ -193,7 +256,12 @@ class ModelTest {
       if (!keyedMutations.isEmpty() && random.nextInt(12) == 0) {
         return keyedMutations.get(random.nextInt(keyedMutations.size()));
       }
-      TestMutation mutation = generateMutation();
+      TestMutation mutation =
+          switch (hasTimestampsAndCompounds ? random.nextInt(5) : -1) {
+            case 0, 1 -> generateTimestampedPut();
+            case 2 -> generateCompound();
+            default -> generateMutation();
+          };
       if (!mutation.idempotencyKey().isEmpty()) {
         keyedMutations.add(mutation);
       }

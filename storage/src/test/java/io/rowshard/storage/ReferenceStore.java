@@ -1,5 +1,15 @@
 package io.rowshard.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import static io.rowshard.storage.TestMutation.toBytes;
+import static io.rowshard.storage.TestMutation.toText;
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Check;
+import io.rowshard.protocol.client.CompoundMutation.Step;
+import io.rowshard.protocol.client.CompoundResult;
+import io.rowshard.protocol.client.MutationView;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import static io.rowshard.storage.TestMutation.decodeLong;
 import static io.rowshard.storage.TestMutation.encodeLong;
 
@@ -33,45 +43,151 @@ final class ReferenceStore {
 
   /** Returns the result's values, or nothing if the mutation is rejected. */
   Optional<String> apply(TestMutation mutation, long nowMillis) {
-    Map<String, String> current = get(mutation.rowKey(), nowMillis);
-    boolean isIncrement = mutation.type() == MutationType.INCREMENT;
     List<String> resultKey = List.of(mutation.rowKey(), mutation.idempotencyKey());
     EarlierResult earlier = results.get(resultKey);
-    if (earlier != null && earlier.timestampMillis >= nowMillis - keyRetentionMillis) {
-      return earlier.mutation.equals(mutation)
+    long keyCutoffMillis = nowMillis - keyRetentionMillis;
+    if (earlier != null && earlier.timestampMillis >= keyCutoffMillis) {
+      return earlier.mutation.type() == mutation.type() && earlier.mutation.encodeBody().equals(mutation.encodeBody())
           ? Optional.of(DUPLICATE_PREFIX + earlier.values)
           : Optional.empty();
     }
-    Map<String, Cell> row = rows.computeIfAbsent(mutation.rowKey(), key -> new HashMap<>());
-    if (mutation.type() == MutationType.DELETE) {
-      row.keySet()
-          .removeIf(name -> mutation.cells().isEmpty() || mutation.cells().containsKey(name));
-      return Optional.of("");
+    long eventTimeMillis = mutation.eventTimeMillis();
+    if (eventTimeMillis != MutationView.NO_TIMESTAMP && eventTimeMillis <= keyCutoffMillis) {
+      return Optional.empty();
     }
-    Map<String, String> written = new TreeMap<>(mutation.cells());
-    for (Map.Entry<String, String> cell : written.entrySet()) {
-      if (mutation.type() == MutationType.APPEND) {
-        cell.setValue(current.getOrDefault(cell.getKey(), "") + cell.getValue());
-      } else if (isIncrement) {
-        String base = current.getOrDefault(cell.getKey(), encodeLong(0));
-        if (base.length() != Long.BYTES) {
-          return Optional.empty();
-        }
-        BigInteger sum =
-            BigInteger.valueOf(decodeLong(base))
-                .add(BigInteger.valueOf(decodeLong(cell.getValue())));
-        if (sum.bitLength() >= Long.SIZE) {
-          return Optional.empty();
-        }
-        cell.setValue(encodeLong(sum.longValue()));
-      }
+    Map<String, Cell> row = new HashMap<>(rows.getOrDefault(mutation.rowKey(), Map.of()));
+    row.values().removeIf(cell -> !isLive(cell, nowMillis));
+    String values =
+        mutation.compound() == null
+            ? applyCells(mutation, row, nowMillis)
+            : applyCompound(mutation.compound(), row, nowMillis);
+    if (values == null) {
+      return Optional.empty();
     }
-    written.forEach((column, value) -> row.put(column, new Cell(value, nowMillis)));
-    String values = isIncrement ? String.join("", written.values()) : "";
+    rows.put(mutation.rowKey(), row);
     if (!mutation.idempotencyKey().isEmpty()) {
-      results.put(resultKey, new EarlierResult(mutation, values, nowMillis));
+      results.put(resultKey, new EarlierResult(mutation, values, Math.max(nowMillis, eventTimeMillis)));
     }
     return Optional.of(values);
+  }
+
+  /** Returns the result's values, or null if the mutation is rejected. */
+  private static @Nullable String applyCells(TestMutation mutation, Map<String, Cell> row, long nowMillis) {
+    if (mutation.cells().isEmpty()) {
+      row.clear();
+    }
+    StringBuilder values = new StringBuilder();
+    for (Map.Entry<String, String> cell : mutation.cells().entrySet()) {
+      String column = cell.getKey();
+      String operand = cell.getValue();
+      switch (mutation.type()) {
+        case DELETE -> row.remove(column);
+        case APPEND -> appendToCell(row, column, operand, nowMillis);
+        case INCREMENT -> {
+          String sum = incrementCell(row, column, operand, nowMillis);
+          if (sum == null) {
+            return null;
+          }
+          values.append(sum);
+        }
+        case TIMESTAMPED_PUT -> putCell(row, column, decodeLong(operand), operand.substring(Long.BYTES), nowMillis);
+        default -> row.put(column, new Cell(operand, nowMillis));
+      }
+    }
+    return values.toString();
+  }
+
+  private static @Nullable String applyCompound(CompoundMutation compound, Map<String, Cell> row, long nowMillis) {
+    Check check = compound.check();
+    if (check != null && !testCondition(check, row.get(toText(check.column())))) {
+      return toText(CompoundResult.withoutCells(false).encode());
+    }
+    SortedMap<byte[], byte[]> returnedCells = new TreeMap<>(Arrays::compareUnsigned);
+    for (Step step : compound.steps()) {
+      String column = toText(step.column());
+      String operand = toText(step.operand());
+      switch (step.kind()) {
+        case PUT -> putCell(row, column, step.timestampMillis(), operand, nowMillis);
+        case INCREMENT -> {
+          String sum = incrementCell(row, column, operand, nowMillis);
+          if (sum == null) {
+            return null;
+          }
+          returnedCells.put(step.column(), toBytes(sum));
+        }
+        case APPEND -> {
+          String value = appendToCell(row, column, operand, nowMillis);
+          if (compound.returnsCells()) {
+            returnedCells.put(step.column(), toBytes(value));
+          }
+        }
+        case DELETE_ROW -> row.clear();
+        default -> row.entrySet().removeIf(cell -> isDeleted(step, cell.getKey(), cell.getValue()));
+      }
+    }
+    return toText(new CompoundResult(true, nowMillis, returnedCells).encode());
+  }
+
+  private static boolean isDeleted(Step step, String column, Cell cell) {
+    String start = toText(step.column());
+    String end = toText(step.operand());
+    boolean isInRange = column.compareTo(start) >= 0 && (end.isEmpty() || column.compareTo(end) < 0);
+    boolean isOldEnough = !step.hasTimestamp() || cell.timestampMillis <= step.timestampMillis();
+    boolean isExact = cell.timestampMillis == step.timestampMillis();
+    return switch (step.kind()) {
+      case DELETE -> column.equals(start) && isOldEnough;
+      case DELETE_EXACT -> column.equals(start) && isExact;
+      case DELETE_RANGE -> isInRange && isOldEnough;
+      default -> isInRange && isExact;
+    };
+  }
+
+  private static boolean testCondition(Check check, @Nullable Cell cell) {
+    int order = cell == null ? 0 : cell.value.compareTo(toText(check.operand()));
+    return switch (check.comparison()) {
+      case ABSENT -> cell == null;
+      case PRESENT -> cell != null;
+      case ABSENT_OR_EMPTY -> cell == null || cell.value.isEmpty();
+      case EQUAL -> cell != null && order == 0;
+      case NOT_EQUAL -> order != 0;
+      case LESS -> order < 0;
+      case LESS_OR_EQUAL -> cell != null && order <= 0;
+      case GREATER -> order > 0;
+      case GREATER_OR_EQUAL -> cell != null && order >= 0;
+    };
+  }
+
+  private static void putCell(Map<String, Cell> row, String column, long timestampMillis, String value, long nowMillis) {
+    if (timestampMillis == MutationView.NO_TIMESTAMP) {
+      row.put(column, new Cell(value, nowMillis));
+    } else {
+      row.merge(column, new Cell(value, timestampMillis), (older, newer) -> older.timestampMillis > timestampMillis ? older : newer);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static String appendToCell(Map<String, Cell> row, String column, String suffix, long nowMillis) {
+    String value = row.getOrDefault(column, new Cell("", 0)).value + suffix;
+    row.put(column, new Cell(value, nowMillis));
+    return value;
+  }
+
+  private static @Nullable String incrementCell(Map<String, Cell> row, String column, String delta, long nowMillis) {
+    String base = row.getOrDefault(column, new Cell(encodeLong(0), 0)).value;
+    if (base.length() != Long.BYTES) {
+      return null;
+    }
+    BigInteger sum = BigInteger.valueOf(decodeLong(base)).add(BigInteger.valueOf(decodeLong(delta)));
+    if (sum.bitLength() >= Long.SIZE) {
+      return null;
+    }
+    String value = encodeLong(sum.longValue());
+    row.put(column, new Cell(value, nowMillis));
+    return value;
+  }
+
+  private boolean isLive(Cell cell, long nowMillis) {
+    return timeToLiveMillis == 0 || cell.timestampMillis >= nowMillis - timeToLiveMillis;
   }
 
   Map<String, String> get(String rowKey, long nowMillis) {
@@ -79,7 +195,7 @@ final class ReferenceStore {
     rows.getOrDefault(rowKey, Map.of())
         .forEach(
             (column, cell) -> {
-              if (timeToLiveMillis == 0 || cell.timestampMillis >= nowMillis - timeToLiveMillis) {
+              if (isLive(cell, nowMillis)) {
                 cells.put(column, cell.value);
               }
             });

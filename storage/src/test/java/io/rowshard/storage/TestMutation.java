@@ -1,5 +1,7 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.client.CompoundMutation;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Longs;
@@ -16,7 +18,22 @@ import java.util.TreeMap;
 
 /** A mutation whose byte strings are Latin-1 text, which sorts as unsigned bytes do. */
 record TestMutation(
-    MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey) {
+    MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey, long eventTimeMillis, @Nullable CompoundMutation compound) {
+  /** Late enough that no timestamp is too far ahead of it. */
+  private static final long DEADLINE_MILLIS = Long.MAX_VALUE / 2;
+
+  TestMutation(MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey) {
+    this(type, rowKey, cells, idempotencyKey, MutationView.NO_TIMESTAMP, null);
+  }
+
+  static TestMutation of(String rowKey, CompoundMutation compound) {
+    return new TestMutation(MutationType.COMPOUND, rowKey, new TreeMap<>(), "", MutationView.NO_TIMESTAMP, compound);
+  }
+
+  static TestMutation put(String rowKey, String column, long timestampMillis, String value) {
+    return of(MutationType.TIMESTAMPED_PUT, rowKey, column, encodeLong(timestampMillis) + value);
+  }
+
   private static TestMutation of(MutationType type, String rowKey, String column, String value) {
     return new TestMutation(type, rowKey, new TreeMap<>(Map.of(column, value)), "");
   }
@@ -38,19 +55,31 @@ record TestMutation(
   }
 
   TestMutation withIdempotencyKey(String key) {
-    return new TestMutation(type, rowKey, cells, key);
+    return withIdempotencyKey(key, MutationView.NO_TIMESTAMP);
   }
 
-  MutationView encode() {
+  TestMutation withIdempotencyKey(String key, long keyEventMillis) {
+    return new TestMutation(type, rowKey, cells, key, keyEventMillis, compound);
+  }
+
+  ByteBuf encodeBody() {
     ByteBuf block = Unpooled.buffer();
+    if (compound != null) {
+      compound.encode(block);
+    }
     cells.forEach(
         (name, value) ->
             CellCursor.writeHeader(block, name.length(), value.length())
                 .writeBytes(toBytes(name))
                 .writeBytes(toBytes(value)));
+    return block;
+  }
+
+  MutationView encode() {
+    ByteBuf block = encodeBody();
     ByteBuf buffer = Unpooled.buffer();
     MutationView.writePrefix(
-        buffer, type, 1, 0, toBytes(rowKey), toBytes(idempotencyKey), block.readableBytes());
+        buffer, type, 1, DEADLINE_MILLIS, toBytes(rowKey), toBytes(idempotencyKey), eventTimeMillis, block.readableBytes());
     return new MutationView().wrap(buffer.writeBytes(block), 0);
   }
 
