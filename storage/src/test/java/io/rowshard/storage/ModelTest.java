@@ -1,16 +1,16 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.client.Comparison;
-import io.rowshard.protocol.client.CompoundMutation;
-import io.rowshard.protocol.client.CompoundMutation.Check;
-import io.rowshard.protocol.client.CompoundMutation.Kind;
-import io.rowshard.protocol.client.CompoundMutation.Step;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.Comparison;
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Check;
+import io.rowshard.protocol.client.CompoundMutation.Kind;
+import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.storage.RangeStore.Result;
@@ -196,7 +196,9 @@ class ModelTest {
     /** Returns a time up to 20 s before or after now. Many are equal. */
     private long generateTimestamp() {
       long stepMillis = choose(500, 4_000);
-      return random.nextInt(20) == 0 ? 0 : (getNowMillis() / stepMillis + random.nextInt(11) - 5) * stepMillis;
+      return random.nextInt(20) == 0
+          ? 0
+          : (getNowMillis() / stepMillis + random.nextInt(11) - 5) * stepMillis;
     }
 
     private long generateOptionalTimestamp() {
@@ -206,8 +208,11 @@ class ModelTest {
     private TestMutation generateTimestampedPut() {
       SortedMap<String, String> cells = new TreeMap<>();
       for (int count = random.nextInt(3); count >= 0; count--) {
-        long timestampMillis = random.nextInt(8) == 0 ? MutationView.NO_TIMESTAMP : generateTimestamp();
-        cells.put(generateText(random.nextInt(3)), encodeLong(timestampMillis) + generateValue(MutationType.PUT));
+        long timestampMillis =
+            random.nextInt(8) == 0 ? MutationView.NO_TIMESTAMP : generateTimestamp();
+        cells.put(
+            generateText(random.nextInt(3)),
+            encodeLong(timestampMillis) + generateValue(MutationType.PUT));
       }
       return new TestMutation(MutationType.TIMESTAMPED_PUT, generateRowKey(), cells, "");
     }
@@ -216,10 +221,17 @@ class ModelTest {
       Check check =
           random.nextBoolean()
               ? null
-              : new Check(choose(Comparison.values()), toBytes(generateText(random.nextInt(2))), toBytes(generateText(choose(0, 1, 4))));
+              : new Check(
+                  choose(Comparison.values()),
+                  toBytes(generateText(random.nextInt(2))),
+                  toBytes(generateText(choose(0, 1, 4))));
       List<Step> steps = Stream.generate(this::generateStep).limit(choose(1, 2, 4)).toList();
-      TestMutation mutation = TestMutation.of(generateRowKey(), new CompoundMutation(check, steps, random.nextBoolean()));
-      return random.nextInt(3) > 0 ? mutation : mutation.withIdempotencyKey(generateText(2), generateOptionalTimestamp());
+      TestMutation mutation =
+          TestMutation.of(
+              generateRowKey(), new CompoundMutation(check, steps, random.nextBoolean()));
+      return random.nextInt(3) > 0
+          ? mutation
+          : mutation.withIdempotencyKey(generateText(2), generateOptionalTimestamp());
     }
 
     private Step generateStep() {
@@ -237,7 +249,8 @@ class ModelTest {
             case DELETE_RANGE, DELETE_RANGE_EXACT -> generateText(random.nextInt(3));
             case DELETE, DELETE_EXACT, DELETE_ROW -> "";
           };
-      return new Step(kind, timestampMillis, toBytes(generateText(random.nextInt(3))), toBytes(operand));
+      return new Step(
+          kind, timestampMillis, toBytes(generateText(random.nextInt(3))), toBytes(operand));
     }
 
     private String generateValue(MutationType type) {

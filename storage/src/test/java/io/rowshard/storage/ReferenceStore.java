@@ -1,26 +1,25 @@
 package io.rowshard.storage;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import static io.rowshard.storage.TestMutation.decodeLong;
+import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Check;
 import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationView;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import static io.rowshard.storage.TestMutation.decodeLong;
-import static io.rowshard.storage.TestMutation.encodeLong;
-
-import io.rowshard.protocol.client.MutationType;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The expected behavior of a store, as plain maps. */
 final class ReferenceStore {
@@ -47,7 +46,8 @@ final class ReferenceStore {
     EarlierResult earlier = results.get(resultKey);
     long keyCutoffMillis = nowMillis - keyRetentionMillis;
     if (earlier != null && earlier.timestampMillis >= keyCutoffMillis) {
-      return earlier.mutation.type() == mutation.type() && earlier.mutation.encodeBody().equals(mutation.encodeBody())
+      return earlier.mutation.type() == mutation.type()
+              && earlier.mutation.encodeBody().equals(mutation.encodeBody())
           ? Optional.of(DUPLICATE_PREFIX + earlier.values)
           : Optional.empty();
     }
@@ -66,13 +66,15 @@ final class ReferenceStore {
     }
     rows.put(mutation.rowKey(), row);
     if (!mutation.idempotencyKey().isEmpty()) {
-      results.put(resultKey, new EarlierResult(mutation, values, Math.max(nowMillis, eventTimeMillis)));
+      results.put(
+          resultKey, new EarlierResult(mutation, values, Math.max(nowMillis, eventTimeMillis)));
     }
     return Optional.of(values);
   }
 
   /** Returns the result's values, or null if the mutation is rejected. */
-  private static @Nullable String applyCells(TestMutation mutation, Map<String, Cell> row, long nowMillis) {
+  private static @Nullable String applyCells(
+      TestMutation mutation, Map<String, Cell> row, long nowMillis) {
     if (mutation.cells().isEmpty()) {
       row.clear();
     }
@@ -90,14 +92,16 @@ final class ReferenceStore {
           }
           values.append(sum);
         }
-        case TIMESTAMPED_PUT -> putCell(row, column, decodeLong(operand), operand.substring(Long.BYTES), nowMillis);
+        case TIMESTAMPED_PUT ->
+            putCell(row, column, decodeLong(operand), operand.substring(Long.BYTES), nowMillis);
         default -> row.put(column, new Cell(operand, nowMillis));
       }
     }
     return values.toString();
   }
 
-  private static @Nullable String applyCompound(CompoundMutation compound, Map<String, Cell> row, long nowMillis) {
+  private static @Nullable String applyCompound(
+      CompoundMutation compound, Map<String, Cell> row, long nowMillis) {
     Check check = compound.check();
     if (check != null && !testCondition(check, row.get(toText(check.column())))) {
       return toText(CompoundResult.withoutCells(false).encode());
@@ -131,7 +135,8 @@ final class ReferenceStore {
   private static boolean isDeleted(Step step, String column, Cell cell) {
     String start = toText(step.column());
     String end = toText(step.operand());
-    boolean isInRange = column.compareTo(start) >= 0 && (end.isEmpty() || column.compareTo(end) < 0);
+    boolean isInRange =
+        column.compareTo(start) >= 0 && (end.isEmpty() || column.compareTo(end) < 0);
     boolean isOldEnough = !step.hasTimestamp() || cell.timestampMillis <= step.timestampMillis();
     boolean isExact = cell.timestampMillis == step.timestampMillis();
     return switch (step.kind()) {
@@ -157,27 +162,34 @@ final class ReferenceStore {
     };
   }
 
-  private static void putCell(Map<String, Cell> row, String column, long timestampMillis, String value, long nowMillis) {
+  private static void putCell(
+      Map<String, Cell> row, String column, long timestampMillis, String value, long nowMillis) {
     if (timestampMillis == MutationView.NO_TIMESTAMP) {
       row.put(column, new Cell(value, nowMillis));
     } else {
-      row.merge(column, new Cell(value, timestampMillis), (older, newer) -> older.timestampMillis > timestampMillis ? older : newer);
+      row.merge(
+          column,
+          new Cell(value, timestampMillis),
+          (older, newer) -> older.timestampMillis > timestampMillis ? older : newer);
     }
   }
 
   @CanIgnoreReturnValue
-  private static String appendToCell(Map<String, Cell> row, String column, String suffix, long nowMillis) {
+  private static String appendToCell(
+      Map<String, Cell> row, String column, String suffix, long nowMillis) {
     String value = row.getOrDefault(column, new Cell("", 0)).value + suffix;
     row.put(column, new Cell(value, nowMillis));
     return value;
   }
 
-  private static @Nullable String incrementCell(Map<String, Cell> row, String column, String delta, long nowMillis) {
+  private static @Nullable String incrementCell(
+      Map<String, Cell> row, String column, String delta, long nowMillis) {
     String base = row.getOrDefault(column, new Cell(encodeLong(0), 0)).value;
     if (base.length() != Long.BYTES) {
       return null;
     }
-    BigInteger sum = BigInteger.valueOf(decodeLong(base)).add(BigInteger.valueOf(decodeLong(delta)));
+    BigInteger sum =
+        BigInteger.valueOf(decodeLong(base)).add(BigInteger.valueOf(decodeLong(delta)));
     if (sum.bitLength() >= Long.SIZE) {
       return null;
     }

@@ -1,13 +1,12 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.client.CompoundMutation;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
@@ -15,19 +14,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A mutation whose byte strings are Latin-1 text, which sorts as unsigned bytes do. */
 record TestMutation(
-    MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey, long eventTimeMillis, @Nullable CompoundMutation compound) {
+    MutationType type,
+    String rowKey,
+    SortedMap<String, String> cells,
+    String idempotencyKey,
+    long eventTimeMillis,
+    @Nullable CompoundMutation compound) {
   /** Late enough that no timestamp is too far ahead of it. */
   private static final long DEADLINE_MILLIS = Long.MAX_VALUE / 2;
 
-  TestMutation(MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey) {
+  TestMutation(
+      MutationType type, String rowKey, SortedMap<String, String> cells, String idempotencyKey) {
     this(type, rowKey, cells, idempotencyKey, MutationView.NO_TIMESTAMP, null);
   }
 
   static TestMutation of(String rowKey, CompoundMutation compound) {
-    return new TestMutation(MutationType.COMPOUND, rowKey, new TreeMap<>(), "", MutationView.NO_TIMESTAMP, compound);
+    return new TestMutation(
+        MutationType.COMPOUND, rowKey, new TreeMap<>(), "", MutationView.NO_TIMESTAMP, compound);
   }
 
   static TestMutation put(String rowKey, String column, long timestampMillis, String value) {
@@ -79,7 +86,14 @@ record TestMutation(
     ByteBuf block = encodeBody();
     ByteBuf buffer = Unpooled.buffer();
     MutationView.writePrefix(
-        buffer, type, 1, DEADLINE_MILLIS, toBytes(rowKey), toBytes(idempotencyKey), eventTimeMillis, block.readableBytes());
+        buffer,
+        type,
+        1,
+        DEADLINE_MILLIS,
+        toBytes(rowKey),
+        toBytes(idempotencyKey),
+        eventTimeMillis,
+        block.readableBytes());
     return new MutationView().wrap(buffer.writeBytes(block), 0);
   }
 

@@ -1,16 +1,19 @@
 package io.rowshard.testing.simulation.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.client.Append;
+import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.TableOptions;
-import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.simulation.Choices;
@@ -23,11 +26,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Applies puts, increments, appends and deletes to the same few columns of a row. Some values are
- * larger than a block, a page or a log segment, and some mutations have hundreds of columns.
+ * Applies puts, increments, appends and deletes to the same few columns of a row, alone or as one
+ * step, and some with timestamps, column ranges or conditions. Some values are larger than a block,
+ * a page or a log segment, and some mutations have hundreds of columns.
  */
 public final class MixedRowWorkload implements TableWorkload {
   private static final String TABLE = "mixed";
@@ -103,7 +106,12 @@ public final class MixedRowWorkload implements TableWorkload {
         result -> {
           row.undecidedWriteCount--;
           context.counts().increment("workload.mixed.saved");
-          recordOutcome.accept("saved", state -> applySavedMutation(state, mutation, result));
+          if (mutation.getCondition() != null) {
+            context
+                .counts()
+                .increment("workload.mixed.condition." + (result.isApplied() ? "held" : "failed"));
+          }
+          recordOutcome.accept("saved", state -> state.applySavedMutation(mutation, result));
         },
         failure -> {
           if (!WorkloadContext.isNotApplied(failure)) {
@@ -144,12 +152,6 @@ public final class MixedRowWorkload implements TableWorkload {
     return true;
   }
 
-  private static @Nullable RowModel applySavedMutation(
-      RowModel state, Mutation mutation, WriteResult result) {
-    RowModel next = state.applyMutation(mutation);
-    return next != null && next.matchesResult(mutation, result) ? next : null;
-  }
-
   @CanIgnoreReturnValue
   private CompletableFuture<Boolean> observeRead(RowHistory row, CompletableFuture<Row> read) {
     int index = row.startedCount++;
@@ -163,7 +165,7 @@ public final class MixedRowWorkload implements TableWorkload {
                     startNanos,
                     context.getNowNanos(),
                     null,
-                    state -> state.equals(seen) ? state : null,
+                    state -> state.matchesRead(seen) ? state : null,
                     "get column_count=" + seen.cells().size())),
         failure -> {});
   }
@@ -182,17 +184,64 @@ public final class MixedRowWorkload implements TableWorkload {
   }
 
   private Mutation createMutation(byte[] key) {
+    Mutation mutation = createStep(key);
+    if (choices.isChosen(0.15)) {
+      RowMutations row =
+          new RowMutations(TABLE, key).add(mutation).add(createStep(key)).add(createStep(key));
+      mutation = choices.isChosen(0.5) ? row.returnCells() : row;
+    }
+    return choices.isChosen(0.2) ? mutation.condition(chooseCondition()) : mutation;
+  }
+
+  private Condition chooseCondition() {
+    String column = String.valueOf(choices.chooseCount(0, 2));
+    byte[] value = choices.isChosen(0.5) ? new byte[0] : chooseValue(2);
+    return choices.chooseElement(
+        List.of(
+            Condition.isAbsent(column),
+            Condition.isPresent(column),
+            Condition.isAbsentOrEmpty(column),
+            Condition.isEqual(column, value),
+            Condition.isNotEqual(column, value),
+            Condition.isLess(column, value),
+            Condition.isLessOrEqual(column, value),
+            Condition.isGreater(column, value),
+            Condition.isGreaterOrEqual(column, value)));
+  }
+
+  /** Returns one of a few timestamps below {@link RowModel#SERVER_MILLIS}, so that ties occur. */
+  private long chooseTimestamp() {
+    return choices.chooseCount(0, 3);
+  }
+
+  private Delete createDelete(byte[] key, List<String> columns) {
+    Delete delete = new Delete(TABLE, key);
+    if (choices.isChosen(0.6)) {
+      columns.forEach(delete::add);
+    } else if (choices.isChosen(0.5)) {
+      delete.addRange(
+          columns.get(0).getBytes(UTF_8), (choices.isChosen(0.5) ? "3" : "").getBytes(UTF_8));
+    }
+    if (choices.isChosen(0.7)) {
+      return delete;
+    }
+    return choices.isChosen(0.5)
+        ? delete.maxTimestamp(chooseTimestamp())
+        : delete.exactTimestamp(chooseTimestamp());
+  }
+
+  private Mutation createStep(byte[] key) {
     int firstColumn = choices.chooseCount(0, 2);
     int columnCount =
         choices.isChosen(0.03) ? choices.chooseCount(3, maxColumnCount) : choices.chooseCount(1, 2);
     List<String> columns =
         IntStream.range(firstColumn, firstColumn + columnCount).mapToObj(String::valueOf).toList();
     int maxBytes = choices.isChosen(0.05) ? maxValueBytes / columnCount : 16;
-    return switch (choices.chooseCount(0, 3)) {
-      case 0 -> {
+    return switch (choices.chooseCount(0, 4)) {
+      case 0, 4 -> {
         Put put = new Put(TABLE, key);
         columns.forEach(column -> put.add(column, chooseValue(maxBytes)));
-        yield put;
+        yield choices.isChosen(0.6) ? put.timestamp(chooseTimestamp()) : put;
       }
       case 1 -> {
         Append append = new Append(TABLE, key);
@@ -204,13 +253,7 @@ public final class MixedRowWorkload implements TableWorkload {
         columns.forEach(column -> increment.add(column, choices.random().nextInt()));
         yield increment;
       }
-      default -> {
-        Delete delete = new Delete(TABLE, key);
-        if (choices.isChosen(0.7)) {
-          columns.forEach(delete::add);
-        }
-        yield delete;
-      }
+      default -> createDelete(key, columns);
     };
   }
 
