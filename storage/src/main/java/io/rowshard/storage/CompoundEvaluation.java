@@ -265,7 +265,7 @@ final class CompoundEvaluation {
   }
 
   private static boolean matchesTimestamp(Step delete, Cell cell) {
-    return delete.kind() == Kind.DELETE_EXACT || delete.kind() == Kind.DELETE_RANGE_EXACT
+    return (delete.kind() == Kind.DELETE_EXACT || delete.kind() == Kind.DELETE_RANGE_EXACT)
         ? cell.timestampMillis == delete.timestampMillis()
         : cell.timestampMillis <= delete.timestampMillis();
   }

@@ -70,7 +70,10 @@ final class LinearizabilityCheckerTest {
     RowModel seen =
         value.isEmpty()
             ? RowModel.EMPTY
-            : new RowModel(Map.of("column", ByteString.copyFromUtf8(value)));
+            : new RowModel(
+                Map.of(
+                    "column",
+                    new RowModel.Cell(ByteString.copyFromUtf8(value), RowModel.SERVER_MILLIS)));
     return new Call(
         startNanos, startNanos + 1, null, state -> state.equals(seen) ? state : null, "get");
   }
