@@ -37,15 +37,27 @@ estimate is therefore scaled by the versions' cell counts.
 
 ## The model
 
-| Unit cost, where a new cluster takes 57 µs per row | Source |
-|---|---|
-| A merge pass, 7 µs per row | Measured at 5.8 on separate machines, and at 9 to 11 on a busy one |
-| Copying a block saves 2 µs per row | [Measured](run-compression.md#copying-blocks) |
-| A file, 1.75 ms | Estimated from a profile; 1.65 ms by the threads' CPU time in the first run below |
-| A run read, 0.35 ms | Measured |
-| Scrubbing, 0.6 µs per KiB | Estimated |
+Unit costs come from profiles of three servers on a busy machine, with flushes of the real size. Each profile is scaled by the time of the replies' `send`,
+which is 10.5 µs per row where a new cluster takes 57.
 
-Two runs of the equilibrium shape on three servers, with `max-log-size` at 1.5 MiB, each beside a run of the fleet shape. Other jobs
+| Unit cost | Source | First estimate |
+|---|---|---|
+| A merge pass, 5.1 µs per row | Two runs of the equilibrium shape with 5 ranges per server: 3.5 in the merge's thread, and the rest I/O | 7 |
+| Copying a block saves 1.8 µs per row | zstd's share in those runs | 2 |
+| Creating a file, 2.6 ms; deleting it, 1.1 ms | The fleet shape, without and with expiry | 1.75 together |
+| A run read, 0.35 ms | 0.3 to 0.4 in those runs | 0.35 |
+| Probing one file's cached indexes, 3 µs | 2.3 and 4 in two runs | Omitted |
+| Garbage collection with full caches, 2 µs more per row | The fleet shape after 300 s | Omitted |
+| Compilers, 3.5 µs, and the final flush, 1.5 µs, which an old server does not pay | The fleet shape. Compilers still took 4.6% after 300 s, so their decline is assumed. | Omitted |
+| Scrubbing, 0.6 µs per KiB | Estimated | 0.6 |
+
+The corrections cancel: at 18,700 for a new cluster, day 30 went from 14,602 to 14,749. At today's 17,250 it is 13,605, in µs per row: 52.7 base, 3.4 files, 8.3 merges, 8.5 reads, 0.7 scrubbing.
+The target of 18,000 needs 55.6 µs in all. Probes are about 5 µs, the largest part with a plain remedy: an index of key intervals over all files of a range.
+
+For three runs on a dedicated machine (six servers, 45 s to live), the model gives 12,656 against 10,712, 13,142 and 11,602. It was not fitted to them, but they were
+known, and the new cluster's rate is from another machine of that type.
+
+The first estimates were tested as follows. Two runs of the equilibrium shape on three servers, with `max-log-size` at 1.5 MiB, each beside a run of the fleet shape. Other jobs
 overloaded the machine (load 100 to 140 on 32 cores), so only the ratios count. The first run set the cost of a file, and the second tested it.
 Each cell is predicted, then measured.
 

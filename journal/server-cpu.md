@@ -140,3 +140,35 @@ time on a shared machine, once, with 60 s of warm-up. Threads are in ms/s, from 
 | Small responses on the heap, copied through one direct buffer | 0.3% of the profile | Not kept. |
 
 Not tried: shared barriers, for which get p99 has little margin left; recycled flush files; and a receive handle that writes no reference for each read.
+
+## Direct reads, and what is left
+
+**`890cf624` saves 2% fewer rows per CPU second than `0793b80`** ([figures](../docs/performance.md#server-cpu)). Its relays are cheaper, but run format 3 adds a quarter to the
+flush threads and to the final flush, and more code takes longer to compile. With only 25 s of warm-up, `f311c60e` was 6 to 12% behind in three pairs.
+
+| Part of a server's profile, after 75 s | Share |
+|---|---|
+| Replies' `send`, of which waking the generator's threads is 4.6 and its TCP input about 5 more | 20% |
+| The relay's `recv`, `epoll`, sleep and Java code | 13% |
+| Parsing and applying writes, and encoding replies | 12% |
+| Log groups on three replicas | 15% |
+| Flushes and their files | 13% |
+| Gets and their barriers, for 1% of the operations | 10% |
+| Compilers; code that they have not optimized yet | 7%; 3% |
+
+| Change | Gain by itself | Outcome |
+|---|---|---|
+| The relay reads a small input itself, past Netty's channel | Its Java code fell from 6.7% of the profile (`0793b80`) to 4.4%, in one profile each. It was not alternated alone. | Kept. It wraps Netty's handle, so TLS, large inputs and errors take the old path. |
+| A young generation of at least 20% | 101 pauses of 2.8 s in all, the longest 61 ms | Not kept. |
+| A pause target of 50 ms | 48 pauses of 1.9 s in all, the longest 74 ms | Not kept. |
+
+The defaults had 195 pauses of 5.9 s, the longest 103 ms, in a run two minutes earlier. Each is one run of three servers with the equilibrium shape, at a load average of 50 to 100,
+and no failover was measured. **This is the next thing to try.** That shape promotes 8 to 10 MB/s, G1 shrinks the young generation to meet its target, and a server pauses about
+once a second. That probably sets the p99 of gets during merges.
+
+| Rejected by calculation | Why |
+|---|---|
+| A budget of a quarter of the linger | 2.5%, but replies would miss TCP's delayed acknowledgement at 40 ms (a request now takes 3.1 packets), and gets would wait behind longer batches. |
+| Appending a group at the end of its batch | 1%, but each increment that reads a run would need another group. |
+| Lower compile thresholds | They move the compilers' work out of the measured phase and into a restart. |
+| One array for a memtable's chains; edge-triggered `epoll` | Under 0.5% each. |
