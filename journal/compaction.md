@@ -51,7 +51,7 @@ which is 10.5 µs per row where a new cluster takes 57.
 | Compilers, 3.5 µs, and the final flush, 1.5 µs, which an old server does not pay | The fleet shape. Compilers still took 4.6% after 300 s, so their decline is assumed. | Omitted |
 | Scrubbing, 0.6 µs per KiB | Estimated | 0.6 |
 
-The corrections cancel: at 18,700 for a new cluster, day 30 went from 14,602 to 14,749. At today's 17,250 it is 13,605, in µs per row: 52.7 base, 3.4 files, 8.3 merges, 8.5 reads, 0.7 scrubbing.
+The corrections cancel: at 18,700 for a new cluster, day 30 went from 14,602 to 14,749. At today's 17,250 it is 13,605. Its µs per row are 52.7 base, 3.4 files, 8.3 merges, 8.5 reads, 0.7 scrubbing.
 The target of 18,000 needs 55.6 µs in all. Probes are about 5 µs, the largest part with a plain remedy: an index of key intervals over all files of a range.
 
 For three runs on a dedicated machine (six servers, 45 s to live), the model gives 12,656 against 10,712, 13,142 and 11,602. It was not fitted to them, but they were
