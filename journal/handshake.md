@@ -24,5 +24,6 @@ It is a `Network` decorator, like TLS, so no caller changed, and a component tha
   registration. The peer port must open earlier, since restarted coordinators need the servers' metadata versions before they can elect anyone.
 - An `identity` file with no valid block counted as a new disk, which let any cluster adopt the replicas beside it.
 - Closing a socket with unread requests resets it, and the caller may never read the reason. The receiver discards them and lets the caller close.
-- The client does not fail at once on a mismatch: one misconfigured address must not fail rows that a failover will save. The error at the
-  deadline names the cause.
+- One misconfigured address must not fail rows that a failover will save, so at first a mismatch was retried until the deadline: 30 s for each
+  call to a re-created cluster. Now calls fail once most bootstrap servers mismatch and every live server has failed in the last 10 s. If many
+  known addresses are silent instead, that condition may never hold, and the error at the deadline names the cause.

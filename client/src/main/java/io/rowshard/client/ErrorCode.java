@@ -28,6 +28,8 @@ public enum ErrorCode {
   REFUSED,
   /** The server runs a release that does not know the request. */
   UNSUPPORTED,
+  /** The servers now belong to another cluster, or have an incompatible protocol version. */
+  INCOMPATIBLE_CLUSTER,
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */

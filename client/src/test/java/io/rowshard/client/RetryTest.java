@@ -205,6 +205,16 @@ class RetryTest {
   }
 
   @Test
+  void firstBatchAfterTheClientsMachineWasSuspendedIsSaved() {
+    // A suspended machine's monotonic clock stops, so the cluster time seems to jump.
+    IntStream.range(0, 3)
+        .forEach(i -> test.getProcess(i).getMachine().jumpWallClock(Duration.ofHours(2)));
+    client.write(createIncrement("a"));
+
+    assertThat(test.await(client.write(createIncrement("a"))).getLong("n")).isEqualTo(2);
+  }
+
+  @Test
   void clientFollowsTheClusterClockForwardAndBack() {
     for (int offsetDays : new int[] {365, -365}) {
       IntStream.range(0, 3)

@@ -72,7 +72,7 @@ final class Failures {
       case TABLE_EXISTS -> new TableExistsException(message);
       case PERMISSION_DENIED -> new AccessDeniedException(message);
       case INTERRUPTED -> new InterruptedIOException(message);
-      case INVALID_ARGUMENT, CLIENT_CLOSED, UNSUPPORTED, INTERNAL ->
+      case INVALID_ARGUMENT, CLIENT_CLOSED, UNSUPPORTED, INCOMPATIBLE_CLUSTER, INTERNAL ->
           new DoNotRetryIOException(message);
       default -> new HBaseIOException(message);
     };

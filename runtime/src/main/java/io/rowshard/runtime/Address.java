@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.util.List;
 
-/** A TCP endpoint. The host is resolved at each connection attempt. */
+/** A TCP endpoint. Each connection resolves the host, and tries its DNS records in turn. */
 public record Address(String host, int port) {
   /**
    * Parses {@code host:port}.

@@ -88,6 +88,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     newChannel.pipeline().addLast(this);
   }
 
+  /** Closes a channel that never connected, so that another can be attached. */
+  void detachChannel() {
+    if (channel != null && state == State.OPENING) {
+      channel.pipeline().remove(this);
+      channel.close();
+      channel = null;
+    }
+  }
+
+  /** Netty otherwise refuses to add a handler to a second pipeline. */
+  @Override
+  public boolean isSharable() {
+    return true;
+  }
+
+  boolean hasReceivedInput() {
+    return inputReceived;
+  }
+
   boolean isClosed() {
     return state == State.CLOSED;
   }

@@ -1,5 +1,7 @@
 package io.rowshard.runtime;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -46,15 +48,18 @@ final class NettyNetwork implements Network {
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsCredentials credentials;
   private final ReceiveBuffers receiveBuffers;
+  private final HostRecords hostRecords;
 
-  NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsCredentials credentials) {
-    this(eventLoop, credentials, new ReceiveBuffers(() -> false));
+  NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsCredentials credentials, HostRecords hostRecords) {
+    this(eventLoop, credentials, hostRecords, new ReceiveBuffers(() -> false));
   }
 
   private NettyNetwork(
       NettyEventLoop eventLoop,
       @Nullable TlsCredentials credentials,
+      HostRecords hostRecords,
       ReceiveBuffers receiveBuffers) {
+    this.hostRecords = hostRecords;
     this.receiveBuffers = receiveBuffers;
     this.eventLoop = eventLoop;
     this.credentials = credentials;
@@ -68,41 +73,86 @@ final class NettyNetwork implements Network {
         new NettyConnection(eventLoop, MAX_FRAME_BYTES, budget, ALLOCATOR, handler);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
-      openSocket(connection, new InetSocketAddress(literal, address.port()));
+      new Connector(connection, address, List.of(literal)).openNextSocket();
     } else {
       eventLoop.observe(
-          eventLoop.submitLookup(() -> InetAddress.getByName(address.host())),
-          host -> openSocket(connection, new InetSocketAddress(host, address.port())),
+          eventLoop.submitLookup(() -> hostRecords.resolveRecords(address)),
+          records -> new Connector(connection, address, records).openNextSocket(),
           connection::fail);
     }
     return connection;
   }
 
-  private void openSocket(NettyConnection connection, InetSocketAddress target) {
-    if (connection.isClosed()) {
-      return;
+  /** Tries the DNS records of an address in turn, until one accepts the connection. */
+  private final class Connector {
+    private final NettyConnection connection;
+    private final Address address;
+    private final List<InetAddress> records;
+    private final Iterator<InetAddress> remainingRecords;
+
+    /**
+     * That of the resolver's first record, on which a node listens. A refusal at another one does
+     * not show that the node has stopped.
+     */
+    private @Nullable IOException reportedFailure;
+
+    Connector(NettyConnection connection, Address address, List<InetAddress> records) {
+      this.connection = connection;
+      this.address = address;
+      this.records = records;
+      remainingRecords = hostRecords.orderRecords(address, records).iterator();
     }
-    SocketChannel channel;
-    try {
-      channel = Transport.createSocket(target.getAddress());
-    } catch (RuntimeException e) {
-      connection.fail(new IOException("cannot create a socket for " + target + ": " + e, e));
-      return;
+
+    @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+    void openNextSocket() {
+      if (connection.isClosed()) {
+        return;
+      }
+      InetAddress host = remainingRecords.next();
+      InetSocketAddress target = new InetSocketAddress(host, address.port());
+      SocketChannel channel;
+      try {
+        channel = Transport.createSocket(host);
+      } catch (RuntimeException e) {
+        handleFailure(host, new IOException("cannot create a socket for " + target + ": " + e, e));
+        return;
+      }
+      channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+      if (credentials != null) {
+        channel.pipeline().addLast(credentials.createClientHandler(ALLOCATOR));
+      }
+      if (records.size() > 1) {
+        channel.closeFuture().addListener(unused -> handleClose(host));
+      }
+      registerChannel(channel, connection);
+      if (!connection.isClosed()) {
+        channel
+            .connect(target)
+            .addListener(
+                result -> {
+                  if (!result.isSuccess()) {
+                    handleFailure(host, NetworkErrors.convertConnectFailure(result.cause()));
+                  }
+                });
+      }
     }
-    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    if (credentials != null) {
-      channel.pipeline().addLast(credentials.createClientHandler(ALLOCATOR));
+
+    private void handleClose(InetAddress host) {
+      if (!connection.hasReceivedInput()) {
+        hostRecords.recordFailure(address, host);
+      }
     }
-    registerChannel(channel, connection);
-    if (!connection.isClosed()) {
-      channel
-          .connect(target)
-          .addListener(
-              result -> {
-                if (!result.isSuccess()) {
-                  connection.fail(NetworkErrors.convertConnectFailure(result.cause()));
-                }
-              });
+
+    private void handleFailure(InetAddress host, IOException failure) {
+      if (host.equals(records.get(0))) {
+        reportedFailure = failure;
+      }
+      if (remainingRecords.hasNext()) {
+        connection.detachChannel();
+        openNextSocket();
+      } else {
+        connection.fail(requireNonNullElse(reportedFailure, failure));
+      }
     }
   }
 
@@ -125,7 +175,7 @@ final class NettyNetwork implements Network {
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();
       Consumer<SocketChannel> relayAcceptor =
-          new NettyNetwork(relay.getLoop(), credentials, new ReceiveBuffers(relay::isFull))
+          new NettyNetwork(relay.getLoop(), credentials, hostRecords, new ReceiveBuffers(relay::isFull))
               .createSocketAcceptor(
                   maxFrameBytes, socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
@@ -153,8 +203,8 @@ final class NettyNetwork implements Network {
           .config()
           .setAllocator(ALLOCATOR)
           .setRecvByteBufAllocator(receiveBuffers)
-          .setTcpNoDelay(true)
-          .setKeepAlive(true);
+          .setTcpNoDelay(true);
+      Transport.enableKeepAlive(channel);
     } catch (ChannelException e) {
       // The socket is already broken; its first read reports that.
       LOG.debug("Cannot configure {}", channel, e);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -63,7 +64,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Returns a network with mutual TLS, or without it if {@code credentials} is null. */
   public Network createNetwork(@Nullable TlsCredentials credentials) {
-    return new NettyNetwork(eventLoop, credentials);
+    return new NettyNetwork(eventLoop, credentials, new HostRecords(InetAddress::getAllByName));
   }
 
   public boolean isInEventLoop() {

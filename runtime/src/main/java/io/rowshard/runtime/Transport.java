@@ -1,5 +1,12 @@
 package io.rowshard.runtime;
 
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
+
+import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.channel.socket.SocketChannelConfig;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
@@ -19,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects native epoll where its library loads, and the JDK's selector elsewhere. */
 final class Transport {
+  private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
+  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 10;
+  private static final int KEEP_ALIVE_PROBE_COUNT = 6;
+
   private Transport() {}
 
   static IoHandlerFactory createHandlerFactory() {
@@ -33,6 +44,21 @@ final class Transport {
     return Epoll.isAvailable()
         ? new EpollServerSocketChannel(getFamily(host))
         : new NioServerSocketChannel();
+  }
+
+  /** Closes an idle socket two minutes after its peer vanishes. Linux's default is two hours. */
+  static void enableKeepAlive(SocketChannel channel) {
+    SocketChannelConfig config = channel.config().setKeepAlive(true);
+    if (config instanceof EpollSocketChannelConfig epoll) {
+      epoll
+          .setTcpKeepIdle(KEEP_ALIVE_IDLE_SECONDS)
+          .setTcpKeepIntvl(KEEP_ALIVE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(KEEP_ALIVE_PROBE_COUNT);
+    } else {
+      config.setOption(NioChannelOption.of(TCP_KEEPIDLE), KEEP_ALIVE_IDLE_SECONDS);
+      config.setOption(NioChannelOption.of(TCP_KEEPINTERVAL), KEEP_ALIVE_INTERVAL_SECONDS);
+      config.setOption(NioChannelOption.of(TCP_KEEPCOUNT), KEEP_ALIVE_PROBE_COUNT);
+    }
   }
 
   /** Returns the descriptor of {@code channel}, or null if it uses the JDK's selector. */

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -95,6 +100,45 @@ final class NettyNetworkTest {
   void hostNameIsResolved() throws Exception {
     RecordingHandler handler = connect(new Address("localhost", address.port()), new byte[] {1});
     assertThat(handler.frames.take()).containsExactly(1);
+  }
+
+  @Test
+  void connectionTriesEveryRecordOfItsHost() throws Exception {
+    Network client = createNetworkWithRecords("127.0.0.2", "127.0.0.3", address.host());
+    Address name = new Address("servers", address.port());
+    assertThat(connect(client, name, new byte[] {1}).frames.take()).containsExactly(1);
+
+    runtime.getEventLoop().execute(listener::close);
+    assertThat(connect(client, name).closed.get()).isInstanceOf(ConnectException.class);
+  }
+
+  @Test
+  void connectionsAfterSilentRecordUseTheNextOne() throws Exception {
+    Network client = createNetworkWithRecords("127.0.0.2", address.host());
+    Address name = new Address("servers", address.port());
+    try (var silentServer = new ServerSocket(name.port(), 1, InetAddress.getByName("127.0.0.2"))) {
+      Connection abandoned = runtime.call(() -> client.connect(name, new RecordingHandler()));
+      try (Socket unusedSocket = silentServer.accept()) {
+        runtime.getEventLoop().execute(abandoned::close);
+        for (int i = 0; i < 2; i++) {
+          assertThat(connect(client, name, new byte[] {1}).frames.take()).containsExactly(1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void acceptedSocketProbesIdlePeerWithinOneMinute() throws Exception {
+    connect(address, new byte[] {1}).frames.take();
+    // The columns are the local address, the remote one, ESTABLISHED, the queues and the timer.
+    Pattern keepAliveTimer =
+        Pattern.compile(":%04X \\S+ 01 \\S+ 02:(\\S+)".formatted(address.port()));
+    Matcher socket = keepAliveTimer.matcher("");
+    while (!socket.reset(Files.readString(Path.of("/proc/net/tcp"))).find()) {
+      Thread.sleep(10); // The retransmission timer is shown until the echo is acknowledged.
+    }
+    long remainingCentiseconds = Long.parseLong(socket.group(1), 16);
+    assertThat(remainingCentiseconds).isLessThanOrEqualTo(6_000);
   }
 
   @Test
@@ -251,11 +295,22 @@ final class NettyNetworkTest {
     }
   }
 
+  private Network createNetworkWithRecords(String... literals) {
+    InetAddress[] records =
+        Arrays.stream(literals).map(InetAddresses::forString).toArray(InetAddress[]::new);
+    return new NettyNetwork(
+        (NettyEventLoop) runtime.getEventLoop(), null, new HostRecords(host -> records));
+  }
+
   private RecordingHandler connect(Address target, byte[]... contents) throws IOException {
+    return connect(network, target, contents);
+  }
+
+  private RecordingHandler connect(Network client, Address target, byte[]... contents) throws IOException {
     return runtime.call(
         () -> {
           RecordingHandler handler = new RecordingHandler();
-          Connection connection = network.connect(target, handler);
+          Connection connection = client.connect(target, handler);
           for (byte[] content : contents) {
             connection.send(encodeFrame(content));
           }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.protocol.rpc.HandshakeException;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.ExponentialBackoff;
@@ -51,6 +52,9 @@ public final class RetrySchedule {
 
   /** Returns the code of a failure that retries cannot resolve, otherwise null. */
   public static @Nullable ErrorCode getPermanentCode(IOException failure) {
+    if (failure instanceof HandshakeException) {
+      return ErrorCode.INCOMPATIBLE_CLUSTER;
+    }
     return switch (RpcException.getCode(failure)) {
       case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
       case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;

@@ -3,10 +3,10 @@ package io.rowshard.protocol.rpc;
 import java.io.IOException;
 
 /** The peer has another cluster or an incompatible protocol version, and discards all requests. */
-final class HandshakeException extends IOException {
+public final class HandshakeException extends IOException {
   private static final long serialVersionUID = 1;
 
-  HandshakeException(String message) {
+  public HandshakeException(String message) {
     super(message);
   }
 }

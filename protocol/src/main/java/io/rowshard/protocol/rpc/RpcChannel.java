@@ -33,6 +33,7 @@ public final class RpcChannel {
   private final Int2ObjectLinkedOpenHashMap<Call<?>> calls = new Int2ObjectLinkedOpenHashMap<>(2);
   private @Nullable Connection connection;
   private boolean open;
+  private boolean isPeerIncompatible;
   private int nextCallId;
   private long responseCount;
   private long keepAliveCount;
@@ -86,6 +87,11 @@ public final class RpcChannel {
   /** Returns whether the connection is established. */
   public boolean isOpen() {
     return open;
+  }
+
+  /** Returns whether the peer last answered with a {@link HandshakeException}. */
+  public boolean isPeerIncompatible() {
+    return isPeerIncompatible;
   }
 
   /** Returns the number of responses and keep-alives received so far, over all connections. */
@@ -146,7 +152,8 @@ public final class RpcChannel {
 
   private void disconnect(IOException cause) {
     Code code;
-    if (cause instanceof HandshakeException) {
+    isPeerIncompatible = cause instanceof HandshakeException;
+    if (isPeerIncompatible) {
       code = Code.CONNECTION_REFUSED;
     } else if (open) {
       code = Code.DISCONNECTED;
@@ -247,6 +254,7 @@ public final class RpcChannel {
         return;
       }
       responseCount++;
+      isPeerIncompatible = false;
       try {
         int tag = Frames.readTag(frame);
         Call<?> call = calls.get(frame.readInt());

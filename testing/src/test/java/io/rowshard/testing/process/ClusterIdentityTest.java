@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
@@ -57,6 +58,7 @@ final class ClusterIdentityTest {
 
       WriteException failure = awaitFailure(oldClient.write(createPut("billing", 0, "old")));
       assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+      assertThat(failure.getCode()).isEqualTo(ErrorCode.INCOMPATIBLE_CLUSTER);
       assertThat(failure).hasMessageContaining("another cluster");
       assertThatThrownBy(() -> oldClient.get("billing", toBytes("0")))
           .hasMessageContaining("another cluster");

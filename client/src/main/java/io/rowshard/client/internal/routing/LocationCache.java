@@ -110,6 +110,10 @@ public final class LocationCache {
     }
   }
 
+  void removeAllRoutes() {
+    List.copyOf(routesByTable.keySet()).forEach(this::removeRoutes);
+  }
+
   private void removeRoutes(String table) {
     TableRoutes routes = routesByTable.remove(table);
     if (routes != null) {

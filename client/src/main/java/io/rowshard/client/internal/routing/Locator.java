@@ -11,6 +11,7 @@ import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
+import io.rowshard.protocol.rpc.HandshakeException;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where to fetch the map, so that the {@link LocationCache} is as fresh as the
- * client's work requires. One request is outstanding at most. An error never evicts a route, and
+ * client's work requires. One request is outstanding at most. Only an incompatible cluster evicts routes, and
  * nothing is fetched while writes and reads succeed.
  */
 public final class Locator {
@@ -98,7 +99,7 @@ public final class Locator {
 
   /**
    * Fetches the map, with the routes of {@code table} unless that is null. The future fails with
-   * {@link Code#NOT_FOUND} or {@link Code#PERMISSION_DENIED}, or with {@link Code#TIMEOUT} some
+   * {@link Code#NOT_FOUND}, {@link Code#PERMISSION_DENIED} or a {@link HandshakeException}, or with {@link Code#TIMEOUT} some
    * time after {@code deadlineNanos}.
    */
   public CompletableFuture<Void> refreshMap(@Nullable String table, long deadlineNanos) {
@@ -231,6 +232,14 @@ public final class Locator {
   /** Returns whether no server seems to run. The map request then serves as the probe of all. */
   public boolean isClusterDown() {
     return isClusterDown;
+  }
+
+  /**
+   * Returns whether {@code failure} is a handshake mismatch that retries cannot resolve. That of one
+   * misconfigured address can be, by a failover.
+   */
+  public boolean isClusterIncompatible(IOException failure) {
+    return failure.getCause() instanceof HandshakeException && channels.isClusterIncompatible();
   }
 
   public String getLastFailure() {
@@ -399,7 +408,10 @@ public final class Locator {
     boolean isRefused =
         RpcException.getCode(failure) == Code.PERMISSION_DENIED
             || failure.getCause() instanceof SSLHandshakeException;
-    if (!isRefused) {
+    if (isClusterIncompatible(failure)) {
+      cache.removeAllRoutes(); // Routed writes and reads now wait for the map, and fail with it.
+      waiters.failThrough(Long.MAX_VALUE, new HandshakeException(lastFailure));
+    } else if (!isRefused) {
       waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
     } else if (cache.getVersion() == 0 && channels.hasResponsiveBootstrapServer()) {
       nextFetchNanos = nowNanos; // The fault may be in that one server's certificates.

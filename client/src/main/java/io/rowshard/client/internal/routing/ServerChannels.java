@@ -102,6 +102,13 @@ public final class ServerChannels {
     return chooseResponsive(bootstrapServers, null) != null;
   }
 
+  /** Returns whether most bootstrap servers are incompatible, and every live server has failed. */
+  boolean isClusterIncompatible() {
+    long incompatibleCount =
+        bootstrapServers.stream().map(this::getChannel).filter(RpcChannel::isPeerIncompatible).count();
+    return 2 * incompatibleCount > bootstrapServers.size() && !hasResponsiveServer();
+  }
+
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {
     long nowNanos = loop.getMonotonicNanos();
     List<Address> candidates =

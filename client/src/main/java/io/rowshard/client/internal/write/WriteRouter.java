@@ -258,7 +258,9 @@ final class WriteRouter {
     sortBySequence(lookup.writes);
     for (PendingWrite write : lookup.writes) {
       boolean isSameTable = routes != null && routes.tableId == write.tableId;
-      if (!isSameTable && (write.unansweredCount > 0 || write.resolveTarget != null)) {
+      if (failure != null && code == ErrorCode.INCOMPATIBLE_CLUSTER) {
+        ledger.fail(write, code, String.valueOf(failure.getMessage()));
+      } else if (!isSameTable && (write.unansweredCount > 0 || write.resolveTarget != null)) {
         ledger.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,
