@@ -209,9 +209,11 @@ class RetryTest {
     // A suspended machine's monotonic clock stops, so the cluster time seems to jump.
     IntStream.range(0, 3)
         .forEach(i -> test.getProcess(i).getMachine().jumpWallClock(Duration.ofHours(2)));
-    client.write(createIncrement("a"));
+    CompletableFuture<WriteResult> first = client.write(createIncrement("a"));
+    CompletableFuture<WriteResult> second = client.write(createIncrement("a"));
 
-    assertThat(test.await(client.write(createIncrement("a"))).getLong("n")).isEqualTo(2);
+    assertThat(test.await(first).getLong("n")).isEqualTo(1);
+    assertThat(test.await(second).getLong("n")).isEqualTo(2);
   }
 
   @Test

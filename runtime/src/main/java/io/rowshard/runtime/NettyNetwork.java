@@ -50,7 +50,8 @@ final class NettyNetwork implements Network {
   private final ReceiveBuffers receiveBuffers;
   private final HostRecords hostRecords;
 
-  NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsCredentials credentials, HostRecords hostRecords) {
+  NettyNetwork(
+      NettyEventLoop eventLoop, @Nullable TlsCredentials credentials, HostRecords hostRecords) {
     this(eventLoop, credentials, hostRecords, new ReceiveBuffers(() -> false));
   }
 
@@ -175,7 +176,8 @@ final class NettyNetwork implements Network {
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();
       Consumer<SocketChannel> relayAcceptor =
-          new NettyNetwork(relay.getLoop(), credentials, hostRecords, new ReceiveBuffers(relay::isFull))
+          new NettyNetwork(
+                  relay.getLoop(), credentials, hostRecords, new ReceiveBuffers(relay::isFull))
               .createSocketAcceptor(
                   maxFrameBytes, socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));

@@ -141,7 +141,10 @@ public final class Operation<T> {
   }
 
   public void handleFailure(IOException failure) {
-    ErrorCode permanentCode = locator.isClusterIncompatible(failure) ? ErrorCode.INCOMPATIBLE_CLUSTER : RetrySchedule.getPermanentCode(failure);
+    ErrorCode permanentCode =
+        locator.isClusterIncompatible(failure)
+            ? ErrorCode.INCOMPATIBLE_CLUSTER
+            : RetrySchedule.getPermanentCode(failure);
     lastFailure = String.valueOf(failure.getMessage());
     if (permanentCode != null) {
       fail(permanentCode, lastFailure);

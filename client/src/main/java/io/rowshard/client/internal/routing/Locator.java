@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where to fetch the map, so that the {@link LocationCache} is as fresh as the
- * client's work requires. One request is outstanding at most. Only an incompatible cluster evicts routes, and
- * nothing is fetched while writes and reads succeed.
+ * client's work requires. One request is outstanding at most. Only an incompatible cluster evicts
+ * routes, and nothing is fetched while writes and reads succeed.
  */
 public final class Locator {
   private static final ExponentialBackoff FETCH_BACKOFF =
@@ -99,8 +99,8 @@ public final class Locator {
 
   /**
    * Fetches the map, with the routes of {@code table} unless that is null. The future fails with
-   * {@link Code#NOT_FOUND}, {@link Code#PERMISSION_DENIED} or a {@link HandshakeException}, or with {@link Code#TIMEOUT} some
-   * time after {@code deadlineNanos}.
+   * {@link Code#NOT_FOUND}, {@link Code#PERMISSION_DENIED} or a {@link HandshakeException}, or with
+   * {@link Code#TIMEOUT} some time after {@code deadlineNanos}.
    */
   public CompletableFuture<Void> refreshMap(@Nullable String table, long deadlineNanos) {
     return addWaiter(table, /* needsCurrentMap= */ false, deadlineNanos);
@@ -235,8 +235,8 @@ public final class Locator {
   }
 
   /**
-   * Returns whether {@code failure} is a handshake mismatch that retries cannot resolve. That of one
-   * misconfigured address can be, by a failover.
+   * Returns whether {@code failure} is a handshake mismatch that retries cannot resolve. That of
+   * one misconfigured address can be, by a failover.
    */
   public boolean isClusterIncompatible(IOException failure) {
     return failure.getCause() instanceof HandshakeException && channels.isClusterIncompatible();

@@ -105,7 +105,10 @@ public final class ServerChannels {
   /** Returns whether most bootstrap servers are incompatible, and every live server has failed. */
   boolean isClusterIncompatible() {
     long incompatibleCount =
-        bootstrapServers.stream().map(this::getChannel).filter(RpcChannel::isPeerIncompatible).count();
+        bootstrapServers.stream()
+            .map(this::getChannel)
+            .filter(RpcChannel::isPeerIncompatible)
+            .count();
     return 2 * incompatibleCount > bootstrapServers.size() && !hasResponsiveServer();
   }
 
