@@ -1,5 +1,7 @@
 package io.rowshard.server;
 
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -87,9 +89,16 @@ final class AdminService {
 
   /** Flushes the requested ranges of {@code host}, and answers when they are done or time is up. */
   void flushRanges(
+      Admission admission,
       @Nullable RangeHost host,
       FlushRangesRequest request,
       Responder<FlushRangesResponse> responder) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    HeldRequest hold = HeldRequest.tryHold(loop, admission.getAccount(responder.getPeer()), request.getSerializedSize(), MILLISECONDS.toNanos(request.getWaitMillis()), () -> finished.complete(null));
+    if (hold == null) {
+      admission.refuseAsOverloaded(responder, "too many requests wait");
+      return;
+    }
     FlushRangesResponse.Builder response = FlushRangesResponse.newBuilder();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();
     for (long rangeId : request.getRangeIdsList()) {
@@ -103,16 +112,11 @@ final class AdminService {
         requireNonNull(host).getFlusher().flush(range, () -> flushed.complete(null));
       }
     }
-    CompletableFuture<Void> finished =
-        CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new));
-    EventLoop.Timer timeout =
-        loop.schedule(
-            MILLISECONDS.toNanos(Math.max(0, request.getWaitMillis())),
-            () -> finished.complete(null));
+    loop.observe(CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new)), finished::complete);
     loop.observe(
         finished,
         unused -> {
-          timeout.cancel();
+          hold.release();
           responder.respond(response.build());
         });
   }
