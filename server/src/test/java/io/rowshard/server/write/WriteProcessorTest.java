@@ -303,6 +303,30 @@ final class WriteProcessorTest {
   }
 
   @Test
+  void validationOfAWaitingMutationCoversNoOther() {
+    store.copiedBytes = 9 << 20;
+    ByteBuf request = Unpooled.buffer();
+    WriteRequest.writeHeader(request, 0, 1, 1);
+    WriteRequest.writeBatchHeader(request, 1, 0, 0, 4);
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      byte[] key = new byte[sequence <= 2 ? 1 : 0];
+      int valueLength = sequence % 2 == 0 ? LargeRecordWindow.MAX_SMALL_RECORD_BYTES : 0;
+      int cellsLength = CellCursor.HEADER_BYTES + valueLength;
+      MutationView.writePrefix(request, PUT, sequence, 30_000, key, new byte[0], cellsLength);
+      CellCursor.writeHeader(request, 0, valueLength).writeZero(valueLength);
+    }
+    CompletableFuture<List<WriteOutcome>> reply =
+        createChannel()
+            .call(Methods.WRITE, request, SECONDS.toNanos(10))
+            .thenApply(WriteProcessorTest::readOutcomes);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(store.appliedSequences).containsExactly(1L);
+
+    assertThat(commitAndAwait(reply))
+        .containsExactly(SAVED, SAVED, WriteOutcome.REJECTED, WriteOutcome.REJECTED);
+  }
+
+  @Test
   void writesPauseOnlyAtTheHighestMetadataPressure() {
     writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(RETRY);
