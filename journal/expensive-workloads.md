@@ -53,9 +53,25 @@ latency gained nothing measurable: 325 ms for the appends and 224 ms for the put
 A wrong guess: probe latencies of 0.7 to 2 s in `LARGE_ROW_READS` looked like a stalled server. The benchmark's own JVM took up to 450 ms
 to reach a safepoint while its heap grew. With a pre-touched heap and the same servers, the p99 fell from 1,334 to 125 ms.
 
+## The loop's CPU time in large mutations
+
+With data in tmpfs and the thread's CPU clock, a wide put took 24 ms to validate and 12-23 ms to copy, the next increment 15 ms to index it,
+and a large append 10 ms. A put that waits for `LargeRecordWindow` is now validated in the background meanwhile. The median of the scheduler's
+slices above 3 ms fell from 44 to 16 ms, but the probe's p99 only from 267 to 216 ms, in one cold run of 5 s each.
+
+## Table churn is bound by syncs
+
+Four servers on one disk made 21,700 syncs of over 10 ms in 28 s, two for each replica of a tiny run, and the p99 of slow log writes was 81 ms.
+The loops used a third of a core. In tmpfs the scenario ran four times the iterations, with a p99 of 66 ms.
+
+Publishing replicas in batches, one at a time and with one sync of the directory, showed no gain at a load average of 35-50, and was dropped:
+the p99 was 136, 77, 76 and 93 ms with it, and 93, 90, 216 and 68 ms without. Charging syncs to the holder's rate was not tried;
+by calculation it adds seconds to a recovery on a congested disk.
+
 ## What remains
 
-- A mutation is one step and one log record, so other requests wait for up to 16 MB to be validated, replicated and synced.
+- A mutation is one log record, so other requests wait for up to 16 MB to be copied, replicated and synced.
+- Logging only the suffix of an append to a stored cell is unsafe by itself: the cell can expire, and be compacted away, before the replay.
 - The first append after each flush rewrites its whole cell. The machine wrote about 20 GB during one run of `LARGE_CELL_APPENDS`, and flushes
   share the disk with the log. Storing suffixes in runs would remove that traffic, but changes the run format.
 - Clients that crashed with large outcomes could still stop one range's increments; see [session-memory.md](session-memory.md).

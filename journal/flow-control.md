@@ -76,11 +76,21 @@ A simulation with 300 clients did not reproduce the avalanche, which needs over 
 ## Related faults
 
 - **Timeouts.** A write was repeated after 3 s although TCP had delivered it. It now waits while the server answers keep-alives.
-- **Three seconds after resets.** The probe after a lost connection was reset too, and the next waited for the closed port's backoff of up to 4 s. Other failures now back off from 50 ms.
+- **Three seconds after resets.** The probe after a lost connection was reset too, and the next waited for the closed port's backoff of up to 4 s. Other failures now back off from 50 ms. On real processes, over ten faults of 0.5 or 2 s, the last delayed write was saved 13-71 ms after the fault.
 - **`BLOCK` missed deadlines** because one slow server collects the whole buffer. Blocking on the oldest row's age is too late: the buffer fills in milliseconds. The limit follows each server's rate instead.
-- **One stall timeout.** At 0.4 s, bulk loads with 256 KiB buffers failed in five test cases; at 2 s, a slow server blocks a steady writer. The shorter wait at the moment when the buffer fills therefore remains.
+- **Ranges of a bulk load stalled for 11-13 s.** The slowest server has 7.5 s of backlog by design, and each range sent all of its part in turn, which doubles the wait of its oldest row. Ranges now advance by equal fractions. In `BackpressureTest` the longest latency fell from 14.0 to 10.0 s.
+- **One stall timeout.** At 0.4 s, bulk loads with 256 KiB buffers failed in five test cases; at 2 s, a slow server blocks a steady writer. Without the shorter wait at the moment when the buffer fills, five test cases fail, so it remains.
 
 ## What remains
 
-The client and the server's admission have more named constants and timers than before: credits added more than the hints had needed.
+Credits, held reads and merges added more rules than the hints had needed. `HeldRequest` then replaced six timeouts and their memory charges,
+and `RangeWaiters` the polling of credit requests. Counted by name, without the constants of encodings and object sizes:
+
+| Client; server | Timer sites | Time constants | Limits and ratios |
+|---|---|---|---|
+| `0793b80` | 9; 16 | 14; 35 | 23; 28 |
+| With credits | 12; 24 | 16; 40 | 23; 42 |
+| Merged | 11; 16 | 13; 34 | 23; 42 |
+
+Retry hints remain for reads and map requests, which have no credits.
 A refusal for compaction pressure is random, so a credit cannot anticipate it.

@@ -12,6 +12,7 @@ import com.google.common.collect.Comparators;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -85,6 +87,34 @@ class BackpressureTest {
 
     assertThat(client.getMetrics().getNotAppliedRowCount()).isZero();
     test.await(client.flush());
+  }
+
+  /** The backlog takes 7.5 s, a quarter of the delivery timeout, and each reply another second. */
+  @Test
+  void rowsOfManyRangesWaitLittleLongerThanTheirServersBacklog() {
+    ClientSimulation single = new ClientSimulation(1);
+    String[] keys = IntStream.range(100, 180).mapToObj(String::valueOf).toArray(String[]::new);
+    single.cluster.createTable("wide", keys);
+    single.getServer(0).replyDelay = ofSeconds(1);
+    single.getServer(0).windowBytes = 0;
+    single.getServer(0).maxCreditBytes = 128 << 10;
+    ClientCore client = single.connect(single.configure().overflowPolicy(OverflowPolicy.BLOCK));
+    EventLoop clock = single.getServer(0).loop;
+    LongSummaryStatistics latencyNanos = new LongSummaryStatistics();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+
+    for (int i = 0; i < 30_000; i++) {
+      long startNanos = clock.getMonotonicNanos();
+      Put put = new Put("wide", encode(keys[i % keys.length])).add("c", encode(VALUE));
+      writes.add(
+          client
+              .write(put)
+              .thenRun(() -> latencyNanos.accept(clock.getMonotonicNanos() - startNanos)));
+      single.await(client.whenWritable());
+    }
+    writes.forEach(single::await);
+
+    assertThat(Duration.ofNanos(latencyNanos.getMax())).isLessThan(ofSeconds(11));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.rowshard.server;
 
-import io.rowshard.server.admission.Admission;
-import io.rowshard.server.admission.HeldRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,6 +25,8 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
@@ -94,7 +94,13 @@ final class AdminService {
       FlushRangesRequest request,
       Responder<FlushRangesResponse> responder) {
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    HeldRequest hold = HeldRequest.tryHold(loop, admission.getAccount(responder.getPeer()), request.getSerializedSize(), MILLISECONDS.toNanos(request.getWaitMillis()), () -> finished.complete(null));
+    HeldRequest hold =
+        HeldRequest.tryHold(
+            loop,
+            admission.getAccount(responder.getPeer()),
+            request.getSerializedSize(),
+            MILLISECONDS.toNanos(request.getWaitMillis()),
+            () -> finished.complete(null));
     if (hold == null) {
       admission.refuseAsOverloaded(responder, "too many requests wait");
       return;
@@ -112,7 +118,8 @@ final class AdminService {
         requireNonNull(host).getFlusher().flush(range, () -> flushed.complete(null));
       }
     }
-    loop.observe(CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new)), finished::complete);
+    loop.observe(
+        CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new)), finished::complete);
     loop.observe(
         finished,
         unused -> {

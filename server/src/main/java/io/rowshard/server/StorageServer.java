@@ -152,7 +152,8 @@ public final class StorageServer {
         (request, responder) -> mapService.handleRequest(membership.getHost(), request, responder));
     clientRpc.register(
         Methods.FLUSH_RANGES,
-        (request, responder) -> admin.flushRanges(context.admission(), membership.getHost(), request, responder));
+        (request, responder) ->
+            admin.flushRanges(context.admission(), membership.getHost(), request, responder));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);
