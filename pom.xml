@@ -44,6 +44,7 @@
     <slf4j.version>2.0.20</slf4j.version>
     <test.logLevel>warn</test.logLevel>
     <test.jvmOptions>-Xmx2g</test.jvmOptions>
+    <jspecify.version>1.0.1</jspecify.version>
   </properties>
 
   <dependencyManagement>
@@ -249,7 +250,7 @@
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
-      <version>1.0.1</version>
+      <version>${jspecify.version}</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
