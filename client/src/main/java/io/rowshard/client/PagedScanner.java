@@ -1,8 +1,6 @@
 package io.rowshard.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.internal.ClientCore;
 import java.util.Collections;
@@ -23,20 +21,23 @@ final class PagedScanner implements RowScanner {
   private final long scanId = ThreadLocalRandom.current().nextLong();
   private final ClientCore core;
   private final String table;
+  private final byte[] startKey;
   private final byte[] endKey;
+  private final ReadOptions options;
   private long remainingRowCount;
   private int pageBytes = FIRST_PAGE_BYTES;
   private @Nullable CompletableFuture<RowPage> nextPage;
   private Iterator<Row> rows = Collections.emptyIterator();
   private boolean isIterated;
 
-  PagedScanner(ClientCore core, String table, byte[] startKey, byte[] endKey, long rowLimit) {
-    checkArgument(rowLimit >= 0, "rowLimit=%s must not be negative", rowLimit);
+  PagedScanner(ClientCore core, String table, byte[] startKey, byte[] endKey, ReadOptions options) {
     this.core = core;
     this.table = table;
+    this.startKey = startKey.clone();
     this.endKey = endKey.clone();
-    remainingRowCount = rowLimit;
-    requestPage(requireNonNull(startKey, "startKey"));
+    this.options = options;
+    remainingRowCount = options.getRowLimit();
+    requestPage(options.isReversed() ? endKey : startKey);
   }
 
   @Override
@@ -71,16 +72,15 @@ final class PagedScanner implements RowScanner {
     rows = Collections.emptyIterator();
   }
 
-  private void requestPage(byte @Nullable [] startKey) {
+  private void requestPage(byte @Nullable [] nextKey) {
     nextPage = null;
-    if (startKey != null && remainingRowCount > 0) {
-      int rowLimit = (int) Math.min(remainingRowCount, Integer.MAX_VALUE);
+    if (nextKey != null && remainingRowCount > 0) {
       nextPage =
           core.scanPageOnLoop(
               table,
-              startKey,
-              endKey,
-              rowLimit,
+              options.isReversed() ? startKey : nextKey,
+              options.isReversed() ? nextKey : endKey,
+              options.withRowLimit(remainingRowCount),
               pageBytes,
               pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId);
       pageBytes = (int) Math.min(2L * pageBytes, Integer.MAX_VALUE);

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One page of a scan.
  *
- * @param rows the rows in key order; may be empty although more pages follow
- * @param nextStartKey the start key of the next page, or null if the scan reached its end key
+ * @param rows the rows in the scan's order; may be empty although more pages follow
+ * @param nextStartKey where the next page starts, or null if the scan is complete. It replaces the
+ *     start key, or the end key of a reversed scan.
  */
 @SuppressWarnings("ArrayRecordComponent") // Pages are not compared.
 public record RowPage(List<Row> rows, byte @Nullable [] nextStartKey) {}

@@ -12,6 +12,7 @@ import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -145,7 +146,12 @@ public final class RowshardClient implements AutoCloseable {
 
   /** Reads a row, linearizably: it reflects every write that was saved before this call. */
   public Optional<Row> get(String table, byte[] rowKey) {
-    return Blocking.await(core.getOnLoop(table, rowKey));
+    return get(table, rowKey, ReadOptions.DEFAULT);
+  }
+
+  /** Reads the selected cells of a row. The result is empty if it has none. */
+  public Optional<Row> get(String table, byte[] rowKey, ReadOptions options) {
+    return Blocking.await(core.getOnLoop(table, rowKey, options));
   }
 
   /** Like {@link #get}, without waiting. */
@@ -153,14 +159,39 @@ public final class RowshardClient implements AutoCloseable {
     return core.get(table, rowKey);
   }
 
+  /** Like {@link #get(String, byte[], ReadOptions)}, without waiting. */
+  public CompletableFuture<Optional<Row>> getAsync(
+      String table, byte[] rowKey, ReadOptions options) {
+    return core.get(table, rowKey, options);
+  }
+
+  /**
+   * Reads rows with one request per server, and returns them in the order of {@code rowKeys}. Each
+   * is linearizable, but together they are not a snapshot. If one fails, the whole call does.
+   */
+  public List<Optional<Row>> getAll(String table, List<byte[]> rowKeys, ReadOptions options) {
+    return Blocking.await(core.getAllOnLoop(table, rowKeys, options));
+  }
+
+  /** Like {@link #getAll}, without waiting. */
+  public CompletableFuture<List<Optional<Row>>> getAllAsync(
+      String table, List<byte[]> rowKeys, ReadOptions options) {
+    return core.getAll(table, rowKeys, options);
+  }
+
   /** Scans {@code [startKey, endKey)}. An empty array means unbounded. */
   public RowScanner scan(String table, byte[] startKey, byte[] endKey) {
-    return scan(table, startKey, endKey, Long.MAX_VALUE);
+    return scan(table, startKey, endKey, ReadOptions.DEFAULT);
   }
 
   /** Scans the first {@code rowLimit} rows of {@code [startKey, endKey)}. */
   public RowScanner scan(String table, byte[] startKey, byte[] endKey, long rowLimit) {
-    return new PagedScanner(core, table, startKey, endKey, rowLimit);
+    return scan(table, startKey, endKey, ReadOptions.DEFAULT.withRowLimit(rowLimit));
+  }
+
+  /** Scans the rows of {@code [startKey, endKey)} that have a selected cell. */
+  public RowScanner scan(String table, byte[] startKey, byte[] endKey, ReadOptions options) {
+    return new PagedScanner(core, table, startKey, endKey, options);
   }
 
   /**
@@ -170,6 +201,14 @@ public final class RowshardClient implements AutoCloseable {
   public CompletableFuture<RowPage> scanPageAsync(
       String table, byte[] startKey, byte[] endKey, int rowLimit) {
     return core.scanPage(table, startKey, endKey, rowLimit);
+  }
+
+  /**
+   * Like {@link #scanPageAsync(String, byte[], byte[], int)}; the row limit is that of the page.
+   */
+  public CompletableFuture<RowPage> scanPageAsync(
+      String table, byte[] startKey, byte[] endKey, ReadOptions options) {
+    return core.scanPage(table, startKey, endKey, options);
   }
 
   /**

@@ -299,7 +299,7 @@ final class FakeServer {
   }
 
   private static ByteBuf encodeCells(SortedMap<byte[], byte[]> row) {
-    ByteBuf cells = Unpooled.buffer();
+    ByteBuf cells = row.isEmpty() ? Unpooled.EMPTY_BUFFER : Unpooled.buffer().writeLong(0);
     row.forEach(
         (column, value) ->
             CellCursor.writeHeader(cells, column.length, value.length)

@@ -31,6 +31,14 @@ public final class Limits {
   /** The limit on a request's mutations, which bounds the size of its response. */
   public static final int MAX_REQUEST_MUTATION_COUNT = 1 << 16;
 
+  /** The limit on the encoding of a read's columns and column ranges. */
+  public static final int MAX_SELECTION_BYTES = 256 << 10;
+
+  /** The limits on the row keys of one request of a batched get. */
+  public static final int MAX_BATCH_KEY_COUNT = 1 << 13;
+
+  public static final int MAX_BATCH_KEY_BYTES = 512 << 10;
+
   /** The limit on a client's request. */
   public static final int MAX_FRAME_BYTES = 32 << 20;
 

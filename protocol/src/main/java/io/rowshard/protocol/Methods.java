@@ -1,6 +1,7 @@
 package io.rowshard.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.RowBatch;
 import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -22,6 +23,7 @@ import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.FlushRangesRequest;
 import io.rowshard.protocol.proto.FlushRangesResponse;
+import io.rowshard.protocol.proto.GetBatchRequest;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
 import io.rowshard.protocol.proto.GetMetricsRequest;
@@ -44,8 +46,13 @@ import io.rowshard.runtime.PeerIdentity.Role;
 
 /** The calls between clients, servers and coordinators. IDs from 64 belong to the segment store. */
 public final class Methods {
-  /** The size limit for two row keys. */
-  private static final int MAX_READ_REQUEST_BYTES = 4 * Limits.MAX_ROW_KEY_BYTES;
+  /** The size limit for two row keys and a selection. */
+  private static final int MAX_READ_REQUEST_BYTES =
+      4 * Limits.MAX_ROW_KEY_BYTES + Limits.MAX_SELECTION_BYTES;
+
+  /** The size limit for a batch in which each row has its own range. */
+  private static final int MAX_BATCH_REQUEST_BYTES =
+      MAX_READ_REQUEST_BYTES + Limits.MAX_BATCH_KEY_BYTES + 32 * Limits.MAX_BATCH_KEY_COUNT;
 
   /** The size limit for the names of thousands of tables. */
   private static final int MAX_MAP_REQUEST_BYTES = 256 << 10;
@@ -80,6 +87,16 @@ public final class Methods {
   public static final Method<GetRequest, ByteBuf> GET =
       new Method<>(
           2, "Get", Role.CLIENT, Codec.of(GetRequest.parser()), Codec.RAW, MAX_READ_REQUEST_BYTES);
+
+  /** The response is a {@link RowBatch}. */
+  public static final Method<GetBatchRequest, ByteBuf> GET_BATCH =
+      new Method<>(
+          11,
+          "GetBatch",
+          Role.CLIENT,
+          Codec.of(GetBatchRequest.parser()),
+          Codec.RAW,
+          MAX_BATCH_REQUEST_BYTES);
 
   /** The response is a {@link ScanPage}. */
   public static final Method<ScanRequest, ByteBuf> SCAN =

@@ -141,6 +141,7 @@ public final class StorageServer {
           reads.scheduleCheck();
         });
     clientRpc.register(Methods.GET, reads::handleGet);
+    clientRpc.register(Methods.GET_BATCH, reads::handleBatch);
     clientRpc.register(Methods.SCAN, reads::handleScan);
     clientRpc.register(
         Methods.CANCEL_READ,

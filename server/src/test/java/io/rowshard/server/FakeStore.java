@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.RangeStore;
+import io.rowshard.storage.entry.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +113,11 @@ public final class FakeStore implements RangeStore {
 
   @Override
   public CompletableFuture<ByteBuf> get(GetRequest request, PeerIdentity caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> get(byte[] rowKey, Projection projection, PeerIdentity caller) {
     throw new UnsupportedOperationException();
   }
 

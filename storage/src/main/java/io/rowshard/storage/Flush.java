@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.storage.entry.Direction;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -101,6 +102,7 @@ final class Flush implements RunWriteJob.Plan {
             memtable.viewFrozen(),
             startKey,
             namespace.getUpperBound(Bytes.EMPTY),
+            Direction.ASCENDING,
             Integer.MAX_VALUE));
   }
 

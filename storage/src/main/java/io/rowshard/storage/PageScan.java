@@ -14,6 +14,7 @@ import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.Direction;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
@@ -21,9 +22,9 @@ import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.FragmentSource.Footprint;
 import io.rowshard.storage.entry.MergingCursor;
+import io.rowshard.storage.entry.Projection;
+import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.MemtableSnapshot;
 import io.rowshard.storage.memtable.MemtableSource;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one page of a scan, from a snapshot of the memtables and runs. It alternates between
@@ -74,13 +76,14 @@ final class PageScan {
   private final List<Run> runs;
   private final MergingCursor cursor;
   private final ByteBuf page;
-  private final VersionMerger merger = new VersionMerger();
-  private final Slice cellsView = new Slice();
+  private final Direction direction;
+  private final Projection projection;
+  private final RowProjector projector;
   private final Slice rowKeyView = new Slice();
   private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
 
-  /** The expected size of the page. */
-  private final long pageBytes;
+  /** The expected size of the rows from which the page is built. */
+  private final long inputBytes;
 
   // Entry keys: where the request starts and ends, and of the last row that was examined.
   private final byte[] start;
@@ -104,20 +107,23 @@ final class PageScan {
     byte[] requestEnd = Namespace.ROW.getUpperBound(request.getEndKey().toByteArray());
     byte[] rangeEnd = Namespace.ROW.getUpperBound(state.endKey);
     end = isLess(requestEnd, rangeEnd) ? requestEnd : rangeEnd;
+    direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
+    projection = Projection.parse(request.getSelection());
+    projector = new RowProjector(projection);
     config = state.engine.config();
     Cutoffs cutoffs = state.clock.readCutoffs();
     cutoffMillis = cutoffs.rowMillis();
     memtables = state.getMemtables().stream().map(Memtable::openSnapshot).toList();
-    runs = RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
-    pageBytes = Math.min(byteLimit, rowLimit * estimateRowBytes(runs));
-    isInline = pageBytes <= MAX_INLINE_PAGE_BYTES;
+    runs = state.selectRunsForRead(cutoffs, projection.startMillis());
+    inputBytes = Math.min(byteLimit, rowLimit * estimateRowBytes(runs));
+    isInline = inputBytes <= MAX_INLINE_PAGE_BYTES;
     List<EntrySource> sources = new ArrayList<>();
     for (MemtableSnapshot memtable : memtables) {
       isInline &= !memtable.needsBackgroundSort();
-      sources.add(new MemtableSource(memtable, start, end, config.getLargeEntryBytes()));
+      sources.add(new MemtableSource(memtable, start, end, direction, config.getLargeEntryBytes()));
     }
-    cursor = new MergingCursor(sources);
-    page = state.engine.allocator().buffer((int) pageBytes + config.blockBytes());
+    cursor = new MergingCursor(sources, direction);
+    page = state.engine.allocator().buffer((int) inputBytes + config.blockBytes());
   }
 
   private static boolean isLess(byte[] left, byte[] right) {
@@ -167,13 +173,14 @@ final class PageScan {
   /** Adds each run to the cursor, which reads it only on reaching its next key interval. */
   private void addRuns(List<KeyIntervals> intervalsByRun) {
     // Each run is expected to supply the same fraction of its data, plus a margin.
-    double fraction = Math.min(1, 1.25 * pageBytes / estimateRawBytes(state, runs));
+    double fraction = Math.min(1, 1.25 * inputBytes / estimateRawBytes(state, runs));
+    Slice origin = Slice.of(direction == Direction.ASCENDING ? start : end);
     long overlapCount =
-        intervalsByRun.stream().filter(intervals -> intervals.contains(Slice.of(start))).count();
+        intervalsByRun.stream().filter(intervals -> intervals.contains(origin)).count();
     for (int index = 0; index < runs.size(); index++) {
       KeyIntervals intervals = intervalsByRun.get(index);
-      Slice lowerBound = intervals.findLowerBound(Slice.of(start));
-      if (lowerBound == null || lowerBound.compare(end) >= 0) {
+      Slice bound = findFirstKeyBound(intervals, origin);
+      if (bound == null) {
         continue;
       }
       Run run = runs.get(index);
@@ -183,13 +190,26 @@ final class PageScan {
                   fraction * state.getStoredBytes(run),
                   estimateIntervalBytes(run, intervals, overlapCount));
       EntrySource source =
-          run.openSource(start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND);
-      if (lowerBound.compare(start) == 0) {
+          direction == Direction.ASCENDING
+              ? run.openSource(
+                  start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND)
+              : run.openReverseSource(start, end, shareBytes, config.ioBytes());
+      if (bound.compare(origin) == 0) {
         cursor.addSource(source);
       } else {
-        cursor.addDeferredSource(source, Slice.of(lowerBound.toByteArray()));
+        cursor.addDeferredSource(source, Slice.of(bound.toByteArray()));
       }
     }
+  }
+
+  /** Returns a key before which the scan meets none of a run, or null if it meets none at all. */
+  private @Nullable Slice findFirstKeyBound(KeyIntervals intervals, Slice origin) {
+    if (direction == Direction.ASCENDING) {
+      Slice bound = intervals.findLowerBound(origin);
+      return bound != null && bound.compare(end) < 0 ? bound : null;
+    }
+    Slice bound = intervals.findUpperBound(origin);
+    return bound != null && bound.compare(start) >= 0 ? bound : null;
   }
 
   /**
@@ -202,7 +222,7 @@ final class PageScan {
     }
     NamespaceStatistics rows = getRowStatistics(run);
     double pageShare =
-        (double) pageBytes / Math.max(1, overlapCount) / Math.max(1, rows.getRawBytes());
+        (double) inputBytes / Math.max(1, overlapCount) / Math.max(1, rows.getRawBytes());
     return rows.getStoredBytes() * Math.min(1.0 / intervals.getCount(), pageShare);
   }
 
@@ -258,7 +278,7 @@ final class PageScan {
         break; // The next page's first reads cost no more than this one would.
       }
       if (status == Status.EXHAUSTED) {
-        return endPage(Slice.of(end));
+        return writeTrailer(Bytes.EMPTY);
       }
       lastKey.clear().append(cursor.getKey());
       if (cursor.hasLargeVersion()
@@ -266,15 +286,15 @@ final class PageScan {
         return Step.AT_LARGE_ROW;
       }
       examinedBytes += cursor.getInputBytes();
-      Slice row = merger.merge(cursor.getVersions(), VersionMerger.Mode.READ, cutoffMillis);
-      if (row != null) {
-        addRow(Version.sliceCells(row, cellsView));
-      }
+      addRow(projector.projectRow(cursor.getVersions(), cutoffMillis));
     }
-    return endPage(lastKey.appendByte(0).slice(0, new Slice()));
+    return endPage(/* includesLastKey= */ true);
   }
 
   private void addRow(Slice cells) {
+    if (cells.isEmpty()) {
+      return;
+    }
     Slice rowKey = EntryKey.sliceRowKey(cursor.getKey(), rowKeyView);
     ScanPage.writeRowHeader(page, rowKey.getLength(), cells.getLength())
         .writeBytes(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength())
@@ -283,31 +303,34 @@ final class PageScan {
   }
 
   private void readLargeRow(List<FragmentSource> versions) {
-    if (rowCount > 0 && Footprint.sum(versions).versionBytes() > config.rowPageBytes()) {
+    if (rowCount > 0
+        && projection.keepsWholeRows()
+        && Footprint.sum(versions).versionBytes() > config.rowPageBytes()) {
       // The client can use the earlier rows, or stop, before it has to read this one.
-      handleStep(endPage(cursor.getKey()));
+      handleStep(endPage(/* includesLastKey= */ false));
       return;
     }
     loop.observe(
         pagedReads.startRead(
-            caller, EntryKey.copyOf(cursor.getKey()), versions, runs, cutoffMillis),
+            caller, EntryKey.copyOf(cursor.getKey()), versions, runs, projection, cutoffMillis),
         this::addLargeRow,
         this::handleLargeRowFailure);
   }
 
   private void addLargeRow(PagedRowRead.Page firstPage) {
-    if (!firstPage.isLast()) {
-      Step step = endPage(cursor.getKey());
+    if (firstPage.isLast()) {
+      // Even a row that needed no input has cost a read of its index and a handoff.
+      examinedBytes += Math.max(config.getLargeEntryBytes(), firstPage.examinedBytes());
+      addRow(firstPage.cells());
+      mergeRows();
+    } else if (rowCount > 0) {
+      pagedReads.cancelRead(caller, firstPage.readId());
+      handleStep(endPage(/* includesLastKey= */ false));
+    } else {
+      Step step = writeTrailer(EntryKey.sliceRowKey(cursor.getKey(), rowKeyView).toByteArray());
       firstPage.writeTo(page);
       handleStep(step);
-      return;
     }
-    // Even a row that needed no input has cost a read of its index and a handoff.
-    examinedBytes += Math.max(config.getLargeEntryBytes(), firstPage.examinedBytes());
-    if (!firstPage.cells().isEmpty()) {
-      addRow(firstPage.cells());
-    }
-    mergeRows();
   }
 
   /** Keeps the page's progress, so that a scan advances while reads of large rows are refused. */
@@ -315,16 +338,24 @@ final class PageScan {
     if (examinedBytes == 0) {
       fail(failure);
     } else {
-      handleStep(endPage(cursor.getKey()));
+      handleStep(endPage(/* includesLastKey= */ false));
     }
   }
 
-  private Step endPage(Slice resumeKey) {
-    ScanPage.writeTrailer(
-        page,
-        resumeKey.compare(end) < 0
-            ? EntryKey.sliceRowKey(resumeKey, rowKeyView).toByteArray()
-            : Bytes.EMPTY);
+  /** Ends the page just after {@link #lastKey}, or just before it, in the scan's direction. */
+  private Step endPage(boolean includesLastKey) {
+    boolean isAscending = direction == Direction.ASCENDING;
+    if (includesLastKey == isAscending) {
+      lastKey.appendByte(0);
+    }
+    Slice resumeKey = lastKey.slice(0, new Slice());
+    boolean hasMore = isAscending ? resumeKey.compare(end) < 0 : resumeKey.compare(start) > 0;
+    return writeTrailer(
+        hasMore ? EntryKey.sliceRowKey(resumeKey, rowKeyView).toByteArray() : Bytes.EMPTY);
+  }
+
+  private Step writeTrailer(byte[] resumeKey) {
+    ScanPage.writeTrailer(page, resumeKey);
     return Step.FINISHED;
   }
 }

@@ -13,12 +13,13 @@ import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.FragmentSource.Footprint;
+import io.rowshard.storage.entry.Projection;
+import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.ReadQueue;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ final class PagedRowRead {
     }
   }
 
+  /** The output of a merge that has reached the end of a page. */
+  private record MergedCells(Slice cells, long examinedBytes, boolean isLast) {}
+
   /** As {@link RangeStore#READ_IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -71,6 +75,9 @@ final class PagedRowRead {
   /** A page is held as the merge's output and as a response. */
   private static final int PAGE_COPY_COUNT = 2;
 
+  /** A merge may add a timestamp to each cell, which at most multiplies its size by this. */
+  private static final int MAX_TIMESTAMP_GROWTH = 3;
+
   /** A page is copied in one step of the event loop, and must fit in a frame with a large cell. */
   private static final int MAX_CONTENDED_PAGE_BYTES = 8 << 20;
 
@@ -81,6 +88,7 @@ final class PagedRowRead {
   private final long id;
   private final int firstPageBytes;
   private final int contendedPageBytes;
+  private final RowProjector projector;
   private final FragmentMerger merger;
   private final ReadQueue queue;
   private final ReadQueue.Reservation reservation;
@@ -104,6 +112,7 @@ final class PagedRowRead {
       long rangeId,
       long id,
       List<FragmentSource> versions,
+      Projection projection,
       long cutoffMillis,
       Runnable onEnd) {
     loop = engine.loop();
@@ -113,12 +122,14 @@ final class PagedRowRead {
     this.id = id;
     this.onEnd = onEnd;
     int pageBytes = engine.config().rowPageBytes();
-    firstPageBytes = pageBytes;
     laterPageBytes = pageBytes;
-    merger = new FragmentMerger(versions, VersionMerger.Mode.READ, cutoffMillis);
+    projector = new RowProjector(projection);
+    merger = projector.openMerger(versions, cutoffMillis);
     Footprint total = Footprint.sum(versions);
     // A read of one page never waits for a read whose duration depends on its client.
-    queue = total.versionBytes() <= pageBytes ? engine.singlePageReads() : engine.multiPageReads();
+    boolean isSinglePage = total.versionBytes() <= pageBytes;
+    firstPageBytes = isSinglePage ? MAX_TIMESTAMP_GROWTH * pageBytes : pageBytes;
+    queue = isSinglePage ? engine.singlePageReads() : engine.multiPageReads();
     long inputBytes = total.bufferBytes() + (long) CELL_COPY_COUNT * total.maxDeferredBytes();
     contendedPageBytes =
         (int)
@@ -166,29 +177,38 @@ final class PagedRowRead {
     cancelTimer();
     int pageBytes = pageIndex == 0 ? firstPageBytes : laterPageBytes;
     loop.observe(
-        loop.submit(
-            EventLoop.Pool.READ,
-            () -> merger.mergeCells(pageBytes, (long) MAX_EXAMINED_PAGE_COUNT * pageBytes)),
-        status -> {
-          if (status == Status.NEEDS_FETCH) {
-            loop.observe(merger.fetch(), byteCount -> mergeCells(), this::fail);
-          } else {
-            pageCompletions.execute(() -> completePage(status == Status.EXHAUSTED));
-          }
-        },
+        loop.submit(EventLoop.Pool.READ, () -> mergePage(pageBytes)),
+        merged ->
+            merged.ifPresentOrElse(
+                cells -> pageCompletions.execute(() -> completePage(cells)),
+                () -> loop.observe(merger.fetch(), byteCount -> mergeCells(), this::fail)),
         this::fail);
   }
 
-  private void completePage(boolean isLast) {
+  /** Runs on a background thread. Returns nothing if the merge needs a fetch. */
+  private Optional<MergedCells> mergePage(int pageBytes) throws IOException {
+    Status status = merger.mergeCells(pageBytes, (long) MAX_EXAMINED_PAGE_COUNT * pageBytes);
+    if (status == Status.NEEDS_FETCH) {
+      return Optional.empty();
+    }
     long examinedBytes = merger.getExaminedBytes();
-    Slice cells = Version.sliceCells(merger.takeFragment(), new Slice());
+    Slice cells = projector.projectFragment(merger.takeFragment());
+    return Optional.of(
+        new MergedCells(
+            cells, examinedBytes, status == Status.EXHAUSTED || projector.isRowComplete()));
+  }
+
+  private void completePage(MergedCells merged) {
+    boolean isLast = merged.isLast;
     if (isLast || isCancelled) {
       end();
     } else {
       long deadlineNanos = loop.getMonotonicNanos() + RangeStore.READ_IDLE_TIMEOUT_NANOS;
       timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
     }
-    page.complete(new Page(isLast ? ColumnPage.NO_READ_ID : id, pageIndex, cells, examinedBytes));
+    page.complete(
+        new Page(
+            isLast ? ColumnPage.NO_READ_ID : id, pageIndex, merged.cells, merged.examinedBytes));
   }
 
   private void checkIdleRead(long deadlineNanos) {

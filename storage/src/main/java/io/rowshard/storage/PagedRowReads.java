@@ -5,6 +5,7 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.Projection;
 import io.rowshard.storage.run.Run;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class PagedRowReads {
       EntryKey key,
       List<FragmentSource> versions,
       List<Run> runs,
+      Projection projection,
       long cutoffMillis) {
     long id = generateId();
     Runnable unpinRuns = pins.pinRuns(runs);
@@ -46,6 +48,7 @@ final class PagedRowReads {
             state.rangeId,
             id,
             versions,
+            projection,
             cutoffMillis,
             () -> {
               readsById.remove(id);

@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
@@ -129,6 +130,14 @@ final class RangeState {
       count++;
     }
     return count;
+  }
+
+  /** Returns the runs that a read of cells from {@code startMillis} on needs, newest first. */
+  List<Run> selectRunsForRead(Cutoffs cutoffs, long startMillis) {
+    // To such a read, an older cell is as good as expired.
+    long rowMillis = Math.max(cutoffs.rowMillis(), startMillis);
+    return selectLiveRuns(
+        runs, Namespace.ROW, new Cutoffs(cutoffs.nowMillis(), rowMillis, cutoffs.idempotencyKeyMillis()));
   }
 
   void addRun(Run run) {

@@ -8,12 +8,12 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
-import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.Projection;
+import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.SingleFragmentSource;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.VersionChain;
 import io.rowshard.storage.run.CombinedFilter;
@@ -38,6 +38,7 @@ final class RowGet {
   private final CombinedFilterManager rowFilter;
   private final PeerIdentity caller;
   private final EntryKey key;
+  private final Projection projection;
   private final Cutoffs cutoffs;
 
   /** All versions, newest first. */
@@ -51,12 +52,14 @@ final class RowGet {
       PagedRowReads pagedReads,
       CombinedFilterManager rowFilter,
       PeerIdentity caller,
-      EntryKey key) {
+      EntryKey key,
+      Projection projection) {
     this.state = state;
     this.pagedReads = pagedReads;
     this.rowFilter = rowFilter;
     this.caller = caller;
     this.key = key;
+    this.projection = projection;
     cutoffs = state.clock.readCutoffs();
   }
 
@@ -80,7 +83,7 @@ final class RowGet {
       }
     }
     List<Run> runs =
-        hidesRuns ? List.of() : RangeState.selectLiveRuns(state.getRuns(), Namespace.ROW, cutoffs);
+        hidesRuns ? List.of() : state.selectRunsForRead(cutoffs, projection.startMillis());
     CompletableFuture<Page> page =
         findPresences(runs)
             .thenCompose(presences -> readRuns(runs, presences))
@@ -165,14 +168,14 @@ final class RowGet {
   }
 
   private Page mergeVersions(List<Slice> slices) {
-    Slice row = new VersionMerger().merge(slices, VersionMerger.Mode.READ, cutoffs.rowMillis());
-    Slice cells = row == null ? new Slice() : Version.sliceCells(row, new Slice());
+    Slice cells = new RowProjector(projection).projectRow(slices, cutoffs.rowMillis());
     return new Page(ColumnPage.NO_READ_ID, 0, cells, Slice.sumLengths(slices));
   }
 
   private CompletableFuture<Page> startPagedRead(List<Run> runs) {
     return Futures.collectAll(versions)
         .thenCompose(
-            sources -> pagedReads.startRead(caller, key, sources, runs, cutoffs.rowMillis()));
+            sources ->
+                pagedReads.startRead(caller, key, sources, runs, projection, cutoffs.rowMillis()));
   }
 }

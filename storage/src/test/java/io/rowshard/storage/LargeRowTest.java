@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.storage.entry.Version;
 import static io.rowshard.storage.StoreFixture.CALLER;
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
@@ -103,7 +104,8 @@ class LargeRowTest {
     assertSameCells(fixture.get(ROW), expected);
 
     assertThat(fixture.files.readBytes).isLessThanOrEqualTo(fixture.store.getStoredBytes());
-    assertThat(readFirstPage().cells().keySet()).hasSize(CONFIG.rowPageBytes() / VALUE_BYTES + 1);
+    int cellBytes = Version.CELL_HEADER_BYTES + Long.BYTES + "c000".length() + VALUE_BYTES;
+    assertThat(readFirstPage().cells().keySet()).hasSize(CONFIG.rowPageBytes() / cellBytes + 1);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
@@ -91,6 +94,7 @@ class ModelTest {
       int keyRetentionMillis = choose(2_000, 20_000, 1 << 30);
       fixture.setExpiry(Duration.ofMillis(timeToLiveMillis), Duration.ofMillis(keyRetentionMillis));
       fixture.files.failureProbability = choose(0.0, 0.0, 0.01);
+      fixture.showsTimestamps = true;
       expected = new ReferenceStore(timeToLiveMillis, keyRetentionMillis);
       maxKeyLength = choose(1, 2, 4);
       flushPercent = choose(1, 5);
@@ -145,8 +149,11 @@ class ModelTest {
       fixture.simulation.runFor(Duration.ofSeconds(10));
       assertThat(reads).allMatch(CompletableFuture::isDone);
       reads.clear();
-      scanAndCheck("", "", Integer.MAX_VALUE, Integer.MAX_VALUE);
-      fixture.simulation.await(reads.remove(0));
+      for (boolean isReversed : List.of(false, true)) {
+        scanAndCheck(
+            StoreFixture.createScanRequest(toBytes(""), toBytes(""), Integer.MAX_VALUE, Integer.MAX_VALUE).toBuilder().setReversed(isReversed).build());
+        fixture.simulation.await(reads.remove(0));
+      }
       for (int count = 0; count < 10; count++) {
         startGet();
         fixture.simulation.await(reads.remove(0));
@@ -338,8 +345,35 @@ class ModelTest {
 
     private void startGet() {
       String rowKey = generateRowKey();
-      Map<String, String> cells = expected.get(rowKey, getNowMillis());
-      checkRead(fixture.getAsync(rowKey), actual -> assertThat(actual).isEqualTo(cells));
+      CellSelection selection = generateSelection();
+      Map<String, String> cells = expected.read(rowKey, selection, getNowMillis());
+      checkRead(fixture.getAsync(rowKey, selection), actual -> assertThat(actual).isEqualTo(cells));
+    }
+
+    /** Half of the reads return whole rows. */
+    private CellSelection generateSelection() {
+      CellSelection.Builder selection = CellSelection.newBuilder();
+      if (random.nextBoolean()) {
+        return selection.build();
+      }
+      if (random.nextBoolean()) {
+        selection
+            .getColumnsBuilder()
+            .addAllBounds(
+                Stream.generate(() -> generateText(random.nextInt(4)))
+                    .limit(random.nextInt(7))
+                    .distinct()
+                    .sorted()
+                    .map(bound -> ByteString.copyFrom(toBytes(bound)))
+                    .toList());
+      }
+      if (random.nextInt(3) == 0) {
+        selection.setStartMillis(getNowMillis() - random.nextInt(choose(3, 1_000, 20_000)));
+      }
+      if (random.nextInt(3) == 0) {
+        selection.setEndMillis(getNowMillis() - random.nextInt(choose(3, 1_000, 20_000)));
+      }
+      return selection.setKeysOnly(random.nextInt(4) == 0).setColumnLimit(choose(0, 0, 1, 3)).build();
     }
 
     /**
@@ -366,20 +400,30 @@ class ModelTest {
 
     private void startScan() {
       scanAndCheck(
-          generateText(random.nextInt(3)),
-          generateText(random.nextInt(3)),
-          choose(1, 3, 1000),
-          choose(1, 300, 1 << 20));
+          StoreFixture.createScanRequest(
+                  toBytes(generateText(random.nextInt(3))),
+                  toBytes(generateText(random.nextInt(3))),
+                  choose(1, 3, 1000),
+                  choose(1, 300, 1 << 20))
+              .toBuilder()
+              .setReversed(random.nextBoolean())
+              .setSelection(generateSelection())
+              .build());
     }
 
-    private void scanAndCheck(String from, String to, int rowLimit, int byteLimit) {
-      SortedMap<String, Map<String, String>> rows = expected.scan(from, to, getNowMillis());
+    private void scanAndCheck(ScanRequest request) {
+      String from = toText(request.getStartKey().toByteArray());
+      String to = toText(request.getEndKey().toByteArray());
+      SortedMap<String, Map<String, String>> rows = expected.scan(from, to, request.getSelection(), getNowMillis());
       checkRead(
-          fixture.scanAsync(from, to, rowLimit, byteLimit),
+          fixture.scanAsync(request),
           page -> {
-            assertThat(page.rows()).hasSizeLessThanOrEqualTo(rowLimit);
+            assertThat(page.rows()).hasSizeLessThanOrEqualTo(request.getRowLimit());
             if (page.resumeKey().isEmpty()) {
               assertThat(page.rows()).isEqualTo(rows);
+            } else if (request.getReversed()) {
+              assertThat(page.resumeKey()).isLessThan(to.isEmpty() ? "\u0100" : to);
+              assertThat(page.rows()).isEqualTo(rows.tailMap(page.resumeKey()));
             } else {
               assertThat(page.resumeKey()).isGreaterThan(from);
               assertThat(page.rows()).isEqualTo(rows.headMap(page.resumeKey()));

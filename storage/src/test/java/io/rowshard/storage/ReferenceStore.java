@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.decodeLong;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
@@ -214,10 +217,29 @@ final class ReferenceStore {
     return cells;
   }
 
-  SortedMap<String, Map<String, String>> scan(String startKey, String endKey, long nowMillis) {
+  /** Returns the selected cells, each as {@link StoreFixture#formatCell} does. */
+  Map<String, String> read(String rowKey, CellSelection selection, long nowMillis) {
+    Map<String, String> cells = new TreeMap<>();
+    for (String column : get(rowKey, nowMillis).keySet()) {
+      Cell cell = requireNonNull(requireNonNull(rows.get(rowKey)).get(column));
+      long boundCount =
+          selection.getColumns().getBoundsList().stream()
+              .filter(bound -> bound.toString(ISO_8859_1).compareTo(column) <= 0)
+              .count();
+      if ((!selection.hasColumns() || boundCount % 2 == 1)
+          && (!selection.hasStartMillis() || cell.timestampMillis >= selection.getStartMillis())
+          && (!selection.hasEndMillis() || cell.timestampMillis < selection.getEndMillis())
+          && (selection.getColumnLimit() == 0 || cells.size() < selection.getColumnLimit())) {
+        cells.put(column, StoreFixture.formatCell(selection.getKeysOnly() ? "" : cell.value, cell.timestampMillis));
+      }
+    }
+    return cells;
+  }
+
+  SortedMap<String, Map<String, String>> scan(String startKey, String endKey, CellSelection selection, long nowMillis) {
     TreeMap<String, Map<String, String>> result = new TreeMap<>();
     for (String rowKey : rows.tailMap(startKey).keySet()) {
-      Map<String, String> cells = get(rowKey, nowMillis);
+      Map<String, String> cells = read(rowKey, selection, nowMillis);
       if (!cells.isEmpty() && (endKey.isEmpty() || rowKey.compareTo(endKey) < 0)) {
         result.put(rowKey, cells);
       }

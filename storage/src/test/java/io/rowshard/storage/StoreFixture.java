@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +11,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.ResponseCells;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.GetRequest;
@@ -61,6 +62,9 @@ final class StoreFixture {
 
   TableInfo table = TableInfo.getDefaultInstance();
   RangeStore store;
+
+  /** Whether reads return each value with its timestamp, as {@link #formatCell} does. */
+  boolean showsTimestamps;
 
   private final MeterRegistry registry = new SimpleMeterRegistry();
 
@@ -216,14 +220,21 @@ final class StoreFixture {
 
   CompletableFuture<Columns> getPageAsync(
       PeerIdentity caller, String rowKey, long readId, int pageIndex) {
-    GetRequest request =
-        createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build();
-    return store.get(request, caller).thenApply(StoreFixture::decodeColumns);
+    return getPageAsync(
+        caller, createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build());
+  }
+
+  private CompletableFuture<Columns> getPageAsync(PeerIdentity caller, GetRequest request) {
+    return store.get(request, caller).thenApply(this::decodeColumns);
   }
 
   /** Fails if the read had to start again, because it is then no snapshot of this call. */
   CompletableFuture<Map<String, String>> getAsync(String rowKey) {
-    return getPageAsync(CALLER, rowKey, ColumnPage.NO_READ_ID, 0)
+    return getAsync(rowKey, CellSelection.getDefaultInstance());
+  }
+
+  CompletableFuture<Map<String, String>> getAsync(String rowKey, CellSelection selection) {
+    return getPageAsync(CALLER, createGetRequest(toBytes(rowKey)).setSelection(selection).build())
         .thenCompose(first -> readRemainingPages(rowKey, first));
   }
 
@@ -248,9 +259,11 @@ final class StoreFixture {
   }
 
   CompletableFuture<Page> scanAsync(String startKey, String endKey, int rowLimit, int byteLimit) {
-    return store
-        .scan(createScanRequest(toBytes(startKey), toBytes(endKey), rowLimit, byteLimit), CALLER)
-        .thenCompose(this::decodePage);
+    return scanAsync(createScanRequest(toBytes(startKey), toBytes(endKey), rowLimit, byteLimit));
+  }
+
+  CompletableFuture<Page> scanAsync(ScanRequest request) {
+    return store.scan(request, CALLER).thenCompose(page -> decodePage(page, request.getReversed()));
   }
 
   NavigableMap<String, Map<String, String>> scanAll() {
@@ -278,14 +291,14 @@ final class StoreFixture {
     assertThat(files.openWriterCount).isZero();
   }
 
-  private CompletableFuture<Page> decodePage(ByteBuf page) {
+  private CompletableFuture<Page> decodePage(ByteBuf page, boolean isReversed) {
     TreeMap<String, Map<String, String>> rows = new TreeMap<>();
     for (int keyLength = page.readUnsignedShort();
         keyLength > 0;
         keyLength = page.readUnsignedShort()) {
       int cellsLength = page.readInt();
       String key = page.readCharSequence(keyLength, ISO_8859_1).toString();
-      assertThat(rows.ceilingKey(key)).as("row that precedes %s", key).isNull();
+      assertThat(isReversed ? rows.floorKey(key) : rows.ceilingKey(key)).as("row that precedes %s", key).isNull();
       rows.put(key, decodeCells(page.readSlice(cellsLength)));
     }
     String resumeKey = page.readString(page.readUnsignedShort(), ISO_8859_1);
@@ -300,14 +313,18 @@ final class StoreFixture {
               if (!cells.isEmpty()) {
                 rows.put(resumeKey, cells);
               }
-              return new Page(rows, resumeKey + '\0');
+              return new Page(rows, isReversed ? resumeKey : resumeKey + '\0');
             });
   }
 
-  private static Columns decodeColumns(ByteBuf page) {
+  private Columns decodeColumns(ByteBuf page) {
     Columns columns = new Columns(page.readLong(), page.readInt(), decodeCells(page));
     page.release();
     return columns;
+  }
+
+  static String formatCell(String value, long timestampMillis) {
+    return value + "@" + timestampMillis;
   }
 
   private static void appendCell(NavigableMap<String, String> cells, String name, String value) {
@@ -315,13 +332,11 @@ final class StoreFixture {
     cells.put(name, value);
   }
 
-  private static NavigableMap<String, String> decodeCells(ByteBuf block) {
+  private NavigableMap<String, String> decodeCells(ByteBuf block) {
     TreeMap<String, String> cells = new TreeMap<>();
-    CellCursor cell = new CellCursor().wrap(block, block.readerIndex(), block.readableBytes());
-    while (cell.next()) {
-      String name = block.toString(cell.getNameOffset(), cell.getNameLength(), ISO_8859_1);
-      appendCell(
-          cells, name, block.toString(cell.getValueOffset(), cell.getValueLength(), ISO_8859_1));
+    for (ResponseCells cell = new ResponseCells().wrap(block, block.readableBytes()); cell.next(); ) {
+      String value = new String(cell.copyValue(), ISO_8859_1);
+      appendCell(cells, new String(cell.copyName(), ISO_8859_1), showsTimestamps ? formatCell(value, cell.getTimestampMillis()) : value);
     }
     return cells;
   }

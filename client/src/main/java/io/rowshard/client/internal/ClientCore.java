@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ClientMetrics;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Mutation;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowPage;
 import io.rowshard.client.RowshardException;
@@ -17,13 +19,16 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.client.internal.health.HealthMonitor;
+import io.rowshard.client.internal.read.PageRequest;
 import io.rowshard.client.internal.read.RowReader;
+import io.rowshard.client.internal.read.SelectionEncoder;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.write.MutationEncoder;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.UnknownWrite;
 import io.rowshard.client.internal.write.WriteBuffer;
 import io.rowshard.client.internal.write.WritePipeline;
+import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
@@ -31,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -167,28 +173,52 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Optional<Row>> get(String table, byte[] rowKey) {
-    return operations.submit(prepareGet(table, rowKey), dispatcher);
+    return get(table, rowKey, ReadOptions.DEFAULT);
+  }
+
+  public CompletableFuture<Optional<Row>> get(String table, byte[] rowKey, ReadOptions options) {
+    return operations.submit(prepareGet(table, rowKey, options), dispatcher);
   }
 
   /** Like {@link #get}, but completes on the loop: for a caller that only waits for the future. */
-  public CompletableFuture<Optional<Row>> getOnLoop(String table, byte[] rowKey) {
-    return operations.submit(prepareGet(table, rowKey));
+  public CompletableFuture<Optional<Row>> getOnLoop(
+      String table, byte[] rowKey, ReadOptions options) {
+    return operations.submit(prepareGet(table, rowKey, options));
+  }
+
+  public CompletableFuture<List<Optional<Row>>> getAll(
+      String table, List<byte[]> rowKeys, ReadOptions options) {
+    return operations.submit(prepareGetAll(table, rowKeys, options), dispatcher);
+  }
+
+  /** Like {@link #getAll}, but completes on the loop. */
+  public CompletableFuture<List<Optional<Row>>> getAllOnLoop(
+      String table, List<byte[]> rowKeys, ReadOptions options) {
+    return operations.submit(prepareGetAll(table, rowKeys, options));
   }
 
   /** Reads the first rows of {@code [startKey, endKey)} that lie in one range. */
   public CompletableFuture<RowPage> scanPage(
       String table, byte[] startKey, byte[] endKey, int rowLimit) {
-    return operations.submit(
-        prepareScan(table, startKey, endKey, rowLimit, Integer.MAX_VALUE, 0), dispatcher);
+    checkArgument(rowLimit > 0, "rowLimit=%s must be positive", rowLimit);
+    return scanPage(table, startKey, endKey, ReadOptions.DEFAULT.withRowLimit(rowLimit));
   }
 
-  /**
-   * Like {@link #scanPage}, but completes on the loop. The page ends at about {@code byteLimit}. A
-   * {@code scanId} other than 0 lets the server build the next page ahead.
-   */
+  public CompletableFuture<RowPage> scanPage(
+      String table, byte[] startKey, byte[] endKey, ReadOptions options) {
+    return operations.submit(
+        prepareScan(table, startKey, endKey, options, Integer.MAX_VALUE, 0), dispatcher);
+  }
+
+  /** Like {@link #scanPage}, but completes on the loop. See {@link PageRequest}. */
   public CompletableFuture<RowPage> scanPageOnLoop(
-      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit, long scanId) {
-    return operations.submit(prepareScan(table, startKey, endKey, rowLimit, byteLimit, scanId));
+      String table,
+      byte[] startKey,
+      byte[] endKey,
+      ReadOptions options,
+      int byteLimit,
+      long scanId) {
+    return operations.submit(prepareScan(table, startKey, endKey, options, byteLimit, scanId));
   }
 
   public CompletableFuture<WriteStatus> resolve(WriteException failure) {
@@ -295,28 +325,79 @@ public final class ClientCore {
     return flushed;
   }
 
-  private Supplier<CompletableFuture<Optional<Row>>> prepareGet(String table, byte[] rowKey) {
-    requireNonNull(table, "table");
+  private Supplier<CompletableFuture<Optional<Row>>> prepareGet(
+      String table, byte[] rowKey, ReadOptions options) {
     byte[] key = rowKey.clone();
+    return prepareRead(
+        "get",
+        table,
+        List.of(key),
+        options,
+        (selection, deadlineNanos) -> reader.get(table, key, selection, deadlineNanos));
+  }
+
+  private Supplier<CompletableFuture<List<Optional<Row>>>> prepareGetAll(
+      String table, List<byte[]> rowKeys, ReadOptions options) {
+    List<byte[]> keys = rowKeys.stream().map(byte[]::clone).toList();
+    return prepareRead(
+        "getAll",
+        table,
+        keys,
+        options,
+        (selection, deadlineNanos) -> reader.getAll(table, keys, selection, deadlineNanos));
+  }
+
+  private Supplier<CompletableFuture<RowPage>> prepareScan(
+      String table,
+      byte[] startKey,
+      byte[] endKey,
+      ReadOptions options,
+      int byteLimit,
+      long scanId) {
+    byte[] start = startKey.clone();
+    byte[] end = endKey.clone();
+    int rowLimit = Ints.saturatedCast(options.getRowLimit());
+    if (rowLimit == 0) {
+      return () -> CompletableFuture.completedFuture(new RowPage(List.of(), null));
+    }
+    return prepareRead(
+        "scan",
+        table,
+        List.of(),
+        options,
+        (selection, deadlineNanos) ->
+            reader.scanPage(
+                new PageRequest(
+                    table,
+                    start,
+                    end,
+                    selection,
+                    options.isReversed(),
+                    rowLimit,
+                    byteLimit,
+                    scanId),
+                deadlineNanos));
+  }
+
+  /** Validates and encodes on the calling thread, and returns the task for the loop. */
+  private <T> Supplier<CompletableFuture<T>> prepareRead(
+      String verb,
+      String table,
+      List<byte[]> rowKeys,
+      ReadOptions options,
+      BiFunction<CellSelection, Long, CompletableFuture<T>> read) {
+    requireNonNull(table, "table");
+    CellSelection selection;
     try {
-      MutationEncoder.checkRowKey(key);
+      rowKeys.forEach(MutationEncoder::checkRowKey);
+      selection = SelectionEncoder.encode(options);
     } catch (IllegalArgumentException e) {
-      String message = "get of table=" + table + ": " + e.getMessage();
+      String message = verb + " of table=" + table + ": " + e.getMessage();
       return () ->
           CompletableFuture.failedFuture(
               new RowshardException(ErrorCode.INVALID_ARGUMENT, message));
     }
     long deadlineNanos = operations.computeDeadlineNanos();
-    return () -> reader.get(table, key, deadlineNanos);
-  }
-
-  private Supplier<CompletableFuture<RowPage>> prepareScan(
-      String table, byte[] startKey, byte[] endKey, int rowLimit, int byteLimit, long scanId) {
-    requireNonNull(table, "table");
-    checkArgument(rowLimit > 0, "rowLimit=%s must be positive", rowLimit);
-    byte[] start = startKey.clone();
-    byte[] end = endKey.clone();
-    long deadlineNanos = operations.computeDeadlineNanos();
-    return () -> reader.scanPage(table, start, end, rowLimit, byteLimit, scanId, deadlineNanos);
+    return () -> read.apply(selection, deadlineNanos);
   }
 }

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
  * The flat encoding of a get's response: consecutive live cells of one snapshot of a row.
  *
  * <pre>
- * page: readId:u64  pageIndex:u32  cell block
+ * page: readId:u64  pageIndex:u32  {@linkplain ResponseCells cells}
  * </pre>
  *
  * Most rows have one page. Unless {@code readId} is {@link #NO_READ_ID}, the row continues, and the
@@ -25,7 +25,7 @@ public final class ColumnPage {
     return page.getLong(page.readerIndex());
   }
 
-  /** Appends everything before the cell block. */
+  /** Appends everything before the cells. */
   public static ByteBuf writeHeader(ByteBuf target, long readId, int pageIndex) {
     return target.writeLong(readId).writeInt(pageIndex);
   }

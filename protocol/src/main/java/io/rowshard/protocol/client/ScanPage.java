@@ -8,13 +8,13 @@ import io.netty.buffer.ByteBuf;
  *
  * <pre>
  * page: row*  0:u16  resumeKeyLength:u16  resumeKey  [column page]
- * row:  keyLength:u16  cellsLength:u32  key  cell block
+ * row:  keyLength:u16  cellsLength:u32  key  {@linkplain ResponseCells cells}
  * </pre>
  *
- * The resume key is the next request's start key, and is empty if the range has no more rows before
- * the end key. A page may have a resume key and no row. Only such a page may end with a {@link
- * ColumnPage}, which starts the row at the resume key: the client finishes that row with gets, and
- * resumes after it.
+ * The resume key is the next request's start key, or its end key if the scan is reversed. It is
+ * empty if the range has no more rows within the request's bounds. A page may have a resume key and
+ * no row. Only such a page may end with a {@link ColumnPage}, which starts the row at the resume
+ * key: the client finishes that row with gets, and resumes after it.
  */
 public final class ScanPage {
   /**
@@ -38,7 +38,7 @@ public final class ScanPage {
     return new Summary(rowCount, ByteString.copyFrom(resumeKey.nioBuffer()), readId);
   }
 
-  /** Appends a row's header. The caller appends the key and the cell block. */
+  /** Appends a row's header. The caller appends the key and the cells. */
   public static ByteBuf writeRowHeader(ByteBuf target, int keyLength, int cellsLength) {
     return target.writeShort(keyLength).writeInt(cellsLength);
   }

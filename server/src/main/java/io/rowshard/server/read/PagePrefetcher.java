@@ -39,6 +39,8 @@ final class PagePrefetcher {
           && request.getEpoch() == actual.getEpoch()
           && request.getStartKey().equals(actual.getStartKey())
           && request.getEndKey().equals(actual.getEndKey())
+          && request.getReversed() == actual.getReversed()
+          && request.getSelection().equals(actual.getSelection())
           && request.getRowLimit() <= actual.getRowLimit()
           && request.getByteLimit() <= actual.getByteLimit();
     }
@@ -93,8 +95,12 @@ final class PagePrefetcher {
     if (rowLimit > 0
         && !summary.resumeKey().isEmpty()
         && summary.readId() == ColumnPage.NO_READ_ID) {
+      ScanRequest.Builder remainder = previous.toBuilder().setRowLimit(rowLimit);
       ScanRequest next =
-          previous.toBuilder().setStartKey(summary.resumeKey()).setRowLimit(rowLimit).build();
+          (previous.getReversed()
+                  ? remainder.setEndKey(summary.resumeKey())
+                  : remainder.setStartKey(summary.resumeKey()))
+              .build();
       EventLoop.Timer expiry = loop.schedule(EXPIRY_NANOS, () -> discardPrefetch(scanId));
       client.reserveResponse(next.getByteLimit());
       prefetchesByScanId.put(

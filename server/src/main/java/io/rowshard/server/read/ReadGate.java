@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.GetBatchRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -67,6 +68,16 @@ public final class ReadGate {
     Route route = new Route(request.getRangeId(), request.getEpoch(), request.getMapVersion());
     new Call(route, responder, (processor, range) -> processor.startScan(range, request, responder))
         .start(request, request.getWaitMillis());
+  }
+
+  /** A batch does not wait here. The single gets that replace its unreadable rows do. */
+  public void handleBatch(GetBatchRequest request, Responder<ByteBuf> responder) {
+    ReadProcessor processor = processorSupplier.get();
+    if (processor == null) {
+      responder.fail(Code.UNAVAILABLE, "this server has no open log");
+    } else {
+      processor.startBatch(request, responder);
+    }
   }
 
   /** Must be called after a change of the map or the assignments, and after a range has opened. */

@@ -6,10 +6,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.CancelReadRequest;
+import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.GetBatchRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
@@ -25,6 +28,8 @@ import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.RangeStore;
+import io.rowshard.storage.entry.Projection;
+import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * or clock is involved. Each page of a large row is a get, and so passes the same checks.
  */
 public final class ReadProcessor {
-  private static final int GET_COST_BYTES = 16 << 10;
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  static final int GET_COST_BYTES = 16 << 10;
+  static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long ALL_ROWS = -1L;
 
   private interface Evaluator {
@@ -50,7 +55,7 @@ public final class ReadProcessor {
   /**
    * What a read addresses.
    *
-   * @param key its row, or the start of its page
+   * @param key its row, or the lower bound of its page
    * @param readId the paged read that it continues
    */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
@@ -58,10 +63,7 @@ public final class ReadProcessor {
 
   private final EventLoop loop;
   private final Admission admission;
-  private final RangeTable ranges;
-  private final GroupCommitter groups;
-  private final LongSupplier snapshotBytes;
-  private final ServerMetrics metrics;
+  private final ReadContext context;
   private final PagePrefetcher prefetcher;
   private final ReadOperations operations;
 
@@ -84,23 +86,63 @@ public final class ReadProcessor {
       ServerMetrics metrics) {
     this.loop = loop;
     this.admission = admission;
-    this.ranges = ranges;
-    this.groups = groups;
-    this.snapshotBytes = snapshotBytes;
-    this.metrics = metrics;
+    context = new ReadContext(loop, admission, ranges, groups, snapshotBytes, metrics);
     prefetcher = new PagePrefetcher(loop, admission.getBudget().responses());
     operations = new ReadOperations(loop);
   }
 
   @Nullable Range findRange(long rangeId, int epoch) {
-    return ranges.find(rangeId, epoch);
+    return context.ranges().find(rangeId, epoch);
+  }
+
+  static long getRowMask(byte[] key) {
+    return RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
+  }
+
+  /** Returns null after refusing the request, if {@code selection} is invalid. */
+  private static @Nullable Projection parseSelection(
+      CellSelection selection, Responder<?> responder) {
+    try {
+      return Projection.parse(selection);
+    } catch (IllegalArgumentException e) {
+      responder.fail(Code.INVALID_ARGUMENT, "invalid selection: " + e.getMessage());
+      return null;
+    }
+  }
+
+  void startBatch(GetBatchRequest request, Responder<ByteBuf> responder) {
+    IntSummaryStatistics keyCounts =
+        request.getRangesList().stream()
+            .mapToInt(GetBatchRequest.RangeRows::getRowKeysCount)
+            .summaryStatistics();
+    if (keyCounts.getMin() == 0 || keyCounts.getSum() > Limits.MAX_BATCH_KEY_COUNT) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "a batch needs a key in each range and at most %d keys, but has %d in %d ranges"
+              .formatted(Limits.MAX_BATCH_KEY_COUNT, keyCounts.getSum(), keyCounts.getCount()));
+      return;
+    }
+    Projection projection = parseSelection(request.getSelection(), responder);
+    if (projection != null) {
+      ClientAccount client = admission.getAccount(responder.getPeer());
+      admission
+          .getReadScheduler()
+          .submit(new BatchRead(context, client, request, projection, responder));
+    }
   }
 
   void startGet(Range range, GetRequest request, Responder<ByteBuf> responder) {
+    if (parseSelection(request.getSelection(), responder) == null) {
+      return;
+    }
     byte[] key = request.getRowKey().toByteArray();
-    long rowMask = RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
-    Target target = new Target(key, rowMask, request.getOperationId(), request.getReadId());
-    int pageHash = Objects.hash(request.getRangeId(), request.getRowKey(), request.getPageIndex());
+    Target target = new Target(key, getRowMask(key), request.getOperationId(), request.getReadId());
+    int pageHash =
+        Objects.hash(
+            request.getRangeId(),
+            request.getRowKey(),
+            request.getPageIndex(),
+            request.getSelection().getSerializedSize());
     int estimatedBytes =
         Objects.requireNonNullElse(largeResponseBytes.getIfPresent(pageHash), GET_COST_BYTES);
     submitRead(
@@ -128,6 +170,9 @@ public final class ReadProcessor {
           Code.INVALID_ARGUMENT,
           "row_limit %d and byte_limit %d must be positive"
               .formatted(request.getRowLimit(), request.getByteLimit()));
+      return;
+    }
+    if (parseSelection(request.getSelection(), responder) == null) {
       return;
     }
     byte[] startKey = request.getStartKey().toByteArray();
@@ -243,7 +288,7 @@ public final class ReadProcessor {
         return Status.THROTTLED;
       } else {
         startEvaluation();
-        holdResponse(target.rowMask);
+        context.holdResponse(this, context.isInOpenGroup(range, target.rowMask));
       }
       return Status.DONE;
     }
@@ -265,8 +310,7 @@ public final class ReadProcessor {
     }
 
     private void failAsOverloaded() {
-      metrics.refusedReads.increment();
-      admission.refuseAsOverloaded(responder, "reads are behind");
+      context.refuseAsOverloaded(responder);
     }
 
     /** A former owner may lack a grant that has returned, so a denial needs a barrier too. */
@@ -276,16 +320,17 @@ public final class ReadProcessor {
       }
       resizeReservation(GET_COST_BYTES);
       denialReason = reason;
-      groups.holdForAppendedGroups(this);
+      context.holdResponse(this, /* revealsOpenGroup= */ false);
       return Status.DONE;
     }
 
     private void startEvaluation() {
-      long previousSnapshotBytes = snapshotBytes.getAsLong();
+      long previousSnapshotBytes = context.snapshotBytes().getAsLong();
       resizeReservation(estimatedBytes);
       CompletableFuture<ByteBuf> evaluation = evaluator.evaluate(range.getStore(), client, tracked);
       resizeReservation(
-          estimatedBytes + Math.max(0, snapshotBytes.getAsLong() - previousSnapshotBytes));
+          estimatedBytes
+              + Math.max(0, context.snapshotBytes().getAsLong() - previousSnapshotBytes));
       admission.occupyReadSlot(evaluation);
       result =
           evaluation
@@ -314,14 +359,6 @@ public final class ReadProcessor {
       client.releaseResponse(responseBytes);
       client.reserveResponse(byteCount);
       responseBytes = byteCount;
-    }
-
-    private void holdResponse(long rowMask) {
-      if (range.getLogPosition().isWrittenIn(groups.getOpenLsn(), rowMask)) {
-        groups.holdForAllRecords(this, loop.getMonotonicNanos());
-      } else {
-        groups.holdForAppendedGroups(this);
-      }
     }
 
     @Override

@@ -5,8 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Entries in key order. {@link #next} does no I/O and may run on any thread, and {@link #fetch}
- * runs on the event loop. The two never overlap.
+ * Entries in key order, which is ascending unless a {@link Direction} is given. {@link #next} does
+ * no I/O and may run on any thread, and {@link #fetch} runs on the event loop. The two never
+ * overlap.
  */
 public interface EntrySource {
   /** The result of advancing. */

@@ -32,6 +32,9 @@ public interface FragmentSource {
 
   Footprint getFootprint();
 
+  /** Lets the source skip cells outside {@code columns}. Called before {@link #next}. */
+  default void restrictColumns(ColumnSet columns) {}
+
   Status next() throws IOException;
 
   /** Returns the current fragment, after {@link Status#READY}. */

@@ -15,21 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergingCursor {
   /** A source, with its age: 0 is the newest. */
-  private record Input(EntrySource source, Slice key, int age) implements Comparable<Input> {
-    @Override
-    public int compareTo(Input other) {
-      int order = key.compare(other.key);
-      return order != 0 ? order : Integer.compare(age, other.age);
-    }
-  }
+  private record Input(EntrySource source, Slice key, int age) {}
 
-  /** An input that has no key below {@code lowerBound}, and has not been read. */
-  private record DeferredInput(Input input, Slice lowerBound) {}
+  /** An input that has no key before {@code bound}, and has not been read. */
+  private record DeferredInput(Input input, Slice bound) {}
 
-  private final PriorityQueue<DeferredInput> deferred =
-      new PriorityQueue<>(Comparator.comparing(DeferredInput::lowerBound, Slice::compare));
-
-  private final PriorityQueue<Input> ready = new PriorityQueue<>();
+  private final Direction direction;
+  private final PriorityQueue<DeferredInput> deferred;
+  private final PriorityQueue<Input> ready = new PriorityQueue<>(this::compareInputs);
 
   /** The inputs that must advance before the next key is known. */
   private final List<Input> consumed = new ArrayList<>();
@@ -39,8 +32,15 @@ public final class MergingCursor {
   private int sourceCount;
   private int openedDeferredCount;
 
-  /** Merges {@code sources}, which are newest first. */
+  /** Merges ascending {@code sources}, which are newest first. */
   public MergingCursor(List<EntrySource> sources) {
+    this(sources, Direction.ASCENDING);
+  }
+
+  /** Merges {@code sources}, which are newest first and all have {@code direction}. */
+  public MergingCursor(List<EntrySource> sources, Direction direction) {
+    this.direction = direction;
+    deferred = new PriorityQueue<>(Comparator.comparing(DeferredInput::bound, direction::compare));
     sources.forEach(this::addSource);
   }
 
@@ -50,11 +50,16 @@ public final class MergingCursor {
   }
 
   /**
-   * As {@link #addSource}, for a source that has no key below {@code lowerBound}. It is not read
-   * until the cursor nears that bound.
+   * As {@link #addSource}, for a source that has no key before {@code bound}. It is not read until
+   * the cursor nears that bound.
    */
-  public void addDeferredSource(EntrySource source, Slice lowerBound) {
-    deferred.add(new DeferredInput(createInput(source), lowerBound));
+  public void addDeferredSource(EntrySource source, Slice bound) {
+    deferred.add(new DeferredInput(createInput(source), bound));
+  }
+
+  private int compareInputs(Input left, Input right) {
+    int order = direction.compare(left.key, right.key);
+    return order != 0 ? order : Integer.compare(left.age, right.age);
   }
 
   private Input createInput(EntrySource source) {
@@ -104,7 +109,8 @@ public final class MergingCursor {
    */
   private boolean openDueInputs() {
     if (deferred.isEmpty()
-        || (!ready.isEmpty() && ready.element().key.compare(deferred.element().lowerBound) < 0)) {
+        || (!ready.isEmpty()
+            && direction.compare(ready.element().key, deferred.element().bound) < 0)) {
       return false;
     }
     do {
@@ -119,7 +125,7 @@ public final class MergingCursor {
     StoredBlock block = consumed.size() == 1 ? consumed.get(0).source.peekBlock() : null;
     return block == null
             || (!ready.isEmpty() && ready.element().key.compare(block.lastKey()) <= 0)
-            || (!deferred.isEmpty() && deferred.element().lowerBound.compare(block.lastKey()) <= 0)
+            || (!deferred.isEmpty() && deferred.element().bound.compare(block.lastKey()) <= 0)
         ? null
         : block;
   }

@@ -11,9 +11,7 @@ public final class VersionMerger {
     /** Older versions may exist, so tombstones are kept. */
     PARTIAL,
     /** No older version exists, so tombstones are dropped. */
-    COMPLETE,
-    /** As {@link #COMPLETE}, and without cell timestamps, so the cells are a plain cell block. */
-    READ;
+    COMPLETE;
 
     /** Returns whether the result includes {@code cell}, which is the current one of its column. */
     boolean keepsCell(VersionCursor cell, long cutoffMillis) {
@@ -27,7 +25,7 @@ public final class VersionMerger {
      * @param isGuarded whether all merged cells of the column are guarded
      */
     int getCellFlags(VersionCursor cell, long versionMillis, boolean isGuarded) {
-      boolean hasTimestamp = this != READ && cell.getTimestampMillis() != versionMillis;
+      boolean hasTimestamp = cell.getTimestampMillis() != versionMillis;
       return (hasTimestamp ? Version.CELL_TIMESTAMP : 0)
           | (isGuarded && this == PARTIAL ? Version.CELL_GUARDED : 0)
           | (cell.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0);

@@ -3,6 +3,7 @@ package io.rowshard.storage.memtable;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Direction;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.FragmentSource;
@@ -16,14 +17,18 @@ public final class MemtableSource implements EntrySource {
   private final KeyTable.Snapshot keys;
   private final Slice startKey;
   private final Slice endKey;
+  private final Direction direction;
   private final int largeEntryBytes;
   private final Memtable.Workspace workspace = new Memtable.Workspace();
   private final ByteBuilder entryBytes = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
   private final Slice key = new Slice();
   private int @Nullable [] sortedIds;
-  private int nextIndex;
+
+  // The part of sortedIds that has not been visited.
+  private int startIndex;
   private int endIndex;
+
   private @Nullable VersionChain chain;
 
   /**
@@ -32,7 +37,12 @@ public final class MemtableSource implements EntrySource {
    * @param largeEntryBytes the size from which a value is left to {@link #openFragments}
    */
   public MemtableSource(
-      MemtableSnapshot snapshot, byte[] startKey, byte[] endKey, int largeEntryBytes) {
+      MemtableSnapshot snapshot,
+      byte[] startKey,
+      byte[] endKey,
+      Direction direction,
+      int largeEntryBytes) {
+    this.direction = direction;
     this.snapshot = snapshot;
     keys = snapshot.getKeys();
     this.startKey = Slice.of(startKey);
@@ -44,13 +54,13 @@ public final class MemtableSource implements EntrySource {
   public Status next() {
     if (sortedIds == null) {
       sortedIds = keys.sortIds();
-      nextIndex = keys.findLowerBound(sortedIds, 0, startKey);
-      endIndex = keys.findLowerBound(sortedIds, nextIndex, endKey);
+      startIndex = keys.findLowerBound(sortedIds, 0, startKey);
+      endIndex = keys.findLowerBound(sortedIds, startIndex, endKey);
     }
-    if (nextIndex == endIndex) {
+    if (startIndex == endIndex) {
       return Status.EXHAUSTED;
     }
-    int id = sortedIds[nextIndex++];
+    int id = sortedIds[direction == Direction.ASCENDING ? startIndex++ : --endIndex];
     chain = snapshot.getChain(id);
     Slice version = chain.byteCount() < largeEntryBytes ? chain.read(workspace) : new Slice();
     EntryCursor.append(entryBytes.clear(), keys.sliceKey(id, key), version);

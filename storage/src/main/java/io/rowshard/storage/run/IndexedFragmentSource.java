@@ -1,10 +1,12 @@
 package io.rowshard.storage.run;
 
 import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +21,16 @@ final class IndexedFragmentSource implements FragmentSource {
   private final ColumnIndex index;
   private final int fetchBytes;
   private final RunSource blocks;
+
+  /** The fragments that remain to be read after those that {@link #blocks} has selected. */
+  private final BitSet laterFragments = new BitSet(0);
+
   private Slice fragment = new Slice();
   private @Nullable Slice deferredColumn;
   private boolean isDeferredCellFetched;
+
+  /** The header may hide older versions, even if no fragment is selected. */
+  private boolean isHeaderDue;
 
   IndexedFragmentSource(RunReader reader, ColumnIndex index, int fetchBytes, Priority priority) {
     this.index = index;
@@ -42,6 +51,21 @@ final class IndexedFragmentSource implements FragmentSource {
   }
 
   @Override
+  public void restrictColumns(ColumnSet columns) {
+    SectionIndex fragments = index.fragments();
+    columns.visitRanges(
+        (start, end) -> {
+          int lastIndex =
+              end.isEmpty() ? fragments.getCount() : fragments.find(ColumnIndex.encodeKey(end));
+          laterFragments.set(
+              fragments.find(ColumnIndex.encodeKey(start)),
+              Math.min(lastIndex + 1, fragments.getCount()));
+        });
+    blocks.selectBlocks(0, -1);
+    isHeaderDue = true;
+  }
+
+  @Override
   public Status next() throws IOException {
     deferredColumn = null;
     if (isDeferredCellFetched) {
@@ -49,7 +73,18 @@ final class IndexedFragmentSource implements FragmentSource {
       return Status.READY;
     }
     fragment = index.getVersionHeader();
+    if (isHeaderDue) {
+      isHeaderDue = false;
+      return Status.READY;
+    }
     Status status = blocks.next();
+    if (status == Status.EXHAUSTED && !laterFragments.isEmpty()) {
+      int startIndex = laterFragments.nextSetBit(0);
+      int endIndex = laterFragments.nextClearBit(startIndex);
+      laterFragments.clear(startIndex, endIndex);
+      blocks.selectBlocks(startIndex, endIndex - 1);
+      status = blocks.next();
+    }
     if (status == Status.READY) {
       if (blocks.getEntry().getValue().isEmpty()) {
         deferredColumn = ColumnIndex.sliceColumn(blocks.getEntry().getKey());

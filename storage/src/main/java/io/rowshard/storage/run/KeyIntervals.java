@@ -62,9 +62,25 @@ public final class KeyIntervals implements RunCache.Index {
     return compareWithBound(key, 2 * index) >= 0 ? key : getFirstKey(index);
   }
 
+  /**
+   * Returns a key that is at least each of the run's keys below {@code endKey}, and at most {@code
+   * endKey}, or null if the run has no such key.
+   */
+  public @Nullable Slice findUpperBound(Slice endKey) {
+    int index = findNextInterval(endKey);
+    if (index < getCount() && compareWithBound(endKey, 2 * index) > 0) {
+      return endKey;
+    }
+    return index == 0 ? null : getBound(2 * index - 1);
+  }
+
   private Slice getFirstKey(int index) {
-    int offset = boundOffsets[2 * index];
-    return new Slice().wrap(bounds, offset, boundOffsets[2 * index + 1] - offset);
+    return getBound(2 * index);
+  }
+
+  private Slice getBound(int boundIndex) {
+    int offset = boundOffsets[boundIndex];
+    return new Slice().wrap(bounds, offset, boundOffsets[boundIndex + 1] - offset);
   }
 
   /**

@@ -322,6 +322,12 @@ public final class Run {
     return new RunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes, priority);
   }
 
+  /** As {@link #openSource}, descending and in the foreground. */
+  public EntrySource openReverseSource(
+      byte[] startKey, byte[] endKey, int firstFetchBytes, int maxFetchBytes) {
+    return new ReverseRunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes);
+  }
+
   /** Returns ascending samples of the keys in {@code [startKey, endKey)}, from the index alone. */
   public CompletableFuture<List<KeySample>> sampleKeys(byte[] startKey, byte[] endKey) {
     return reader

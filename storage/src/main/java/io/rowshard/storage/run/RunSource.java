@@ -42,6 +42,7 @@ final class RunSource implements EntrySource {
 
   private int fetchedEndIndex;
   private int nextBlockOffset;
+  private int lastSelectedIndex = Integer.MAX_VALUE;
 
   /** Whether entries of the current block must be compared with the bounds. */
   private boolean isBoundaryBlock;
@@ -76,6 +77,17 @@ final class RunSource implements EntrySource {
     source.isLastPartition = true;
     source.isFullyFetched = blocks.getCount() == 0;
     return source;
+  }
+
+  /**
+   * Makes a source of {@link #openBlocks}, which has not started or is exhausted, continue with the
+   * blocks from {@code startIndex} to {@code lastIndex}.
+   */
+  void selectBlocks(int startIndex, int lastIndex) {
+    nextBlockIndex = startIndex;
+    fetchedEndIndex = startIndex;
+    lastSelectedIndex = lastIndex;
+    isFullyFetched = startIndex > lastIndex;
   }
 
   @Override
@@ -136,6 +148,7 @@ final class RunSource implements EntrySource {
   private void claimBlock(SectionIndex blocks) {
     isFullyFetched =
         blocks.getLastKey(fetchedEndIndex++).compare(endKey) >= 0
+            || fetchedEndIndex > lastSelectedIndex
             || (fetchedEndIndex == blocks.getCount() && isLastPartition);
   }
 

@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import io.rowshard.testing.simulation.workload.SelectionWorkload;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -217,6 +218,7 @@ public final class ClusterSimulation {
             List.of(
                 new OverflowWorkload(context, finalReader),
                 new MixedRowWorkload(context, finalReader),
+                new SelectionWorkload(context),
                 new RecreationWorkload(context, cluster.getMetadata()::watchOwner),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowPage;
 import java.time.Duration;
@@ -41,7 +42,8 @@ final class LongScanScenarioTest {
 
   private RowPage readPage(byte[] startKey, int rowLimit, long scanId) {
     return scenario.simulation.await(
-        scenario.client.scanPageOnLoop(TABLE, startKey, new byte[0], rowLimit, 1, scanId));
+        scenario.client.scanPageOnLoop(
+            TABLE, startKey, new byte[0], ReadOptions.DEFAULT.withRowLimit(rowLimit), 1, scanId));
   }
 
   private void assertSecondPage(int rowLimit, long scanId, String expectedValue) {

@@ -4,21 +4,24 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.Row;
 import io.rowshard.protocol.client.ColumnPage;
+import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.GetRequest;
 import java.util.Optional;
 
 /** The {@link ColumnPage}s of one row that have arrived. They all belong to one snapshot. */
 final class PagedRow {
-  /** The heap that two array headers and their references take. */
-  private static final int CELL_OVERHEAD_BYTES = 64;
+  /** The heap that two array headers, their references and a timestamp take. */
+  private static final int CELL_OVERHEAD_BYTES = 72;
 
   private final byte[] key;
+  private final CellSelection selection;
   private final RowDecoder decoder = new RowDecoder();
   private long readId = ColumnPage.NO_READ_ID;
   private int nextPageIndex;
   private long cellBytes;
 
-  PagedRow(byte[] key) {
+  PagedRow(byte[] key, CellSelection selection) {
+    this.selection = selection;
     this.key = key;
   }
 
@@ -35,6 +38,7 @@ final class PagedRow {
   GetRequest.Builder createNextRequest() {
     return GetRequest.newBuilder()
         .setRowKey(ByteString.copyFrom(key))
+        .setSelection(selection)
         .setReadId(readId)
         .setPageIndex(nextPageIndex);
   }

@@ -12,15 +12,18 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.ResponseCells;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Copies rows and results out of response buffers. */
 public final class RowDecoder {
-  private final CellCursor cells = new CellCursor();
+  private final ResponseCells cells = new ResponseCells();
   private final List<byte[]> columns = new ArrayList<>();
   private final List<byte[]> values = new ArrayList<>();
+  private final LongArrayList timestampsMillis = new LongArrayList();
 
   /**
    * Decodes the next {@code cellsLength} bytes of {@code source} as the cells of row {@code key}.
@@ -36,15 +39,15 @@ public final class RowDecoder {
   void clearCells() {
     columns.clear();
     values.clear();
+    timestampsMillis.clear();
   }
 
   /** As {@link #readRow}, but adds the cells to those that {@link #buildRow} returns. */
   void addCells(ByteBuf source, int cellsLength) {
-    cells.wrap(source, source.readerIndex(), cellsLength);
-    source.skipBytes(cellsLength);
-    while (cells.next()) {
-      columns.add(ByteBufUtil.getBytes(source, cells.getNameOffset(), cells.getNameLength()));
-      values.add(ByteBufUtil.getBytes(source, cells.getValueOffset(), cells.getValueLength()));
+    for (cells.wrap(source, cellsLength); cells.next(); ) {
+      columns.add(cells.copyName());
+      values.add(cells.copyValue());
+      timestampsMillis.add(cells.getTimestampMillis());
     }
   }
 
@@ -53,7 +56,11 @@ public final class RowDecoder {
   }
 
   Row buildRow(byte[] key) {
-    return new Row(key, columns.toArray(byte[][]::new), values.toArray(byte[][]::new));
+    return new Row(
+        key,
+        columns.toArray(byte[][]::new),
+        values.toArray(byte[][]::new),
+        timestampsMillis.toLongArray());
   }
 
   /** Returns a mutation with the same effect as {@code encoding}, which must not be a resolve. */

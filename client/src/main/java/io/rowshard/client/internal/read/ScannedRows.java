@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowPage;
-import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.ResponseCells;
 import io.rowshard.protocol.client.ScanPage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
@@ -36,15 +36,11 @@ final class ScannedRows extends AbstractList<Row> {
   static RowPage readPage(ByteBuf body) {
     ByteBuf page = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body));
     IntArrayList rowOffsets = new IntArrayList();
-    CellCursor cells = new CellCursor();
+    ResponseCells cells = new ResponseCells();
     for (int keyLength; (keyLength = page.readUnsignedShort()) != 0; ) {
       rowOffsets.add(page.readerIndex() - Short.BYTES);
       int cellsLength = page.readInt();
-      if (cellsLength < 0) {
-        throw new IndexOutOfBoundsException("row has cellsLength " + cellsLength);
-      }
-      cells.wrap(page, page.skipBytes(keyLength).readerIndex(), cellsLength);
-      page.skipBytes(cellsLength);
+      cells.wrap(page.skipBytes(keyLength), cellsLength);
       while (cells.next()) {
         // The cursor checks each cell's bounds.
       }

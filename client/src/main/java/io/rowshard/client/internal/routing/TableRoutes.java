@@ -155,7 +155,7 @@ public final class TableRoutes {
   }
 
   /** Returns the number of ranges that start below {@code endKey}, which may be unbounded. */
-  private int countRangesBelow(byte[] endKey) {
+  public int countRangesBelow(byte[] endKey) {
     if (endKey.length == 0) {
       return getRangeCount();
     }

@@ -1,0 +1,36 @@
+package io.rowshard.storage.entry;
+
+import io.rowshard.protocol.proto.CellSelection;
+
+/** A parsed {@link CellSelection}: what a read returns of each row. */
+public record Projection(
+    ColumnSet columns, boolean isKeysOnly, long startMillis, long endMillis, int columnLimit) {
+  private static final Projection WHOLE_ROWS =
+      new Projection(ColumnSet.ALL, false, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+
+  /** Throws {@link IllegalArgumentException} if the column bounds do not ascend. */
+  public static Projection parse(CellSelection selection) {
+    return selection.getSerializedSize() == 0
+        ? WHOLE_ROWS
+        : new Projection(
+            selection.hasColumns()
+                ? new ColumnSet(selection.getColumns().getBoundsList())
+                : ColumnSet.ALL,
+            selection.getKeysOnly(),
+            selection.hasStartMillis() ? selection.getStartMillis() : Long.MIN_VALUE,
+            selection.hasEndMillis() ? selection.getEndMillis() : Long.MAX_VALUE,
+            selection.getColumnLimit() > 0 ? selection.getColumnLimit() : Integer.MAX_VALUE);
+  }
+
+  public boolean keepsWholeRows() {
+    return columns.containsAll() && keepsWholeColumns();
+  }
+
+  /** Returns whether each live cell of {@link #columns} is returned as it is. */
+  boolean keepsWholeColumns() {
+    return !isKeysOnly
+        && startMillis == Long.MIN_VALUE
+        && endMillis == Long.MAX_VALUE
+        && columnLimit == Integer.MAX_VALUE;
+  }
+}

@@ -1,0 +1,92 @@
+package io.rowshard.storage.entry;
+
+import io.rowshard.protocol.client.ResponseCells;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns the versions of a row into the {@link ResponseCells} of a {@link Projection}. Columns are
+ * selected before the merge, which makes it small. Timestamps are tested after it, because a cell
+ * outside the time range still hides the one that it replaced.
+ *
+ * <p>A result is valid until the next call. Not thread-safe.
+ */
+public final class RowProjector {
+  private final Projection projection;
+  private final VersionMerger merger = new VersionMerger();
+  private final ByteBuilder selectedBytes = new ByteBuilder();
+  private final List<Slice> selectedVersions = new ArrayList<>();
+  private final ByteBuilder output = new ByteBuilder();
+  private final Slice result = new Slice();
+  private int cellCount;
+
+  public RowProjector(Projection projection) {
+    this.projection = projection;
+  }
+
+  /** Returns the cells of a row whose {@code versions} are newest first. */
+  public Slice projectRow(List<Slice> versions, long cutoffMillis) {
+    cellCount = 0;
+    Slice row = merger.merge(selectColumns(versions), VersionMerger.Mode.COMPLETE, cutoffMillis);
+    return row == null ? result.wrap(Bytes.EMPTY, 0, 0) : projectFragment(row);
+  }
+
+  private List<Slice> selectColumns(List<Slice> versions) {
+    if (projection.columns().containsAll()) {
+      return versions;
+    }
+    selectedBytes.clear();
+    selectedVersions.clear();
+    for (Slice version : versions) {
+      selectedVersions.add(projection.columns().copySelectedCells(version, selectedBytes));
+    }
+    return selectedVersions;
+  }
+
+  /** Returns the merger of a large row, whose fragments go to {@link #projectFragment}. */
+  public FragmentMerger openMerger(List<FragmentSource> versions, long cutoffMillis) {
+    ColumnSet columns = projection.columns();
+    return new FragmentMerger(
+        columns.containsAll()
+            ? versions
+            : versions.stream()
+                .<FragmentSource>map(version -> new SelectedFragmentSource(version, columns))
+                .toList(),
+        VersionMerger.Mode.COMPLETE,
+        cutoffMillis);
+  }
+
+  /** Returns the cells of the row's next merged fragment. */
+  public Slice projectFragment(Slice fragment) {
+    Slice version = projection.keepsWholeColumns() ? fragment : filterCells(fragment);
+    int skippedBytes =
+        version.getLength() == Version.HEADER_BYTES
+            ? Version.HEADER_BYTES
+            : Version.HEADER_BYTES - Long.BYTES;
+    return result.wrap(
+        version.getArray(), version.getOffset() + skippedBytes, version.getLength() - skippedBytes);
+  }
+
+  /** Returns whether the row has reached the column limit. */
+  public boolean isRowComplete() {
+    return cellCount == projection.columnLimit();
+  }
+
+  private Slice filterCells(Slice fragment) {
+    output.clear().append(Version.sliceHeader(fragment));
+    for (VersionCursor cell = new VersionCursor().wrap(fragment);
+        !isRowComplete() && cell.next(); ) {
+      long timestampMillis = cell.getTimestampMillis();
+      if (timestampMillis >= projection.startMillis() && timestampMillis < projection.endMillis()) {
+        int flags = cell.hasFlag(Version.CELL_TIMESTAMP) ? Version.CELL_TIMESTAMP : 0;
+        if (projection.isKeysOnly()) {
+          cell.appendPrefix(output, flags, 0);
+        } else {
+          cell.appendPrefix(output, flags, cell.getValueLength()).append(cell.getValue());
+        }
+        cellCount++;
+      }
+    }
+    return output.slice(0, result);
+  }
+}
