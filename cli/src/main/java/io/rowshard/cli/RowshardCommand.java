@@ -65,6 +65,7 @@ public final class RowshardCommand {
           WriteCommands.PutCommand.class,
           ReadCommands.GetCommand.class,
           ReadCommands.ScanCommand.class,
+          ReadCommands.CountCommand.class,
           WriteCommands.IncrementCommand.class,
           WriteCommands.AppendCommand.class,
           WriteCommands.DeleteCommand.class,

@@ -26,30 +26,4 @@ abstract class DataCommand implements Callable<Integer> {
   @Mixin CellFormat cells = new CellFormat();
   @Mixin Output output = new Output();
   @Mixin ClientOptions clientOptions = new ClientOptions();
-
-  /** Formats a row as one JSON object, or as a line of key, column and value for each cell. */
-  final String formatRow(Row row) {
-    Map<String, Object> values = new LinkedHashMap<>();
-    List<String> lines = new ArrayList<>();
-    String key = keys.getEncoding().formatForDisplay(row.getKey());
-    for (byte[] name : row.getColumns()) {
-      String column = cells.columnEncoding.formatForDisplay(name);
-      byte[] value = requireNonNull(row.getValue(name));
-      Long counter = cells.findCounter(column, value);
-      if (output.isJson()) {
-        values.put(column, counter != null ? counter : cells.valueEncoding.toJson(value));
-      } else {
-        lines.add(
-            key
-                + "\t"
-                + column
-                + "\t"
-                + (counter != null ? counter : cells.valueEncoding.formatForDisplay(value)));
-      }
-    }
-    return output.isJson()
-        ? Output.formatJson(
-            Output.createObject("key", keys.getEncoding().toJson(row.getKey()), "cells", values))
-        : String.join("\n", lines);
-  }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.cli.data;
 
+import io.rowshard.client.ReadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Row;
@@ -74,7 +75,7 @@ public final class ExportCommand extends FileCommand {
               ? startCsv(client, encoder, writer)
               : new JsonRecordWriter(writer);
       Progress progress = new Progress(output.getErrorWriter(), "exported", "rows");
-      try (RowScanner scanner = interval.openScanner(client, table, keys)) {
+      try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
         for (Row row : scanner) {
           records.writeRecord(encoder.encodeRow(row));
           progress.incrementCount();
@@ -89,7 +90,7 @@ public final class ExportCommand extends FileCommand {
       throws IOException {
     CsvRecordWriter records = new CsvRecordWriter(writer, options, selectedColumns);
     Progress progress = new Progress(output.getErrorWriter(), "collected the columns of", "rows");
-    try (RowScanner scanner = interval.openScanner(client, table, keys)) {
+    try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
       Iterator<Row> rows = scanner.iterator();
       while (records.needsInspection() && rows.hasNext()) {
         records.inspectRecord(encoder.encodeRow(rows.next()));

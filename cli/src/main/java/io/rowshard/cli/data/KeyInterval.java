@@ -1,5 +1,6 @@
 package io.rowshard.cli.data;
 
+import io.rowshard.client.ReadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RowKeys;
@@ -24,13 +25,13 @@ final class KeyInterval {
   @Option(names = "--limit", paramLabel = "N", description = "The most rows to read. Default: all.")
   private long rowLimit = Long.MAX_VALUE;
 
-  RowScanner openScanner(RowshardClient client, String table, KeyFormat keys) {
+  RowScanner openScanner(RowshardClient client, String table, KeyFormat keys, ReadOptions options) {
     checkArgument(rowLimit >= 0, "--limit=%s must not be negative", rowLimit);
     if (prefix.isEmpty()) {
-      return client.scan(table, keys.parseArgument(start), keys.parseArgument(end), rowLimit);
+      return client.scan(table, keys.parseArgument(start), keys.parseArgument(end), options.withRowLimit(rowLimit));
     }
     checkArgument(start.isEmpty() && end.isEmpty(), "--prefix excludes --start and --end");
     byte[] prefixBytes = keys.parseArgument(prefix);
-    return client.scan(table, prefixBytes, RowKeys.getPrefixEnd(prefixBytes), rowLimit);
+    return client.scan(table, prefixBytes, RowKeys.getPrefixEnd(prefixBytes), options.withRowLimit(rowLimit));
   }
 }
