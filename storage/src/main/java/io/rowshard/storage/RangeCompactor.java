@@ -202,7 +202,13 @@ final class RangeCompactor {
   private boolean isIdle() {
     return dueMerge == null
         && !estimator.isLoading()
-        && state.getRuns().stream().noneMatch(this::isBusy);
+        && state.getRuns().stream().noneMatch(run -> isBusy(run) || isRetryDue(run));
+  }
+
+  private boolean isRetryDue(Run run) {
+    return failures.containsKey(run)
+        && Stream.of(damagedRuns, misplacedRuns, uncodedRuns, untrimmedRuns)
+            .anyMatch(dueRuns -> dueRuns.contains(run));
   }
 
   private @Nullable Merge chooseMerge() {
