@@ -84,13 +84,16 @@ final class ClientCommandsTest {
       runSuccessfully("put", table, key, "f:x=1", "g:" + key + "=2", "h=3");
     }
 
-    assertThat(runSuccessfully("scan", table, "--reverse", "--end", "z", "--keys-only")).isEqualTo("n\na\n");
+    assertThat(runSuccessfully("scan", table, "--reverse", "--end", "z", "--keys-only"))
+        .isEqualTo("n\na\n");
     assertThat(runSuccessfully("get", table, "z", "a", "--column-prefix", "g:", "--columns", "h"))
         .isEqualTo("z\tg:z\t2\nz\th\t3\na\tg:a\t2\na\th\t3\n");
-    assertThat(runSuccessfully("count", table, "--column-start", "g:b", "--column-end", "h")).isEqualTo("2\n");
+    assertThat(runSuccessfully("count", table, "--column-start", "g:b", "--column-end", "h"))
+        .isEqualTo("2\n");
     String line = runSuccessfully("get", table, "a", "--column-limit", "1", "--timestamps");
     String timestamp = line.replace("a\tf:x\t1\t", "").strip();
-    assertThat(runSuccessfully("count", table, "--since", timestamp, "--json")).isEqualTo("{\"row_count\":3}\n");
+    assertThat(runSuccessfully("count", table, "--since", timestamp, "--json"))
+        .isEqualTo("{\"row_count\":3}\n");
     assertFailure(run("get", table, "a", "--until", timestamp), 3, "no selected cell in row a");
     assertFailure(run("scan", table, "--since", "today"), 2, "'today' is neither a time");
   }

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.storage.entry.Direction;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.Direction;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;

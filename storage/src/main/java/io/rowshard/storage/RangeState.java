@@ -1,7 +1,6 @@
 package io.rowshard.storage;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
@@ -137,7 +136,9 @@ final class RangeState {
     // To such a read, an older cell is as good as expired.
     long rowMillis = Math.max(cutoffs.rowMillis(), startMillis);
     return selectLiveRuns(
-        runs, Namespace.ROW, new Cutoffs(cutoffs.nowMillis(), rowMillis, cutoffs.idempotencyKeyMillis()));
+        runs,
+        Namespace.ROW,
+        new Cutoffs(cutoffs.nowMillis(), rowMillis, cutoffs.idempotencyKeyMillis()));
   }
 
   void addRun(Run run) {

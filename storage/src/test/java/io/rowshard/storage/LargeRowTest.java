@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.storage.entry.Version;
 import static io.rowshard.storage.StoreFixture.CALLER;
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
@@ -15,6 +14,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.StoreFixture.Columns;
+import io.rowshard.storage.entry.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

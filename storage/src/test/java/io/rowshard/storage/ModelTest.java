@@ -1,13 +1,11 @@
 package io.rowshard.storage;
 
-import com.google.protobuf.ByteString;
-import io.rowshard.protocol.proto.ScanRequest;
-import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.Comparison;
 import io.rowshard.protocol.client.CompoundMutation;
@@ -16,7 +14,10 @@ import io.rowshard.protocol.client.CompoundMutation.Kind;
 import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.storage.RangeStore.Result;
+import io.rowshard.storage.run.Run;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -135,13 +137,22 @@ class ModelTest {
       fixture.simulation.await(flush);
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
       assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
-      assertThat(fixture.store.getRuns())
-          .filteredOn(run -> !run.getContinuation())
+      assertThat(IntStream.range(0, fixture.store.getRuns().size()).mapToObj(fixture::openRun))
+          .filteredOn(run -> !run.getInfo().getContinuation() && !outlivesItsWindow(run))
           .hasSizeLessThanOrEqualTo(8);
       verifyReadsWithoutContention();
       fixture.simulation.runFor(Duration.ofSeconds(10));
       fixture.closeAndAssertNoLeak();
       return fixture.simulation.getTraceHash();
+    }
+
+    /** A timestamp in the future keeps any number of windows past their time to live. */
+    private boolean outlivesItsWindow(Run run) {
+      long timeToLiveMillis = fixture.table.getOptions().getTimeToLiveMillis();
+      return hasTimestampsAndCompounds
+          && timeToLiveMillis > 0
+          && run.getSummary().hasRows()
+          && run.getSummary().newestRowMillis() < getNowMillis() - timeToLiveMillis;
     }
 
     /** Every read must have ended, and later ones must succeed however scarce the memory is. */
@@ -151,7 +162,11 @@ class ModelTest {
       reads.clear();
       for (boolean isReversed : List.of(false, true)) {
         scanAndCheck(
-            StoreFixture.createScanRequest(toBytes(""), toBytes(""), Integer.MAX_VALUE, Integer.MAX_VALUE).toBuilder().setReversed(isReversed).build());
+            StoreFixture.createScanRequest(
+                    toBytes(""), toBytes(""), Integer.MAX_VALUE, Integer.MAX_VALUE)
+                .toBuilder()
+                .setReversed(isReversed)
+                .build());
         fixture.simulation.await(reads.remove(0));
       }
       for (int count = 0; count < 10; count++) {
@@ -373,7 +388,10 @@ class ModelTest {
       if (random.nextInt(3) == 0) {
         selection.setEndMillis(getNowMillis() - random.nextInt(choose(3, 1_000, 20_000)));
       }
-      return selection.setKeysOnly(random.nextInt(4) == 0).setColumnLimit(choose(0, 0, 1, 3)).build();
+      return selection
+          .setKeysOnly(random.nextInt(4) == 0)
+          .setColumnLimit(choose(0, 0, 1, 3))
+          .build();
     }
 
     /**
@@ -414,7 +432,8 @@ class ModelTest {
     private void scanAndCheck(ScanRequest request) {
       String from = toText(request.getStartKey().toByteArray());
       String to = toText(request.getEndKey().toByteArray());
-      SortedMap<String, Map<String, String>> rows = expected.scan(from, to, request.getSelection(), getNowMillis());
+      SortedMap<String, Map<String, String>> rows =
+          expected.scan(from, to, request.getSelection(), getNowMillis());
       checkRead(
           fixture.scanAsync(request),
           page -> {

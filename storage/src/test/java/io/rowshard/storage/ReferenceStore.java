@@ -1,12 +1,11 @@
 package io.rowshard.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
-import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.decodeLong;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static io.rowshard.storage.TestMutation.toText;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.client.CompoundMutation;
@@ -14,6 +13,7 @@ import io.rowshard.protocol.client.CompoundMutation.Check;
 import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.proto.CellSelection;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -230,13 +230,17 @@ final class ReferenceStore {
           && (!selection.hasStartMillis() || cell.timestampMillis >= selection.getStartMillis())
           && (!selection.hasEndMillis() || cell.timestampMillis < selection.getEndMillis())
           && (selection.getColumnLimit() == 0 || cells.size() < selection.getColumnLimit())) {
-        cells.put(column, StoreFixture.formatCell(selection.getKeysOnly() ? "" : cell.value, cell.timestampMillis));
+        cells.put(
+            column,
+            StoreFixture.formatCell(
+                selection.getKeysOnly() ? "" : cell.value, cell.timestampMillis));
       }
     }
     return cells;
   }
 
-  SortedMap<String, Map<String, String>> scan(String startKey, String endKey, CellSelection selection, long nowMillis) {
+  SortedMap<String, Map<String, String>> scan(
+      String startKey, String endKey, CellSelection selection, long nowMillis) {
     TreeMap<String, Map<String, String>> result = new TreeMap<>();
     for (String rowKey : rows.tailMap(startKey).keySet()) {
       Map<String, String> cells = read(rowKey, selection, nowMillis);

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.proto.CellSelection;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.ResponseCells;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -221,7 +221,8 @@ final class StoreFixture {
   CompletableFuture<Columns> getPageAsync(
       PeerIdentity caller, String rowKey, long readId, int pageIndex) {
     return getPageAsync(
-        caller, createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build());
+        caller,
+        createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build());
   }
 
   private CompletableFuture<Columns> getPageAsync(PeerIdentity caller, GetRequest request) {
@@ -298,7 +299,9 @@ final class StoreFixture {
         keyLength = page.readUnsignedShort()) {
       int cellsLength = page.readInt();
       String key = page.readCharSequence(keyLength, ISO_8859_1).toString();
-      assertThat(isReversed ? rows.floorKey(key) : rows.ceilingKey(key)).as("row that precedes %s", key).isNull();
+      assertThat(isReversed ? rows.floorKey(key) : rows.ceilingKey(key))
+          .as("row that precedes %s", key)
+          .isNull();
       rows.put(key, decodeCells(page.readSlice(cellsLength)));
     }
     String resumeKey = page.readString(page.readUnsignedShort(), ISO_8859_1);
@@ -334,9 +337,13 @@ final class StoreFixture {
 
   private NavigableMap<String, String> decodeCells(ByteBuf block) {
     TreeMap<String, String> cells = new TreeMap<>();
-    for (ResponseCells cell = new ResponseCells().wrap(block, block.readableBytes()); cell.next(); ) {
+    for (ResponseCells cell = new ResponseCells().wrap(block, block.readableBytes());
+        cell.next(); ) {
       String value = new String(cell.copyValue(), ISO_8859_1);
-      appendCell(cells, new String(cell.copyName(), ISO_8859_1), showsTimestamps ? formatCell(value, cell.getTimestampMillis()) : value);
+      appendCell(
+          cells,
+          new String(cell.copyName(), ISO_8859_1),
+          showsTimestamps ? formatCell(value, cell.getTimestampMillis()) : value);
     }
     return cells;
   }

@@ -6,35 +6,57 @@ import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that select the cells of each row. The server evaluates them. */
 final class CellSelector {
-  @Option(names = "--columns", paramLabel = "COLUMN", split = ",", description = "Selects these columns. Default: all.")
+  @Option(
+      names = "--columns",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "Selects these columns. Default: all.")
   private List<String> columns = new ArrayList<>();
 
-  @Option(names = "--column-prefix", paramLabel = "COLUMN", description = "Also selects the columns with this prefix. Repeatable.")
+  @Option(
+      names = "--column-prefix",
+      paramLabel = "COLUMN",
+      description = "Also selects the columns with this prefix. Repeatable.")
   private List<String> prefixes = new ArrayList<>();
 
-  @Option(names = "--column-start", paramLabel = "COLUMN", description = "Also selects the columns from this one on.")
+  @Option(
+      names = "--column-start",
+      paramLabel = "COLUMN",
+      description = "Also selects the columns from this one on.")
   private String start = "";
 
-  @Option(names = "--column-end", paramLabel = "COLUMN", description = "The exclusive end of those columns.")
+  @Option(
+      names = "--column-end",
+      paramLabel = "COLUMN",
+      description = "The exclusive end of those columns.")
   private String end = "";
 
-  @Option(names = "--since", paramLabel = "TIME", converter = TimestampConverter.class,
-      description = "The earliest timestamp of a cell: 2027-01-08T12:00:00Z, or epoch milliseconds.")
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = TimestampConverter.class,
+      description =
+          "The earliest timestamp of a cell: 2027-01-08T12:00:00Z, or epoch milliseconds.")
   private long startMillis = Long.MIN_VALUE;
 
-  @Option(names = "--until", paramLabel = "TIME", converter = TimestampConverter.class, description = "The exclusive end of the timestamps.")
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = TimestampConverter.class,
+      description = "The exclusive end of the timestamps.")
   private long endMillis = Long.MAX_VALUE;
 
   ReadOptions createOptions(ByteEncoding encoding) {
     checkArgument(startMillis <= endMillis, "--since must not be after --until");
     ReadOptions options = ReadOptions.DEFAULT.withTimeRange(startMillis, endMillis);
     if (!columns.isEmpty()) {
-      options = options.withColumns(columns.stream().map(name -> encoding.parseArgument("column", name)).toList());
+      options =
+          options.withColumns(
+              columns.stream().map(name -> encoding.parseArgument("column", name)).toList());
     }
     for (String prefix : prefixes) {
       byte[] prefixBytes = encoding.parseArgument("--column-prefix", prefix);
@@ -42,6 +64,8 @@ final class CellSelector {
     }
     return start.isEmpty() && end.isEmpty()
         ? options
-        : options.withColumnRange(encoding.parseArgument("--column-start", start), encoding.parseArgument("--column-end", end));
+        : options.withColumnRange(
+            encoding.parseArgument("--column-start", start),
+            encoding.parseArgument("--column-end", end));
   }
 }

@@ -1,12 +1,5 @@
 package io.rowshard.cli.data;
 
-import static java.util.Objects.requireNonNull;
-
-import io.rowshard.client.Row;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,8 @@
 package io.rowshard.cli.data;
 
-import io.rowshard.client.ReadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;

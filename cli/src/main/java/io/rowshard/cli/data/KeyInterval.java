@@ -1,8 +1,8 @@
 package io.rowshard.cli.data;
 
-import io.rowshard.client.ReadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
@@ -28,10 +28,15 @@ final class KeyInterval {
   RowScanner openScanner(RowshardClient client, String table, KeyFormat keys, ReadOptions options) {
     checkArgument(rowLimit >= 0, "--limit=%s must not be negative", rowLimit);
     if (prefix.isEmpty()) {
-      return client.scan(table, keys.parseArgument(start), keys.parseArgument(end), options.withRowLimit(rowLimit));
+      return client.scan(
+          table,
+          keys.parseArgument(start),
+          keys.parseArgument(end),
+          options.withRowLimit(rowLimit));
     }
     checkArgument(start.isEmpty() && end.isEmpty(), "--prefix excludes --start and --end");
     byte[] prefixBytes = keys.parseArgument(prefix);
-    return client.scan(table, prefixBytes, RowKeys.getPrefixEnd(prefixBytes), options.withRowLimit(rowLimit));
+    return client.scan(
+        table, prefixBytes, RowKeys.getPrefixEnd(prefixBytes), options.withRowLimit(rowLimit));
   }
 }

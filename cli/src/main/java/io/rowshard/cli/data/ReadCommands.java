@@ -1,24 +1,25 @@
 package io.rowshard.cli.data;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.util.StringJoiner;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.time.Instant;
-import io.rowshard.client.ReadOptions;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.Writer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rowshard get}, {@code scan} and {@code count}. */
@@ -29,7 +30,10 @@ public final class ReadCommands {
   abstract static class PrintCommand extends DataCommand {
     @Mixin private CellSelector selector = new CellSelector();
 
-    @Option(names = "--column-limit", paramLabel = "N", description = "The most cells of each row. Default: all.")
+    @Option(
+        names = "--column-limit",
+        paramLabel = "N",
+        description = "The most cells of each row. Default: all.")
     private int columnLimit = Integer.MAX_VALUE;
 
     @Option(names = "--keys-only", description = "Prints only the row keys.")
@@ -42,7 +46,9 @@ public final class ReadCommands {
       checkArgument(columnLimit > 0, "--column-limit=%s must be positive", columnLimit);
       checkArgument(!isKeysOnly || !showsTimestamps, "--keys-only excludes --timestamps");
       ReadOptions options = selector.createOptions(cells.columnEncoding);
-      return isKeysOnly ? options.withKeysOnly().withColumnLimit(1) : options.withColumnLimit(columnLimit);
+      return isKeysOnly
+          ? options.withKeysOnly().withColumnLimit(1)
+          : options.withColumnLimit(columnLimit);
     }
 
     /** Formats a row as one JSON object, or as a line of key, column and value for each cell. */
@@ -61,7 +67,10 @@ public final class ReadCommands {
         byte[] value = requireNonNull(row.getValue(name));
         Long counter = cells.findCounter(column, value);
         lines.add(
-            key + "\t" + column + "\t"
+            key
+                + "\t"
+                + column
+                + "\t"
                 + (counter != null ? counter : cells.valueEncoding.formatForDisplay(value))
                 + (showsTimestamps ? "\t" + Instant.ofEpochMilli(row.getTimestamp(name)) : ""));
       }
@@ -69,7 +78,8 @@ public final class ReadCommands {
     }
 
     private Map<String, @Nullable Object> createJson(Row row) {
-      Map<String, @Nullable Object> json = Output.createObject("key", keys.getEncoding().toJson(row.getKey()));
+      Map<String, @Nullable Object> json =
+          Output.createObject("key", keys.getEncoding().toJson(row.getKey()));
       if (isKeysOnly) {
         return json;
       }
@@ -123,7 +133,11 @@ public final class ReadCommands {
           options.getColumnRanges() == null
               && options.getStartMillis() == Long.MIN_VALUE
               && options.getEndMillis() == Long.MAX_VALUE;
-      return "table %s has no %s %s".formatted(table, selectsAllCells ? "row" : "selected cell in row", keys.getEncoding().formatForDisplay(rowKey));
+      return "table %s has no %s %s"
+          .formatted(
+              table,
+              selectsAllCells ? "row" : "selected cell in row",
+              keys.getEncoding().formatForDisplay(rowKey));
     }
   }
 
@@ -157,13 +171,16 @@ public final class ReadCommands {
 
     @Override
     public Integer call() {
-      ReadOptions options = selector.createOptions(cells.columnEncoding).withKeysOnly().withColumnLimit(1);
+      ReadOptions options =
+          selector.createOptions(cells.columnEncoding).withKeysOnly().withColumnLimit(1);
       Progress progress = new Progress(output.getErrorWriter(), "counted", "rows");
       try (RowshardClient client = clientOptions.connect();
           RowScanner scanner = interval.openScanner(client, table, keys, options)) {
         scanner.forEach(row -> progress.incrementCount());
       }
-      output.printResult(Long.toString(progress.getCount()), Output.createObject("row_count", progress.getCount()));
+      output.printResult(
+          Long.toString(progress.getCount()),
+          Output.createObject("row_count", progress.getCount()));
       return 0;
     }
   }

@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.testing.simulation.workload.SelectionWorkload;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -23,6 +22,7 @@ import io.rowshard.testing.simulation.workload.ExpiryWorkload;
 import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
 import io.rowshard.testing.simulation.workload.RecreationWorkload;
+import io.rowshard.testing.simulation.workload.SelectionWorkload;
 import io.rowshard.testing.simulation.workload.TableWorkload;
 import io.rowshard.testing.simulation.workload.WideRowReader;
 import io.rowshard.testing.simulation.workload.WorkloadContext;

@@ -104,12 +104,14 @@ public final class SelectionWorkload implements TableWorkload {
         checkGets(batch, options, client.getAll(TABLE, batch, options));
       }
       default -> {
-        List<byte[]> bounds = Stream.of(chooseKey(), chooseKey()).sorted(Arrays::compareUnsigned).toList();
+        List<byte[]> bounds =
+            Stream.of(chooseKey(), chooseKey()).sorted(Arrays::compareUnsigned).toList();
         checkScan(
             client,
             choices.isChosen(0.2) ? UNBOUNDED : bounds.get(0),
             choices.isChosen(0.2) ? UNBOUNDED : bounds.get(1),
-            (choices.isChosen(0.5) ? options.withReversed() : options).withRowLimit(choices.chooseInt(1, MAX_KEY_COUNT)));
+            (choices.isChosen(0.5) ? options.withReversed() : options)
+                .withRowLimit(choices.chooseInt(1, MAX_KEY_COUNT)));
       }
     }
   }
@@ -142,8 +144,12 @@ public final class SelectionWorkload implements TableWorkload {
                   choices.isChosen(0.2) ? UNBOUNDED : chooseColumn());
     }
     if (!timestampsMillis.isEmpty() && choices.isChosen(0.3)) {
-      long[] bounds = {choices.chooseElement(timestampsMillis), choices.chooseElement(timestampsMillis)};
-      options = options.withTimeRange(Longs.min(bounds), choices.isChosen(0.5) ? Long.MAX_VALUE : Longs.max(bounds));
+      long[] bounds = {
+        choices.chooseElement(timestampsMillis), choices.chooseElement(timestampsMillis)
+      };
+      options =
+          options.withTimeRange(
+              Longs.min(bounds), choices.isChosen(0.5) ? Long.MAX_VALUE : Longs.max(bounds));
     }
     options = choices.isChosen(0.2) ? options.withKeysOnly() : options;
     return choices.isChosen(0.2) ? options.withColumnLimit(choices.chooseCount(1, 3)) : options;
@@ -157,7 +163,11 @@ public final class SelectionWorkload implements TableWorkload {
         rows -> {
           for (int index = 0; index < rowKeys.size(); index++) {
             byte[] key = rowKeys.get(index);
-            checkRows(rowsByKey.subMap(key, true, key, true).values(), rows.get(index).stream().toList(), options, startNanos);
+            checkRows(
+                rowsByKey.subMap(key, true, key, true).values(),
+                rows.get(index).stream().toList(),
+                options,
+                startNanos);
           }
         },
         failure -> {});
@@ -169,9 +179,15 @@ public final class SelectionWorkload implements TableWorkload {
     return context.observeCall(
         scanPages(client, startKey, endKey, options, new ArrayList<>()),
         rows -> {
-          context.checkPromise(rows.size() <= options.getRowLimit(), Kind.MALFORMED_SCAN, "a scan returned row_count=%d", rows.size());
+          context.checkPromise(
+              rows.size() <= options.getRowLimit(),
+              Kind.MALFORMED_SCAN,
+              "a scan returned row_count=%d",
+              rows.size());
           NavigableMap<byte[], WrittenRow> covered =
-              endKey.length == 0 ? rowsByKey.tailMap(startKey, true) : rowsByKey.subMap(startKey, true, endKey, false);
+              endKey.length == 0
+                  ? rowsByKey.tailMap(startKey, true)
+                  : rowsByKey.subMap(startKey, true, endKey, false);
           covered = options.isReversed() ? covered.descendingMap() : covered;
           if (rows.size() == options.getRowLimit()) {
             covered = covered.headMap(rows.get(rows.size() - 1).getKey(), true);
@@ -184,7 +200,8 @@ public final class SelectionWorkload implements TableWorkload {
   private CompletableFuture<List<Row>> scanPages(
       ClientCore client, byte[] startKey, byte[] endKey, ReadOptions options, List<Row> rows) {
     return client
-        .scanPage(TABLE, startKey, endKey, options.withRowLimit(options.getRowLimit() - rows.size()))
+        .scanPage(
+            TABLE, startKey, endKey, options.withRowLimit(options.getRowLimit() - rows.size()))
         .thenCompose(
             page -> {
               rows.addAll(page.rows());
@@ -210,10 +227,14 @@ public final class SelectionWorkload implements TableWorkload {
       } else if (written.visibleNanos < startNanos && isKnownToBeInTimeRange(written, options)) {
         context.checkPromise(
             selectCells(written.content, options).getColumns().isEmpty(),
-            Kind.STALE_READ, "a read of table %s omitted row %s", TABLE, HexFormat.of().formatHex(written.content.getKey()));
+            Kind.STALE_READ,
+            "a read of table %s omitted row %s",
+            TABLE,
+            HexFormat.of().formatHex(written.content.getKey()));
       }
     }
-    context.checkPromise(next == null, Kind.MALFORMED_SCAN, "%s is out of order or bounds", String.valueOf(next));
+    context.checkPromise(
+        next == null, Kind.MALFORMED_SCAN, "%s is out of order or bounds", String.valueOf(next));
   }
 
   private void checkReturnedRow(WrittenRow written, Row row, ReadOptions options) {
@@ -238,19 +259,26 @@ public final class SelectionWorkload implements TableWorkload {
   private static boolean isKnownToBeInTimeRange(WrittenRow row, ReadOptions options) {
     return row.timestampMillis == null
         ? options.getStartMillis() == Long.MIN_VALUE
-        : row.timestampMillis >= options.getStartMillis() && row.timestampMillis < options.getEndMillis();
+        : row.timestampMillis >= options.getStartMillis()
+            && row.timestampMillis < options.getEndMillis();
   }
 
   private static Row selectCells(Row row, ReadOptions options) {
     List<ReadOptions.ColumnRange> ranges = options.getColumnRanges();
     List<byte[]> columns =
         row.getColumns().stream()
-            .filter(name -> ranges == null || ranges.stream().anyMatch(range -> Keys.isInRange(name, range.start(), range.end())))
+            .filter(
+                name ->
+                    ranges == null
+                        || ranges.stream()
+                            .anyMatch(range -> Keys.isInRange(name, range.start(), range.end())))
             .limit(options.getColumnLimit())
             .toList();
     return new Row(
         row.getKey(),
         columns.toArray(byte[][]::new),
-        columns.stream().map(name -> options.isKeysOnly() ? new byte[0] : row.getValue(name)).toArray(byte[][]::new));
+        columns.stream()
+            .map(name -> options.isKeysOnly() ? new byte[0] : row.getValue(name))
+            .toArray(byte[][]::new));
   }
 }
