@@ -56,6 +56,7 @@ gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
 - **Opening stores before the turn,** so that a missing run could hold no turn. Servers opened 200 stores at once, and their next log reads
   took 9 s; we suspect the shared thread pool. Opening within the turn then let 32 ranges with silent holders block all others.
   A timer of 500 ms then released a stalled open's turn. Opens are now limited to eight for each set of holders, which needs no timer.
+  With silent holders, 100 ranges then kept their replay memory for 13 timeouts, so a failed open now releases the records of those that wait behind it.
 - **A window of eight segments** for each reader. Readers drifted apart, so we expect that holders repeated scans. Calls now time out on a
   holder's lack of progress, which made the window unnecessary. The hedge is now [relative](single-server-failure.md#decisions).
 - **Half of `max-log-size`** shortened the median reads but no stall, and rows per CPU second fell from 8,603 to 7,652. That run also had a

@@ -41,6 +41,11 @@ final class PrioritySemaphore<T> {
     }
   }
 
+  /** Returns an unmodifiable view. */
+  Set<T> getWaiters() {
+    return Collections.unmodifiableSet(waiters.keySet());
+  }
+
   boolean isIdle() {
     return holders.isEmpty() && waiters.isEmpty();
   }

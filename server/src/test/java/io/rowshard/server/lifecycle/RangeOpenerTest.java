@@ -347,6 +347,27 @@ final class RangeOpenerTest {
     assertThat(store.replayCount).isEqualTo(1);
   }
 
+  /** Only a few opens run at a time, so all of them would take many timeouts. */
+  @Test
+  void rangesWithSilentHoldersKeepReplayMemoryForOneTimeout() {
+    queuesOpens = true;
+    readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
+    assertThat(memory.getUsedBytes()).isEqualTo(100L * RECORD_BYTES);
+
+    List.copyOf(queuedOpens).forEach(open -> open.completeExceptionally(new IOException("timeout")));
+    runTasks();
+    assertThat(memory.getUsedBytes()).isZero();
+
+    queuesOpens = false;
+    completeReplayAndFlush();
+    queuedOpens.forEach(open -> open.complete(store));
+    for (runTasks(); !reads.isEmpty(); ) {
+      completeRead();
+    }
+    assertThat(recoveredRanges).hasSize(100).doesNotHaveDuplicates();
+    assertThat(store.replayCount).isEqualTo(100);
+  }
+
   @Test
   void stalledOpensResumeWhenTheirHoldersRespond() {
     storeOpen = new CompletableFuture<>();
