@@ -37,6 +37,7 @@ The client needed almost nothing: it already joined the queues of all changed ra
 - An owner closed ranges while the coordinators were down, and their writes then failed.
 - `range split` at an automatic bound did nothing, so a later merge could remove the bound. It now marks the record. An owner with the
   earlier record merges once, and the coordinator splits the result again in the same transaction.
+- A range with a lost run merged, and its neighbor's rows became unreadable too, because a manifest has no key bounds for a run. It now waits for `accept-loss`.
 - Removing covered routes took each node 4.6 ms at 60,000 routes and 18 ms at 200,000. A comparison without allocation first makes that 1.0 and 3.4 ms
   (medians of 101 merges, mean of two runs, on a busy machine).
 
@@ -78,4 +79,5 @@ suppressed a replay at the end.
 
 - A range that gets one write a day, however small, stays.
 - A load with pauses longer than the time to live splits its ranges again each time.
+- A new owner learns of deleted or corrupt replicas about 2 s after the open, and can merge a lost run before that.
 - Records of earlier releases do not say who chose a bound, so those bounds stay.

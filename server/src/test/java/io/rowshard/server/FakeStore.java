@@ -157,6 +157,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public boolean hasUnreadableRuns() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean hasInheritedRuns() {
     throw new UnsupportedOperationException();
   }

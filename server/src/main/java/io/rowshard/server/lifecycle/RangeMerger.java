@@ -60,7 +60,10 @@ final class RangeMerger {
     this.metrics = metrics;
   }
 
-  /** Returns whether an open range should merge with a neighbor of which the same holds. */
+  /**
+   * Returns whether an open range should merge with a neighbor of which the same holds. A manifest
+   * has no key bounds for a run, so an unreadable one would fail the neighbor's reads too.
+   */
   boolean isMergeable(Range range, long splitBytes) {
     RangeStore store = range.getStore();
     double requestsPerSecond =
@@ -68,7 +71,8 @@ final class RangeMerger {
     return (range.getRecord().getAutomaticStart() || range.getRecord().getAutomaticEnd())
         && store.getStoredBytes() <= MAX_SPLIT_SHARE * splitBytes
         && requestsPerSecond <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
-        && isIdle(range);
+        && isIdle(range)
+        && !store.hasUnreadableRuns();
   }
 
   /**

@@ -354,7 +354,8 @@ final class RangeOpenerTest {
     readAllRecords(LongStream.rangeClosed(1, 100).mapToObj(RangeOpenerTest::createRange).toList());
     assertThat(memory.getUsedBytes()).isEqualTo(100L * RECORD_BYTES);
 
-    List.copyOf(queuedOpens).forEach(open -> open.completeExceptionally(new IOException("timeout")));
+    List.copyOf(queuedOpens)
+        .forEach(open -> open.completeExceptionally(new IOException("timeout")));
     runTasks();
     assertThat(memory.getUsedBytes()).isZero();
 

@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
@@ -7,6 +8,7 @@ import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Increment;
@@ -18,12 +20,17 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -108,7 +115,7 @@ class RangeMergeScenarioTest {
     splitByLoad();
     simulation.runFor(IDLE_PERIOD);
     simulation.await(scenario.client.get(TABLE, LOWER_KEY)); // The client caches both routes.
-    awaitMergeStart();
+    scenario.awaitMergeStart();
 
     List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
     for (int index = 0; index < 10; index++) {
@@ -162,6 +169,30 @@ class RangeMergeScenarioTest {
         .as("the value")
         .isEqualTo(WriteStatus.SAVED);
     assertThat(getRangeCount()).isEqualTo(2);
+  }
+
+  /** A manifest has no key bounds for a run, so every read of a merged range would need it. */
+  @Test
+  void lostRunDoesNotMakeTheNeighborUnreadable() {
+    splitByLoad();
+    scenario.save(createLowerPut());
+    scenario.flushTable();
+    Set<Long> lostFileIds = new HashSet<>(listRunFileIds(getLowerRange()));
+    lostFileIds.removeAll(listRunFileIds(scenario.getRange()));
+    scenario.save(createLowerPut());
+    scenario.save(createPut("upper"));
+    scenario.flushTable();
+    assertThat(lostFileIds).hasSize(1).isSubsetOf(listRunFileIds(getLowerRange()));
+    List<Node> servers = scenario.cluster.getServers();
+    servers.forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), lostFileIds));
+
+    simulation.runFor(MERGE_TIMEOUT);
+    scenario.crashOwner(); // Its cache may have the run.
+
+    assertThat(scenario.readText("value")).as("the value").isEqualTo("upper");
+    simulation.await(
+        scenario.getAdmin().acceptDataLoss(simulation.await(scenario.getAdmin().findDataLoss())));
+    awaitRangeCount(1);
   }
 
   @Test
@@ -256,13 +287,7 @@ class RangeMergeScenarioTest {
   }
 
   private void splitByLoad() {
-    while (getRangeCount() == 1) {
-      scenario.save(createLowerPut());
-      scenario.save(createPut("upper"));
-      scenario.save(createPut("upper"));
-      simulation.runFor(Duration.ofMillis(200));
-    }
-    assertThat(scenario.getRange().getStartKey().toByteArray()).isEqualTo(KEY);
+    scenario.splitByLoad(createLowerPut());
   }
 
   private void blockRequests(Node server) {
@@ -284,6 +309,16 @@ class RangeMergeScenarioTest {
         scenario.getAdmin().alterTable(TABLE, TableOptions.DEFAULT.withTimeToLive(timeToLive)));
   }
 
+  private RangeRecord getLowerRange() {
+    return scenario.cluster.getMetadata().getRanges().stream()
+        .filter(range -> range.getStartKey().isEmpty())
+        .collect(onlyElement());
+  }
+
+  private static List<Long> listRunFileIds(RangeRecord range) {
+    return Lists.transform(Manifests.listRunFiles(range.getManifest()), FileInfo::getFileId);
+  }
+
   private int getRangeCount() {
     return scenario.cluster.getMetadata().getRanges().size();
   }
@@ -292,13 +327,6 @@ class RangeMergeScenarioTest {
     scenario.cluster.waitUntilAbsent(
         () -> getRangeCount() == expectedCount ? null : getRangeCount() + " ranges remain",
         MERGE_TIMEOUT);
-  }
-
-  private void awaitMergeStart() {
-    simulation.runUntil(
-        () ->
-            scenario.cluster.getServers().stream()
-                .anyMatch(server -> server.getProcessCount("rowshard.server.range.merges") > 0));
   }
 
   private void repeatDuringMergeTimeout(Duration interval, Runnable request) {

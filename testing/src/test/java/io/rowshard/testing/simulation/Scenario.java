@@ -216,6 +216,24 @@ final class Scenario {
     return getAdmin().moveRange(TABLE, KEY, SimulatedCluster.getClientAddress(target));
   }
 
+  /** Writes until the range splits at {@link #KEY}. That needs a split rate of a few rows. */
+  void splitByLoad(Put lowerPut) {
+    while (cluster.getMetadata().getRanges().size() == 1) {
+      save(lowerPut);
+      save(createPut("upper"));
+      save(createPut("upper"));
+      simulation.runFor(Duration.ofMillis(200));
+    }
+    assertThat(getRange().getStartKey().toByteArray()).isEqualTo(KEY);
+  }
+
+  void awaitMergeStart() {
+    simulation.runUntil(
+        () ->
+            cluster.getServers().stream()
+                .anyMatch(server -> server.getProcessCount("rowshard.server.range.merges") > 0));
+  }
+
   CompletableFuture<Void> startSplit() {
     return getAdmin().splitRange(TABLE, toBytes("m"));
   }
