@@ -62,6 +62,9 @@ final class PageScan {
   /** A page ends, even with no row, after this input. */
   private static final int MAX_EXAMINED_BYTES = 4 * MAX_PAGE_BYTES;
 
+  /** The runs of a page with a selection share this many times the usual size of a fetch. */
+  private static final int SELECTION_FETCH_FACTOR = 8;
+
   private static final int ASSUMED_ROW_BYTES = 1 << 10;
 
   private final RangeState state;
@@ -177,6 +180,11 @@ final class PageScan {
     Slice origin = Slice.of(direction == Direction.ASCENDING ? start : end);
     long overlapCount =
         intervalsByRun.stream().filter(intervals -> intervals.contains(origin)).count();
+    // A selection discards most of its input, so the latency of its fetches is most of its time.
+    int maxFetchBytes =
+        projection.keepsWholeRows()
+            ? config.ioBytes()
+            : config.ioBytes() * Math.max(1, SELECTION_FETCH_FACTOR / Math.max(1, runs.size()));
     for (int index = 0; index < runs.size(); index++) {
       KeyIntervals intervals = intervalsByRun.get(index);
       Slice bound = findFirstKeyBound(intervals, origin);
@@ -191,9 +199,8 @@ final class PageScan {
                   estimateIntervalBytes(run, intervals, overlapCount));
       EntrySource source =
           direction == Direction.ASCENDING
-              ? run.openSource(
-                  start, end, shareBytes, config.ioBytes(), RunFiles.Priority.FOREGROUND)
-              : run.openReverseSource(start, end, shareBytes, config.ioBytes());
+              ? run.openSource(start, end, shareBytes, maxFetchBytes, RunFiles.Priority.FOREGROUND)
+              : run.openReverseSource(start, end, shareBytes, maxFetchBytes);
       if (bound.compare(origin) == 0) {
         cursor.addSource(source);
       } else {

@@ -7,9 +7,11 @@ import static io.rowshard.storage.TestMutation.put;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.runtime.PeerIdentity;
@@ -106,6 +108,36 @@ class LargeRowTest {
     assertThat(fixture.files.readBytes).isLessThanOrEqualTo(fixture.store.getStoredBytes());
     int cellBytes = Version.CELL_HEADER_BYTES + Long.BYTES + "c000".length() + VALUE_BYTES;
     assertThat(readFirstPage().cells().keySet()).hasSize(CONFIG.rowPageBytes() / cellBytes + 1);
+  }
+
+  @Test
+  void selectionReadsOnlyItsFragments() {
+    writeInterleavedRuns(1);
+    fixture.files.readBytes = 0;
+    CellSelection.Builder selection = CellSelection.newBuilder();
+    Stream.of("c010", "c011", "c900", "c901")
+        .map(ByteString::copyFromUtf8)
+        .forEach(selection.getColumnsBuilder()::addBounds);
+    expected.keySet().retainAll(List.of("c010", "c900"));
+
+    assertSameCells(fixture.simulation.await(fixture.getAsync(ROW, selection.build())), expected);
+
+    assertThat(fixture.files.readBytes).isLessThan(8L * CONFIG.blockBytes());
+  }
+
+  @Test
+  void timeRangeReadsNoOlderRun() {
+    writeInterleavedRuns(2);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    expected.clear();
+    CellSelection selection =
+        CellSelection.newBuilder().setStartMillis(fixture.process.getWallClockMillis()).build();
+    putRandomValue("recent", 10);
+    fixture.files.readBytes = 0;
+
+    assertSameCells(fixture.simulation.await(fixture.getAsync(ROW, selection)), expected);
+
+    assertThat(fixture.files.readBytes).isZero();
   }
 
   @Test

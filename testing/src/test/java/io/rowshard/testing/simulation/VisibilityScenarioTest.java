@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.rowshard.client.Increment;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetBatchRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -48,6 +49,7 @@ class VisibilityScenarioTest {
             original,
             scenario.deliverRequest(requests.get(0)),
             sendGet(scenario.getOwner(), scenario.getRange()),
+            sendBatch(scenario.getOwner(), scenario.getRange()),
             sendScan(scenario.getOwner(), scenario.getRange()));
     simulation.runFor(Duration.ofMillis(200));
 
@@ -138,7 +140,10 @@ class VisibilityScenarioTest {
     scenario.save(createPut("second"));
     long readCount = scenario.getCount("server.read.requests");
     List<CompletableFuture<?>> reads =
-        List.of(sendGet(formerOwner, formerRange), sendScan(formerOwner, formerRange));
+        List.of(
+            sendGet(formerOwner, formerRange),
+            sendBatch(formerOwner, formerRange),
+            sendScan(formerOwner, formerRange));
     simulation.runFor(Duration.ofMillis(50));
 
     formerOwner.getMachine().findProcess().resume();
@@ -146,7 +151,7 @@ class VisibilityScenarioTest {
 
     assertThat(scenario.getCount("server.read.requests"))
         .as("reads that found the range")
-        .isEqualTo(readCount + 2);
+        .isEqualTo(readCount + 3);
     assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(scenario.readText("value")).isEqualTo("second");
   }
@@ -166,6 +171,18 @@ class VisibilityScenarioTest {
             .setRowKey(ByteString.copyFrom(KEY))
             .build();
     return scenario.openChannel(server).call(Methods.GET, request, CALL_TIMEOUT_NANOS);
+  }
+
+  private CompletableFuture<?> sendBatch(Node server, RangeRecord range) {
+    GetBatchRequest request =
+        GetBatchRequest.newBuilder()
+            .addRanges(
+                GetBatchRequest.RangeRows.newBuilder()
+                    .setRangeId(range.getRangeId())
+                    .setEpoch(range.getEpoch())
+                    .addRowKeys(ByteString.copyFrom(KEY)))
+            .build();
+    return scenario.openChannel(server).call(Methods.GET_BATCH, request, CALL_TIMEOUT_NANOS);
   }
 
   private CompletableFuture<?> sendScan(Node server, RangeRecord range) {
