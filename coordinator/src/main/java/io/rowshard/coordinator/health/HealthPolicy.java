@@ -192,9 +192,18 @@ final class HealthPolicy {
   /** When many servers are missing, a restart or a network fault is more likely than their loss. */
   private void detectOutage(List<Member> lostRack) {
     List<Member> missing = selectMembers(MISSING);
-    if (!missing.isEmpty()
-        && ((lostRack.isEmpty() && isWidespread(missing))
-            || !canRecoverRanges(selectMembers(SERVING, STALLED, SILENT)))) {
+    if (missing.isEmpty()) {
+      return;
+    }
+    // The servers that have returned since these were last seen were missing together with them.
+    long lastContactNanos =
+        missing.stream().mapToLong(member -> member.observed.lastContactNanos()).max().orElseThrow();
+    List<Member> affected = new ArrayList<>(missing);
+    selectMembers(SERVING, STALLED).stream()
+        .filter(member -> member.observed.lastReturnNanos() > lastContactNanos)
+        .forEach(affected::add);
+    if ((lostRack.isEmpty() && isWidespread(affected))
+        || !canRecoverRanges(selectMembers(SERVING, STALLED, SILENT))) {
       missing.forEach(member -> member.health = member.health.withCondition(IN_OUTAGE, nowNanos));
       graceEndNanos = nowNanos + config.startupGraceNanos();
     }

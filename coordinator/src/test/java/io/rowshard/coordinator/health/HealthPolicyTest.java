@@ -56,6 +56,9 @@ final class HealthPolicyTest {
           long pause after a return       |  6 | 2 NONE 1, 5 PAUSED 0              | 6.5 SILENCE 0
           pause long after a return       |  6 | 2 NONE 1, 11 PAUSED 0             | 11.6 SILENCE 0
           late server after a restart     |  6 | 0 DEAD 0-5, 0.25 NONE 1-5, 1.25 NONE 0 | none
+          slow start after a restart      |  6 | 0 DEAD 0-5, 0.25 NONE 1-5, 8 NONE 0 | none
+          no start after a restart        |  6 | 0 DEAD 0-5, 0.25 NONE 1-5         | 11.5 CRASH 0
+          crash after a restart           |  6 | 0 DEAD 0-5, 0.25 NONE 0-5, 2 DEAD 0 | 2.0 CRASH 0
           pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 5.6 SILENCE 1
           pause during recoveries         | 12 | 5 DEAD 0, 6 PAUSED 1              | 5.0 CRASH 0, 12.0 SILENCE 1
           pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 15.6 SILENCE 1
