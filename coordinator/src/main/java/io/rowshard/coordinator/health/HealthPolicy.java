@@ -197,7 +197,10 @@ final class HealthPolicy {
     }
     // The servers that have returned since these were last seen were missing together with them.
     long lastContactNanos =
-        missing.stream().mapToLong(member -> member.observed.lastContactNanos()).max().orElseThrow();
+        missing.stream()
+            .mapToLong(member -> member.observed.lastContactNanos())
+            .max()
+            .orElseThrow();
     List<Member> affected = new ArrayList<>(missing);
     selectMembers(SERVING, STALLED).stream()
         .filter(member -> member.observed.lastReturnNanos() > lastContactNanos)

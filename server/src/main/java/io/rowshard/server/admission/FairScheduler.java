@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.TimeSlices;
 import io.rowshard.server.admission.Task.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,6 +42,7 @@ public final class FairScheduler {
   private final long quantumNanos;
   private final long timeoutNanos;
   private final Capacity capacity;
+  private final TimeSlices slices;
   private final Deque<Flow> sparseFlows = new ArrayDeque<>();
   private final Deque<Flow> bulkFlows = new ArrayDeque<>();
   private final Deque<Flow> throttledFlows = new ArrayDeque<>();
@@ -52,7 +54,6 @@ public final class FairScheduler {
   private long overrunPauseEndNanos;
 
   private long usedSliceNanos;
-  private boolean isSliceScheduled;
 
   /** Creates a scheduler that refuses a task {@code timeoutNanos} after its submission. */
   FairScheduler(EventLoop loop, long sliceNanos, long timeoutNanos, Capacity capacity) {
@@ -61,6 +62,7 @@ public final class FairScheduler {
     this.timeoutNanos = timeoutNanos;
     this.capacity = capacity;
     quantumNanos = sliceNanos / QUANTA_PER_SLICE;
+    slices = new TimeSlices(loop, sliceNanos, this::runSlice);
   }
 
   /** Runs, queues or refuses {@code task}. Without a backlog, its first step runs in this call. */
@@ -103,14 +105,10 @@ public final class FairScheduler {
   }
 
   void scheduleSlice() {
-    if (!isSliceScheduled) {
-      isSliceScheduled = true;
-      loop.execute(this::runSlice);
-    }
+    slices.scheduleSlice();
   }
 
-  private void runSlice() {
-    isSliceScheduled = false;
+  private void runSlice(long lengthNanos) {
     usedSliceNanos = 0;
     while (true) {
       boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
@@ -118,7 +116,7 @@ public final class FairScheduler {
       if (!canRunSparse && !canRunBulk) {
         return;
       }
-      if (usedSliceNanos >= sliceNanos) {
+      if (usedSliceNanos >= lengthNanos) {
         scheduleSlice();
         return;
       }

@@ -108,6 +108,17 @@ final class FairSchedulerTest {
   }
 
   @Test
+  void backlogGetsAThirdOfALoopWithLongIterations() {
+    loop.execute(() -> loop.spendTime(20 * SLICE_NANOS));
+    for (int index = 0; index < 300; index++) {
+      scheduler.submit(new FakeTask(createClient(), new Flow(), 1, QUANTUM_NANOS));
+    }
+    steps.clear();
+    simulation.runUntil(() -> !steps.isEmpty());
+    assertThat(steps).hasSize(10 * FairScheduler.QUANTA_PER_SLICE);
+  }
+
+  @Test
   void expensiveClientsDoNotDelayACheapClientOfTheirRange() {
     Flow range = new Flow();
     for (int index = 0; index < 300; index++) {
