@@ -462,6 +462,21 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void writesTakeTimestampsAndConditions() {
+    runSuccessfully("put", table, "r", "a:x=new", "a:y=new", "--timestamp=20");
+    runSuccessfully("put", table, "r", "a:x=late", "a:z=late", "b=late", "--timestamp=10");
+    runSuccessfully("delete", table, "r", "--column-prefix=a:", "--max-timestamp=19");
+    runSuccessfully("append", table, "r", "b=r", "--if=a:x>=new");
+    assertThat(run("put", table, "r", "b=lost", "--if-absent=a:y").exitCode()).isEqualTo(6);
+    assertThat(run("increment", table, "r", "n=1", "--if=b<later").exitCode()).isEqualTo(6);
+
+    assertThat(runSuccessfully("get", table, "r")).isEqualTo("r\ta:x\tnew\nr\ta:y\tnew\nr\tb\tlater\n");
+    assertFailure(run("put", table, "r", "b=1", "--if=b"), 2, "must have the form COLUMN=VALUE");
+    assertFailure(run("put", table, "r", "b=1", "--timestamp=" + Long.MAX_VALUE), 1, "a day ahead");
+    assertFailure(run("append", table, "r", "b=1", "--idempotency-key=k", "--event-time=1"), 1, "eventTimeMillis 1");
+  }
+
+  @Test
   void everyNodeServesTheStatusPage() throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       assertThat(fetchPage(node, "/status")).contains("<title>Rowshard status</title>");

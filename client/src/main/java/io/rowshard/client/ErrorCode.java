@@ -12,7 +12,7 @@ public enum ErrorCode {
   INTERRUPTED,
   TABLE_NOT_FOUND,
   TABLE_EXISTS,
-  /** An argument or a cell is malformed or over a limit, or a counter would overflow. */
+  /** An argument or a cell is malformed or over a limit, a timestamp has expired, or a counter would overflow. */
   INVALID_ARGUMENT,
   /** A different mutation of the row has used the idempotency key. */
   KEY_CONFLICT,
@@ -22,7 +22,7 @@ public enum ErrorCode {
   /** The client's process lacked memory or threads, or too many callbacks are blocked. */
   RESOURCE_EXHAUSTED,
   /**
-   * A server refused a write because of a missing write grant, full disks, an expired timestamp or
+   * A server refused a write because of a missing write grant, full disks or
    * a wrong clock.
    */
   REFUSED,

@@ -1,5 +1,6 @@
 package io.rowshard.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
@@ -78,6 +79,7 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
    * Applies the mutation only if {@code condition} holds, which {@link WriteResult#isApplied}
    * reports. Like an increment, it is then evaluated exactly once and can be resolved.
    */
+  @CanIgnoreReturnValue
   public abstract Mutation condition(Condition condition);
 
   public final @Nullable Condition getCondition() {

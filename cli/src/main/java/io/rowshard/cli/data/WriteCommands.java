@@ -1,5 +1,8 @@
 package io.rowshard.cli.data;
 
+import io.rowshard.client.RowKeys;
+import io.rowshard.client.Condition;
+import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Append;
@@ -34,6 +37,8 @@ public final class WriteCommands {
     @Parameters(index = "1", paramLabel = "KEY")
     private String key = "";
 
+    @Mixin private ConditionOptions conditions = new ConditionOptions();
+
     abstract Mutation createMutation(byte[] rowKey);
 
     void printResult(WriteResult result) {
@@ -43,6 +48,10 @@ public final class WriteCommands {
     @Override
     public Integer call() {
       Mutation mutation = createMutation(keys.parseArgument(key));
+      Condition condition = conditions.parseCondition(this::parseColumn, this::parseValue);
+      if (condition != null) {
+        mutation.condition(condition);
+      }
       CompletableFuture<WriteResult> result;
       try (RowshardClient client = clientOptions.connect()) {
         result = client.write(mutation);
@@ -60,6 +69,12 @@ public final class WriteCommands {
         output.getErrorWriter().println(describeRepetition(mutation));
         return EXIT_OUTCOME_UNKNOWN;
       }
+      if (!result.join().isApplied()) {
+        output.printResult(
+            "not applied: the condition did not hold",
+            Output.createObject("status", WriteStatus.NOT_APPLIED, "code", "CONDITION_FAILED"));
+        return EXIT_CONDITION_FAILED;
+      }
       printResult(result.join());
       return 0;
     }
@@ -68,7 +83,9 @@ public final class WriteCommands {
     private String describeRepetition(Mutation mutation) {
       return this instanceof ReadModifyWriteCommand && mutation.getIdempotencyKey() == null
           ? "Repeating this command may apply it twice; --idempotency-key prevents that."
-          : "Repeating this command is safe.";
+          : mutation.getCondition() != null && mutation.getIdempotencyKey() == null
+              ? "Repeating this command tests its condition again, possibly against its own effect."
+              : "Repeating this command is safe.";
     }
 
     final byte[] parseColumn(String column) {
@@ -98,6 +115,12 @@ public final class WriteCommands {
         description = "Makes the command safe to repeat: it takes effect once for this key.")
     private @Nullable String idempotencyKey;
 
+    @Option(
+        names = "--event-time",
+        paramLabel = "TIME", converter = TimestampConverter.class,
+        description = "Fails the command if the table may no longer remember the idempotency key.")
+    long eventTimeMillis = Mutation.NO_TIMESTAMP;
+
     /** Prints to standard error, so that a repeated command has the same standard output. */
     final void reportDuplicate(WriteResult result) {
       if (result.isDuplicate()) {
@@ -111,6 +134,9 @@ public final class WriteCommands {
     }
 
     final Optional<byte[]> parseIdempotencyKey() {
+      checkArgument(
+          idempotencyKey != null || eventTimeMillis == Mutation.NO_TIMESTAMP,
+          "--event-time needs --idempotency-key");
       return Optional.ofNullable(idempotencyKey)
           .map(text -> ByteEncoding.TEXT.parseArgument("--idempotency-key", text));
     }
@@ -122,9 +148,15 @@ public final class WriteCommands {
     @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=VALUE")
     private List<String> assignments = new ArrayList<>();
 
+    @Option(
+        names = "--timestamp",
+        paramLabel = "TIME", converter = TimestampConverter.class,
+        description = "Replaces only cells whose timestamp is not higher.")
+    private long timestampMillis = Mutation.NO_TIMESTAMP;
+
     @Override
     Mutation createMutation(byte[] rowKey) {
-      Put put = new Put(table, rowKey);
+      Put put = new Put(table, rowKey).timestamp(timestampMillis);
       splitAssignments(
           assignments, (column, value) -> put.add(parseColumn(column), parseValue(column, value)));
       return put;
@@ -144,7 +176,7 @@ public final class WriteCommands {
           assignments,
           (column, delta) ->
               increment.add(parseColumn(column), CellFormat.parseInteger(column, delta)));
-      parseIdempotencyKey().ifPresent(increment::idempotencyKey);
+      parseIdempotencyKey().ifPresent(key -> increment.idempotencyKey(key, eventTimeMillis));
       return increment;
     }
 
@@ -173,7 +205,7 @@ public final class WriteCommands {
       splitAssignments(
           assignments,
           (column, suffix) -> append.add(parseColumn(column), parseValue(column, suffix)));
-      parseIdempotencyKey().ifPresent(append::idempotencyKey);
+      parseIdempotencyKey().ifPresent(key -> append.idempotencyKey(key, eventTimeMillis));
       return append;
     }
 
@@ -192,9 +224,25 @@ public final class WriteCommands {
     @Parameters(index = "2..*", paramLabel = "COLUMN")
     private List<String> columns = new ArrayList<>();
 
+    @Option(
+        names = "--column-prefix",
+        paramLabel = "PREFIX",
+        description = "Deletes the columns that start with this prefix.")
+    private List<String> columnPrefixes = new ArrayList<>();
+
+    @Option(
+        names = "--max-timestamp",
+        paramLabel = "TIME", converter = TimestampConverter.class,
+        description = "Deletes only cells whose timestamp is not higher.")
+    private long maxTimestampMillis = Mutation.NO_TIMESTAMP;
+
     @Override
     Mutation createMutation(byte[] rowKey) {
-      Delete delete = new Delete(table, rowKey);
+      Delete delete = new Delete(table, rowKey).maxTimestamp(maxTimestampMillis);
+      for (String text : columnPrefixes) {
+        byte[] prefix = parseColumn(text);
+        delete.addRange(prefix, RowKeys.getPrefixEnd(prefix));
+      }
       columns.forEach(column -> delete.add(parseColumn(column)));
       return delete;
     }

@@ -44,8 +44,7 @@ public enum WriteOutcome {
    */
   RETRY(5),
   /**
-   * A refusal that retries will not resolve: a missing grant, a full cluster, an expired timestamp,
-   * or a deadline that is too old or too far ahead. The payload is a UTF-8 message. The client
+   * A refusal that retries will not resolve: a missing grant, a full cluster, or a deadline that is too old or too far ahead. The payload is a UTF-8 message. The client
    * fails the mutation, as not applied only if it has no unanswered attempt.
    */
   DENIED(6),
@@ -63,7 +62,12 @@ public enum WriteOutcome {
   /** As {@link #REJECTED}, because a different mutation has used the idempotency key. */
   KEY_CONFLICT(9),
   /** As {@link #REJECTED}, because an earlier use of the idempotency key may have expired. */
-  KEY_EXPIRED(10);
+  KEY_EXPIRED(10),
+  /**
+   * A timestamp of the mutation has expired, so no attempt from now on has an effect, though an
+   * earlier one may have had. The payload is a UTF-8 message.
+   */
+  TIMESTAMP_EXPIRED(11);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;

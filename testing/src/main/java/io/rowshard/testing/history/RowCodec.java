@@ -1,5 +1,6 @@
 package io.rowshard.testing.history;
 
+import io.rowshard.client.Condition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -55,13 +56,25 @@ final class RowCodec {
           new Put(table, key).add(indexBytes, createValue(row, index)).add(LAST, indexBytes);
       case COUNTER -> {
         Increment increment = new Increment(table, key).add(BITS, 1L << index).add(COUNT, 1);
+        addCondition(increment, index);
         yield idempotent ? increment.idempotencyKey(indexBytes) : increment;
       }
       case LIST -> {
         Append append = new Append(table, key).add(VALUE, createValue(row, index));
+        addCondition(append, index);
         yield idempotent ? append.idempotencyKey(indexBytes) : append;
       }
     };
+  }
+
+  /**
+   * Makes every third write conditional. The condition always holds, so the write has the same
+   * promises, but it takes the path of conditional and compound mutations.
+   */
+  private static void addCondition(Mutation mutation, int index) {
+    if (index % 3 == 2) {
+      mutation.condition(Condition.isAbsent(LAST));
+    }
   }
 
   /** Returns the state right after a saved increment, or null for any other write. */

@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import io.rowshard.client.Condition;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
@@ -65,6 +66,27 @@ class PendingWriteScenarioTest {
     simulation.await(laterPut);
     assertThat(scenario.readText("value")).isEqualTo("later");
     assertThat(scenario.readText("list")).isEmpty();
+  }
+
+  @Test
+  void pendingPutKeepsItsTimestampAndConditionWaitsForTheReplay() {
+    scenario.save(new Put(TABLE, KEY).add("a", 20, toBytes("old")).add("b", 20, toBytes("old")));
+    holdFlushes();
+    killOwner();
+
+    scenario.save(new Put(TABLE, KEY).add("a", 19, toBytes("pending")).add("b", 21, toBytes("pending")));
+    CompletableFuture<WriteResult> conditional = scenario.client.write(createPut("conditional").condition(Condition.isAbsent("a")));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(conditional).isNotDone();
+    assertThat(countPendingWrites()).isEqualTo(1);
+
+    killOwner();
+    releaseFrames();
+    assertThat(simulation.await(conditional).isApplied()).isFalse();
+    assertThat(scenario.readText("a")).isEqualTo("old");
+    assertThat(scenario.readText("b")).isEqualTo("pending");
+    scenario.save(new Put(TABLE, KEY).add("b", 21, toBytes("tie")));
+    assertThat(scenario.readText("b")).isEqualTo("tie");
   }
 
   @Test

@@ -64,7 +64,7 @@ final class Scenario {
   /** A second client, for commands and for checking the result. */
   final ClientCore observer;
 
-  private final SimulatedProcess observerProcess;
+  final SimulatedProcess observerProcess;
 
   Scenario(long seed) {
     this(seed, Collections.nCopies(5, ""));
