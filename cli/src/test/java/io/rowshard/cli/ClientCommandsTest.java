@@ -470,10 +470,14 @@ final class ClientCommandsTest {
     assertThat(run("put", table, "r", "b=lost", "--if-absent=a:y").exitCode()).isEqualTo(6);
     assertThat(run("increment", table, "r", "n=1", "--if=b<later").exitCode()).isEqualTo(6);
 
-    assertThat(runSuccessfully("get", table, "r")).isEqualTo("r\ta:x\tnew\nr\ta:y\tnew\nr\tb\tlater\n");
+    assertThat(runSuccessfully("get", table, "r"))
+        .isEqualTo("r\ta:x\tnew\nr\ta:y\tnew\nr\tb\tlater\n");
     assertFailure(run("put", table, "r", "b=1", "--if=b"), 2, "must have the form COLUMN=VALUE");
     assertFailure(run("put", table, "r", "b=1", "--timestamp=" + Long.MAX_VALUE), 1, "a day ahead");
-    assertFailure(run("append", table, "r", "b=1", "--idempotency-key=k", "--event-time=1"), 1, "eventTimeMillis 1");
+    assertFailure(
+        run("append", table, "r", "b=1", "--idempotency-key=k", "--event-time=1"),
+        1,
+        "eventTimeMillis 1");
   }
 
   @Test

@@ -12,7 +12,10 @@ public enum ErrorCode {
   INTERRUPTED,
   TABLE_NOT_FOUND,
   TABLE_EXISTS,
-  /** An argument or a cell is malformed or over a limit, a timestamp has expired, or a counter would overflow. */
+  /**
+   * An argument or a cell is malformed or over a limit, a timestamp has expired, or a counter would
+   * overflow.
+   */
   INVALID_ARGUMENT,
   /** A different mutation of the row has used the idempotency key. */
   KEY_CONFLICT,
@@ -21,10 +24,7 @@ public enum ErrorCode {
   PERMISSION_DENIED,
   /** The client's process lacked memory or threads, or too many callbacks are blocked. */
   RESOURCE_EXHAUSTED,
-  /**
-   * A server refused a write because of a missing write grant, full disks or
-   * a wrong clock.
-   */
+  /** A server refused a write because of a missing write grant, full disks or a wrong clock. */
   REFUSED,
   /** The server runs a release that does not know the request. */
   UNSUPPORTED,

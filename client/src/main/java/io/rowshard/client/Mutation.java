@@ -1,10 +1,10 @@
 package io.rowshard.client;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -49,7 +49,9 @@ class CellTimestampTest {
     fixture.simulation.runFor(Duration.ofMinutes(7));
     fixture.compact();
     assertThat(fixture.scanAll()).isEmpty();
-    assertThat(fixture.store.getRuns()).singleElement().matches(run -> run.getNewestTimestampMillis() == 0);
+    assertThat(fixture.store.getRuns())
+        .singleElement()
+        .matches(run -> run.getNewestTimestampMillis() == 0);
   }
 
   @Test
@@ -69,7 +71,8 @@ class CellTimestampTest {
   @Test
   void appendFindsTheWinnerAmongLargeGuardedCells() {
     for (int timestampMillis = 3; timestampMillis > 0; timestampMillis--) {
-      fixture.apply(put("row", "c", timestampMillis, String.valueOf(timestampMillis).repeat(9 << 20)));
+      fixture.apply(
+          put("row", "c", timestampMillis, String.valueOf(timestampMillis).repeat(9 << 20)));
       fixture.flush();
     }
     fixture.reopen(1, "", "");
@@ -98,7 +101,8 @@ class CellTimestampTest {
   }
 
   private Result deleteRange(String start, String end) {
-    Step step = new Step(Kind.DELETE_RANGE, MutationView.NO_TIMESTAMP, toBytes(start), toBytes(end));
+    Step step =
+        new Step(Kind.DELETE_RANGE, MutationView.NO_TIMESTAMP, toBytes(start), toBytes(end));
     return fixture.apply(TestMutation.of("row", new CompoundMutation(null, List.of(step), false)));
   }
 }

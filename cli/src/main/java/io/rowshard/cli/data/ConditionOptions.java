@@ -14,18 +14,26 @@ import picocli.CommandLine.Option;
 
 /** The options that make a write conditional. */
 final class ConditionOptions {
-  private static final Pattern COMPARISON = Pattern.compile("(.*?)(!=|<=|>=|[=<>])(.*)", Pattern.DOTALL);
+  private static final Pattern COMPARISON =
+      Pattern.compile("(.*?)(!=|<=|>=|[=<>])(.*)", Pattern.DOTALL);
 
   @Option(
       names = "--if",
       paramLabel = "COLUMN=VALUE",
-      description = "Writes only if the cell exists and has this value. Also !=, <, <=, > and >=, which compare unsigned bytes.")
+      description =
+          "Writes only if the cell exists and has this value. Also !=, <, <=, > and >=, which compare unsigned bytes.")
   private @Nullable String comparison;
 
-  @Option(names = "--if-absent", paramLabel = "COLUMN", description = "Writes only if the column has no cell.")
+  @Option(
+      names = "--if-absent",
+      paramLabel = "COLUMN",
+      description = "Writes only if the column has no cell.")
   private @Nullable String absentColumn;
 
-  @Option(names = "--if-present", paramLabel = "COLUMN", description = "Writes only if the column has a cell.")
+  @Option(
+      names = "--if-present",
+      paramLabel = "COLUMN",
+      description = "Writes only if the column has a cell.")
   private @Nullable String presentColumn;
 
   /** Returns null if no option is set. {@code valueParser} takes a column and its value. */

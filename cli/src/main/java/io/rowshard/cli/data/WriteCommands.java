@@ -1,16 +1,15 @@
 package io.rowshard.cli.data;
 
-import io.rowshard.client.RowKeys;
-import io.rowshard.client.Condition;
-import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Append;
+import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
@@ -25,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -44,8 +44,9 @@ public enum WriteOutcome {
    */
   RETRY(5),
   /**
-   * A refusal that retries will not resolve: a missing grant, a full cluster, or a deadline that is too old or too far ahead. The payload is a UTF-8 message. The client
-   * fails the mutation, as not applied only if it has no unanswered attempt.
+   * A refusal that retries will not resolve: a missing grant, a full cluster, or a deadline that is
+   * too old or too far ahead. The payload is a UTF-8 message. The client fails the mutation, as not
+   * applied only if it has no unanswered attempt.
    */
   DENIED(6),
   /**

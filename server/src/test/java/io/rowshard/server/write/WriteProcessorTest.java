@@ -103,7 +103,7 @@ final class WriteProcessorTest {
                 flusher,
                 writeAdmission,
                 (mutation, table, redo) -> redo.writeLong(mutation.getSequence()),
- table -> 0,
+                table -> 0,
                 pendingRecords,
                 metrics));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);

@@ -1,10 +1,10 @@
 package io.rowshard.testing.history;
 
-import io.rowshard.client.Condition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Append;
+import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;

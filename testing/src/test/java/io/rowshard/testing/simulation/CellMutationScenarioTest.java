@@ -41,8 +41,11 @@ class CellMutationScenarioTest {
   @Test
   void retryRepeatsTheFirstAnswerOfACondition() {
     scenario.blockReplies();
-    CompletableFuture<WriteResult> held = scenario.client.write(createAppend("a").returnCells().condition(Condition.isAbsent("list")));
-    CompletableFuture<WriteResult> failed = scenario.client.write(createPut("late").condition(Condition.isPresent("count")));
+    CompletableFuture<WriteResult> held =
+        scenario.client.write(
+            createAppend("a").returnCells().condition(Condition.isAbsent("list")));
+    CompletableFuture<WriteResult> failed =
+        scenario.client.write(createPut("late").condition(Condition.isPresent("count")));
     simulation.runFor(Duration.ofMillis(50));
     simulation.await(scenario.observer.write(createIncrement(1)));
     scenario.crashOwner();
@@ -56,9 +59,13 @@ class CellMutationScenarioTest {
   @Test
   void resolveReportsAFailedConditionAsNotApplied() {
     scenario.blockReplies();
-    CompletableFuture<WriteResult> held = scenario.client.write(createPut("held").condition(Condition.isEqual("value", toBytes("first"))));
-    CompletableFuture<WriteResult> failed = scenario.client.write(createPut("failed").condition(Condition.isAbsent("value")));
-    List<WriteException> failures = List.of(scenario.awaitFailure(held), scenario.awaitFailure(failed));
+    CompletableFuture<WriteResult> held =
+        scenario.client.write(
+            createPut("held").condition(Condition.isEqual("value", toBytes("first"))));
+    CompletableFuture<WriteResult> failed =
+        scenario.client.write(createPut("failed").condition(Condition.isAbsent("value")));
+    List<WriteException> failures =
+        List.of(scenario.awaitFailure(held), scenario.awaitFailure(failed));
     scenario.flushTable();
     scenario.crashOwner();
     scenario.dropRepliesAndHeal();
@@ -71,7 +78,8 @@ class CellMutationScenarioTest {
 
   @Test
   void keyIsCheckedBeforeTheCondition() {
-    Mutation first = createIncrement(1).idempotencyKey(toBytes("key")).condition(Condition.isAbsent("count"));
+    Mutation first =
+        createIncrement(1).idempotencyKey(toBytes("key")).condition(Condition.isAbsent("count"));
     scenario.save(first);
     scenario.flushTable();
 
@@ -80,14 +88,17 @@ class CellMutationScenarioTest {
     assertThat(replay.isDuplicate()).isTrue();
     assertThat(replay.getLong("count")).isEqualTo(1);
     assertNotApplied(
-        createIncrement(1).idempotencyKey(toBytes("key")).condition(Condition.isPresent("count")), ErrorCode.KEY_CONFLICT, "\"key\"");
+        createIncrement(1).idempotencyKey(toBytes("key")).condition(Condition.isPresent("count")),
+        ErrorCode.KEY_CONFLICT,
+        "\"key\"");
   }
 
   @Test
   void replayAfterTheRetentionFailsInsteadOfDoubling() {
     setRetention();
     Mutation present = createIncrement(1).idempotencyKey(toBytes("a"), getNowMillis());
-    Mutation future = createIncrement(1).idempotencyKey(toBytes("b"), getNowMillis() + RETENTION.toMillis());
+    Mutation future =
+        createIncrement(1).idempotencyKey(toBytes("b"), getNowMillis() + RETENTION.toMillis());
     scenario.save(present);
     scenario.save(future);
     scenario.flushTable();
@@ -102,7 +113,11 @@ class CellMutationScenarioTest {
 
   @Test
   void failedStepUndoesTheEarlierOnes() {
-    RowMutations row = new RowMutations(TABLE, KEY).add(createPut("second")).add(new Put(TABLE, KEY).add("count", toBytes("text"))).add(createIncrement(1));
+    RowMutations row =
+        new RowMutations(TABLE, KEY)
+            .add(createPut("second"))
+            .add(new Put(TABLE, KEY).add("count", toBytes("text")))
+            .add(createIncrement(1));
 
     assertNotApplied(row, ErrorCode.INVALID_ARGUMENT, "is not numeric");
     assertThat(scenario.readText("value")).isEqualTo("first");
@@ -113,13 +128,19 @@ class CellMutationScenarioTest {
     setRetention();
     long nowMillis = getNowMillis();
     List<CompletableFuture<WriteResult>> expired =
-        IntStream.range(0, 500).mapToObj(index -> scenario.client.write(createPut("seconds").timestamp(nowMillis / 1000))).toList();
+        IntStream.range(0, 500)
+            .mapToObj(
+                index -> scenario.client.write(createPut("seconds").timestamp(nowMillis / 1000)))
+            .toList();
 
     scenario.save(createIncrement(1));
 
     assertThat(getNowMillis() - nowMillis).isLessThan(200);
-    assertThat(expired).extracting(write -> scenario.awaitFailure(write).getStatus()).containsOnly(WriteStatus.NOT_APPLIED);
-    assertNotApplied(createPut("micros").timestamp(nowMillis * 1000), ErrorCode.INVALID_ARGUMENT, "a day ahead");
+    assertThat(expired)
+        .extracting(write -> scenario.awaitFailure(write).getStatus())
+        .containsOnly(WriteStatus.NOT_APPLIED);
+    assertNotApplied(
+        createPut("micros").timestamp(nowMillis * 1000), ErrorCode.INVALID_ARGUMENT, "a day ahead");
     assertNotApplied(createPut("negative").timestamp(-1), ErrorCode.INVALID_ARGUMENT, "negative");
     assertThat(scenario.readText("value")).isEqualTo("first");
   }
@@ -142,12 +163,18 @@ class CellMutationScenarioTest {
     int baseBytes = 900 << 10;
     scenario.save(new Put(TABLE, KEY).add("list", new byte[baseBytes]));
     List<CompletableFuture<WriteResult>> appends =
-        IntStream.range(0, 12).mapToObj(index -> scenario.client.write(createAppend("x").returnCells())).toList();
+        IntStream.range(0, 12)
+            .mapToObj(index -> scenario.client.write(createAppend("x").returnCells()))
+            .toList();
 
     for (int index = 0; index < appends.size(); index++) {
-      assertThat(simulation.await(appends.get(index)).getValue("list")).hasSize(baseBytes + index + 1);
+      assertThat(simulation.await(appends.get(index)).getValue("list"))
+          .hasSize(baseBytes + index + 1);
     }
-    assertNotApplied(createAppend("x".repeat(baseBytes)).returnCells(), ErrorCode.INVALID_ARGUMENT, "the result");
+    assertNotApplied(
+        createAppend("x".repeat(baseBytes)).returnCells(),
+        ErrorCode.INVALID_ARGUMENT,
+        "the result");
   }
 
   private void assertNotApplied(Mutation mutation, ErrorCode code, String reason) {

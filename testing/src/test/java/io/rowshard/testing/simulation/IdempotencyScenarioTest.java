@@ -1,7 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.protocol.client.WriteOutcome.DUPLICATE;
-import static io.rowshard.protocol.client.WriteOutcome.REJECTED;
+import static io.rowshard.protocol.client.WriteOutcome.KEY_CONFLICT;
 import static io.rowshard.protocol.client.WriteOutcome.SAVED;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
@@ -68,7 +68,7 @@ class IdempotencyScenarioTest {
             scenario.client.write(createIncrement(8).idempotencyKey(EVENT_ID)));
     scenario.simulation.runUntil(() -> !requests.isEmpty());
     assertThat(scenario.simulation.await(scenario.deliverRequest(requests.get(0))))
-        .containsExactly(SAVED, DUPLICATE, REJECTED);
+        .containsExactly(SAVED, DUPLICATE, KEY_CONFLICT);
 
     if (isFlushed) {
       scenario.flushTable();
@@ -76,7 +76,7 @@ class IdempotencyScenarioTest {
     scenario.crashOwner();
 
     assertThat(scenario.simulation.await(scenario.deliverRequest(requests.get(0))))
-        .containsExactly(SAVED, DUPLICATE, REJECTED);
+        .containsExactly(SAVED, DUPLICATE, KEY_CONFLICT);
     assertThat(writes).as("the client has acknowledged no outcome").isNotDone();
     assertThat(scenario.readRow().getLong("count")).isEqualTo(7);
   }

@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.client.Condition;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
@@ -10,6 +9,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
@@ -74,8 +74,10 @@ class PendingWriteScenarioTest {
     holdFlushes();
     killOwner();
 
-    scenario.save(new Put(TABLE, KEY).add("a", 19, toBytes("pending")).add("b", 21, toBytes("pending")));
-    CompletableFuture<WriteResult> conditional = scenario.client.write(createPut("conditional").condition(Condition.isAbsent("a")));
+    scenario.save(
+        new Put(TABLE, KEY).add("a", 19, toBytes("pending")).add("b", 21, toBytes("pending")));
+    CompletableFuture<WriteResult> conditional =
+        scenario.client.write(createPut("conditional").condition(Condition.isAbsent("a")));
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(conditional).isNotDone();
     assertThat(countPendingWrites()).isEqualTo(1);
