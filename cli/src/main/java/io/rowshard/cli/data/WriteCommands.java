@@ -117,7 +117,8 @@ public final class WriteCommands {
 
     @Option(
         names = "--event-time",
-        paramLabel = "TIME", converter = TimestampConverter.class,
+        paramLabel = "TIME",
+        converter = TimestampConverter.class,
         description = "Fails the command if the table may no longer remember the idempotency key.")
     long eventTimeMillis = Mutation.NO_TIMESTAMP;
 
@@ -150,7 +151,8 @@ public final class WriteCommands {
 
     @Option(
         names = "--timestamp",
-        paramLabel = "TIME", converter = TimestampConverter.class,
+        paramLabel = "TIME",
+        converter = TimestampConverter.class,
         description = "Replaces only cells whose timestamp is not higher.")
     private long timestampMillis = Mutation.NO_TIMESTAMP;
 
@@ -232,7 +234,8 @@ public final class WriteCommands {
 
     @Option(
         names = "--max-timestamp",
-        paramLabel = "TIME", converter = TimestampConverter.class,
+        paramLabel = "TIME",
+        converter = TimestampConverter.class,
         description = "Deletes only cells whose timestamp is not higher.")
     private long maxTimestampMillis = Mutation.NO_TIMESTAMP;
 

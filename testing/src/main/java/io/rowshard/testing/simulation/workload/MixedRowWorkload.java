@@ -165,7 +165,7 @@ public final class MixedRowWorkload implements TableWorkload {
                     startNanos,
                     context.getNowNanos(),
                     null,
-                    state -> state.matchesRead(seen) ? state : null,
+                    state -> state.equals(seen) ? state : null,
                     "get column_count=" + seen.cells().size())),
         failure -> {});
   }

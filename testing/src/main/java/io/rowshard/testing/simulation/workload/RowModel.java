@@ -3,7 +3,6 @@ package io.rowshard.testing.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.client.Append;
@@ -35,15 +34,10 @@ record RowModel(Map<String, Cell> cells) {
     Map<String, Cell> cells = new HashMap<>();
     for (byte[] column : row.getColumns()) {
       ByteString value = ByteString.copyFrom(requireNonNull(row.getValue(column)));
-      cells.put(decodeColumn(column), new Cell(value, SERVER_MILLIS));
+      cells.put(
+          decodeColumn(column), new Cell(value, Math.min(row.getTimestamp(column), SERVER_MILLIS)));
     }
     return new RowModel(cells);
-  }
-
-  /** Returns whether a read of this row may return {@code seen}. */
-  boolean matchesRead(RowModel seen) {
-    return Maps.transformValues(cells, Cell::value)
-        .equals(Maps.transformValues(seen.cells, Cell::value));
   }
 
   /** Returns the row after {@code mutation}, or null if a server must reject it. */
