@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import static io.rowshard.storage.TestMutation.increment;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -9,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -128,6 +131,35 @@ class CombinedFilterTest {
     getFilterFileId();
 
     assertThat(rowKeys).allMatch(rowKey -> fixture.get(rowKey).containsKey("n"));
+  }
+
+  /** Keys are prefixes of each other or end in zero bytes. A missed tombstone revives its row. */
+  @Test
+  void findsTombstonesAndLargeRowsUnderSimilarKeys() {
+    Map<String, String> valuesByKey = new TreeMap<>();
+    for (int count = 1; count <= RUN_COUNT * KEYS_PER_RUN; count++) {
+      String rowKey =
+          random
+              .ints(8 + random.nextInt(16), 0, 2)
+              .mapToObj(Character::toString)
+              .collect(joining());
+      String value = count + "x".repeat(count % 1_999 == 0 ? 40_000 : 0);
+      boolean isDelete = random.nextInt(10) == 0;
+      fixture.apply(
+          isDelete ? TestMutation.deleteRow(rowKey) : TestMutation.put(rowKey, "n", value));
+      valuesByKey.put(rowKey, isDelete ? "" : value);
+      if (count % KEYS_PER_RUN == 0) {
+        fixture.apply(generateMutation());
+        fixture.flush();
+      }
+    }
+
+    for (int pass = 0; pass < 2; pass++) {
+      valuesByKey.forEach(
+          (rowKey, value) ->
+              assertThat(fixture.get(rowKey).getOrDefault("n", "")).isEqualTo(value));
+      getFilterFileId();
+    }
   }
 
   @Test
