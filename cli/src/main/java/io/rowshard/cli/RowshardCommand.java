@@ -7,6 +7,7 @@ import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
+import io.rowshard.cli.admin.SnapshotCommand;
 import io.rowshard.cli.admin.StatusCommand;
 import io.rowshard.cli.admin.TableCommand;
 import io.rowshard.cli.certs.CertsCommand;
@@ -62,6 +63,7 @@ public final class RowshardCommand {
           StatusCommand.class,
           TableCommand.class,
           RangeCommand.class,
+          SnapshotCommand.class,
           WriteCommands.PutCommand.class,
           ReadCommands.GetCommand.class,
           ReadCommands.ScanCommand.class,

@@ -49,6 +49,27 @@ public interface Admin {
   /** Returns when the table's memtables are flushed and its due compactions are done. */
   void flushTable(String table);
 
+  /**
+   * Takes a snapshot of {@code tables}, with their idempotency keys and options. It has every write
+   * that was saved before this call, and with any write all that were saved before that one was
+   * issued. It shares the tables' files, and stays until {@link #deleteSnapshot}. Fails with {@link
+   * ErrorCode#SNAPSHOT_EXISTS} if another call created it.
+   */
+  void createSnapshot(String snapshot, List<String> tables);
+
+  /**
+   * Creates {@code newTable}, without grants, from a snapshot's copy of {@code table}, and returns
+   * when every range accepts writes. Cells and idempotency keys have the lifetime that remained at
+   * the snapshot.
+   */
+  void restoreSnapshot(String snapshot, String table, String newTable);
+
+  /** Returns all snapshots in name order. */
+  List<SnapshotDescription> listSnapshots();
+
+  /** Deletes a snapshot, and the files that only it uses. Tables restored from it remain. */
+  void deleteSnapshot(String snapshot);
+
   /** Adds {@code permissions} on {@code table} to the client certificate named {@code identity}. */
   void grant(String table, String identity, Set<Permission> permissions);
 

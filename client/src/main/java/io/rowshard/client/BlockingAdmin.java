@@ -45,6 +45,26 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void createSnapshot(String snapshot, List<String> tables) {
+    Blocking.await(admin.createSnapshot(snapshot, tables));
+  }
+
+  @Override
+  public void restoreSnapshot(String snapshot, String table, String newTable) {
+    Blocking.await(admin.restoreSnapshot(snapshot, table, newTable));
+  }
+
+  @Override
+  public List<SnapshotDescription> listSnapshots() {
+    return Blocking.await(admin.listSnapshots());
+  }
+
+  @Override
+  public void deleteSnapshot(String snapshot) {
+    Blocking.await(admin.deleteSnapshot(snapshot));
+  }
+
+  @Override
   public void flushTable(String table) {
     Blocking.await(admin.flushTable(table));
   }

@@ -12,6 +12,8 @@ public enum ErrorCode {
   INTERRUPTED,
   TABLE_NOT_FOUND,
   TABLE_EXISTS,
+  SNAPSHOT_NOT_FOUND,
+  SNAPSHOT_EXISTS,
   /**
    * An argument or a cell is malformed or over a limit, a timestamp has expired, or a counter would
    * overflow.

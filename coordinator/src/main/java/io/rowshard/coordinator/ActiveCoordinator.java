@@ -17,6 +17,7 @@ import io.rowshard.coordinator.service.CommitQueue;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
 import io.rowshard.coordinator.service.RegistrationQueue;
+import io.rowshard.coordinator.service.SnapshotService;
 import io.rowshard.coordinator.service.TableChangeEnforcer;
 import io.rowshard.coordinator.service.WatchService;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -62,6 +63,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final Balancer balancer;
   private final MembershipService membership;
   private final RegistrationQueue registrations;
+  private final SnapshotService snapshots;
   private final CommitService commits;
   private final CommitQueue commitQueue;
   private final WatchService watches;
@@ -117,7 +119,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             expiryTime,
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
-    commits = new CommitService(metadata, committer, assigner, metrics);
+    snapshots = new SnapshotService(loop, metadata, committer, assigner, channelFactory);
+    commits = new CommitService(metadata, committer, assigner, snapshots, metrics);
     commitQueue =
         new CommitQueue(
             loop,
@@ -129,7 +132,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     watches = new WatchService(loop, config, metadata, committer);
     admin =
         new AdminService(
-            loop, network, clocks, config, metadata, committer, assigner, replicas, term);
+            loop, network, clocks, config, metadata, committer, assigner, replicas, snapshots,
+            term);
   }
 
   void start(MetadataStore.Term term) {
@@ -144,7 +148,9 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     evaluateHealth();
     assigner.cancelStaleMoves();
     drainer.drainServers();
-    balancer.balanceIfDue();
+    if (snapshots.allowsBalancing()) {
+      balancer.balanceIfDue();
+    }
     tableChanges.enforceChanges();
     replicas.auditReplicas();
     admin.advanceCommands();

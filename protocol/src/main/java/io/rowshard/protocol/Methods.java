@@ -7,6 +7,7 @@ import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CancelReadRequest;
+import io.rowshard.protocol.proto.CaptureRequest;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
@@ -216,6 +217,10 @@ public final class Methods {
           Role.NODE,
           Codec.of(CheckReplicasRequest.parser()),
           Codec.of(CheckReplicasResponse.parser()));
+
+  public static final Method<CaptureRequest, Empty> CAPTURE =
+      new Method<>(
+          35, "Capture", Role.NODE, Codec.of(CaptureRequest.parser()), Codec.of(Empty.parser()));
 
   public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
       new Method<>(

@@ -158,6 +158,11 @@ public final class StorageServer {
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);
+    peerRpc.register(
+        Methods.CAPTURE,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getCapturer().handleRequest(request, responder)));
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
     peerRpc.register(Methods.READ_CLOCK, admin::handleReadClock);

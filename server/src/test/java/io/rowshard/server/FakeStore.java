@@ -77,6 +77,14 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public void freeze(byte[] checkpoint) {}
+
+  @Override
+  public CompletableFuture<Void> flushFrozen() {
+    return flush;
+  }
+
+  @Override
   public CompletableFuture<Void> flush(byte[] checkpoint) {
     return flush;
   }

@@ -40,9 +40,11 @@ final class CellResolver {
   /** Offers {@code lookup} the row's versions in memtables, and returns whether they suffice. */
   boolean resolveInMemtables(EntryKey key, ColumnLookup lookup) {
     Memtable.Workspace workspace = state.engine.workspace();
-    return state.active.visitVersions(key, workspace, lookup::offerActive)
-        || (state.frozen != null
-            && state.frozen.visitVersions(key, workspace, lookup::offerFrozen));
+    boolean isResolved = state.active.visitVersions(key, workspace, lookup::offerActive);
+    for (int index = 0; !isResolved && index < state.frozen.size(); index++) {
+      isResolved = state.frozen.get(index).visitVersions(key, workspace, lookup::offerFrozen);
+    }
+    return isResolved;
   }
 
   /** Offers {@code lookup} all cells that it needs. Returns false if one needs a load. */

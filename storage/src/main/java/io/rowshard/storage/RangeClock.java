@@ -1,6 +1,6 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.run.RunSummary;
@@ -47,18 +47,9 @@ final class RangeClock {
   Cutoffs readCutoffs() {
     long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();
-    long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
-    rowCutoffMillis = Math.max(rowCutoffMillis, info.getExpiredBeforeMillis());
-    if (timeToLiveMillis > 0) {
-      rowCutoffMillis = Math.max(rowCutoffMillis, expiryMillis - timeToLiveMillis);
-    }
-    long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
-    long keyCutoffMillis =
-        expiryMillis
-            - (retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS);
+    rowCutoffMillis =
+        Math.max(rowCutoffMillis, TableExpiry.computeRowCutoffMillis(info, expiryMillis));
     return new Cutoffs(
-        readMillis(),
-        rowCutoffMillis,
-        Math.max(keyCutoffMillis, info.getKeysExpiredBeforeMillis()));
+        readMillis(), rowCutoffMillis, TableExpiry.computeKeyCutoffMillis(info, expiryMillis));
   }
 }

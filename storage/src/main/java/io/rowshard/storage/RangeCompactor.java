@@ -104,6 +104,10 @@ final class RangeCompactor {
       }
     }
     damagedRuns.sort(comparingInt(this::getRedundancy));
+    if (state.isInSnapshot) {
+      updateDueMerge();
+      return;
+    }
     measureInheritedRuns();
     // One at a time, so that a failover does not read the footers of all its ranges at once.
     estimator.loadEstimates(1);
@@ -142,7 +146,7 @@ final class RangeCompactor {
   }
 
   void measureInheritedRuns() {
-    if (measurementCount > 0) {
+    if (measurementCount > 0 || state.isInSnapshot) {
       return;
     }
     for (Run run : state.getRuns()) {
@@ -213,7 +217,9 @@ final class RangeCompactor {
 
   private @Nullable Merge chooseMerge() {
     Action action =
-        isClosed ? null : CompactionPolicy.chooseAction(summarizeRange(this::isBusy), config);
+        isClosed || state.isInSnapshot
+            ? null
+            : CompactionPolicy.chooseAction(summarizeRange(this::isBusy), config);
     if (action == null) {
       return null;
     }
@@ -239,7 +245,7 @@ final class RangeCompactor {
     return new RangeSummary(
         state.rangeId,
         sortedRuns,
-        state.frozen != null || state.active.getMemoryBytes() > 0,
+        !state.frozen.isEmpty() || state.active.getMemoryBytes() > 0,
         cutoffs.nowMillis(),
         cutoffs.rowMillis(),
         cutoffs.idempotencyKeyMillis(),

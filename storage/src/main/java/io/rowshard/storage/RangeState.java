@@ -18,12 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The layers of one range, from new to old: the active memtable, the one being flushed, and the
- * runs. It owns the memtables, which stay valid for every task of {@link #tasks}. Confined to the
- * event loop.
+ * The layers of one range, from new to old: the active memtable, the frozen ones, and the runs. It
+ * owns the memtables, which stay valid for every task of {@link #tasks}. Confined to the event
+ * loop.
  */
 final class RangeState {
   final EngineContext engine;
@@ -36,10 +35,15 @@ final class RangeState {
   /** Empty means unbounded. */
   final byte[] endKey;
 
+  /** The range belongs to a snapshot, whose shared runs are rewritten only to repair them. */
+  final boolean isInSnapshot;
+
   private final boolean isMerged;
 
   Memtable active;
-  @Nullable Memtable frozen;
+
+  /** Newest first. The last may be being flushed. */
+  final List<Memtable> frozen = new ArrayList<>(0);
 
   /** Oldest first. */
   private ImmutableList<Run> runs;
@@ -62,6 +66,7 @@ final class RangeState {
     this.runs = ImmutableList.copyOf(runs);
     rangeId = range.getRangeId();
     isMerged = range.getMerged();
+    isInSnapshot = table.get().getSnapshotId() != 0;
     startKey = range.getStartKey().toByteArray();
     endKey = range.getEndKey().toByteArray();
     tasks = new TaskScope(rangeId, () -> getMemtables().forEach(Memtable::release));
@@ -77,7 +82,9 @@ final class RangeState {
 
   /** Returns the memtables, newest first. */
   List<Memtable> getMemtables() {
-    return frozen == null ? List.of(active) : List.of(active, frozen);
+    return frozen.isEmpty()
+        ? List.of(active)
+        : ImmutableList.<Memtable>builder().add(active).addAll(frozen).build();
   }
 
   /** Returns the runs, oldest first. The list never changes. */

@@ -51,7 +51,7 @@ public final class ExpiryTime {
   /** Advances to the time that a majority of the machines say has passed. */
   public void advanceTo(ClusterTime time) {
     // Until a new cluster has a table, most of its machines may not have registered.
-    if (time.getLatestMillis() != 0 && !metadata.getTables().isEmpty()) {
+    if (time.getLatestMillis() != 0 && metadata.streamStoredTables().findAny().isPresent()) {
       commitStep(time);
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {

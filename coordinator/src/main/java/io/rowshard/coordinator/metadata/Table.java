@@ -15,6 +15,17 @@ public final class Table {
     this.record = record;
   }
 
+  public boolean isInSnapshot() {
+    return record.hasSnapshot();
+  }
+
+  public String describeName() {
+    return isInSnapshot()
+        ? "%s (in snapshot %s)"
+            .formatted(getInfo().getName(), record.getSnapshot().getSnapshotName())
+        : getInfo().getName();
+  }
+
   public TableInfo getInfo() {
     return record.getTable();
   }

@@ -61,6 +61,7 @@ public final class AdminService {
   private final ReplicaService replicas;
   private final MetadataStore.Term term;
   private final TableCommands tables;
+  private final SnapshotService snapshots;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
   public AdminService(
@@ -72,6 +73,7 @@ public final class AdminService {
       GroupCommitter committer,
       Assigner assigner,
       ReplicaService replicas,
+      SnapshotService snapshots,
       MetadataStore.Term term) {
     this.loop = loop;
     this.network = network;
@@ -82,6 +84,7 @@ public final class AdminService {
     this.committer = committer;
     this.assigner = assigner;
     this.replicas = replicas;
+    this.snapshots = snapshots;
     this.tables = new TableCommands(metadata, assigner);
   }
 
@@ -105,6 +108,10 @@ public final class AdminService {
     }
     // A deposed coordinator must not confirm a command that changes nothing in its stale state.
     metadata.forceWrite();
+    if (request.hasListSnapshots()) {
+      respond(responder, AdminResponse.newBuilder().addAllSnapshots(snapshots.listSnapshots()));
+      return;
+    }
     if (request.hasFindTable()) {
       Table table = metadata.getTable(request.getFindTable().getName());
       AdminResponse.Builder response = AdminResponse.newBuilder();
@@ -127,6 +134,7 @@ public final class AdminService {
 
   /** Answers the commands that are complete or have waited long enough. */
   public void advanceCommands() {
+    snapshots.advanceAttempt();
     pendingCommands.removeIf(this::advanceCommand);
   }
 
@@ -157,6 +165,19 @@ public final class AdminService {
     switch (request.getCommandCase()) {
       case CREATE_TABLE -> {
         return awaitOpenRanges(tables.createTable(request.getCreateTable(), baseVersion));
+      }
+      case CREATE_SNAPSHOT -> {
+        snapshots.validateCreation(request.getCreateSnapshot(), baseVersion);
+        return () -> snapshots.advanceCreation(request.getCreateSnapshot());
+      }
+      case RESTORE_SNAPSHOT -> {
+        long timeMillis = clocks.getTime().getEarliestMillis();
+        return awaitOpenRanges(
+            snapshots.restoreTable(request.getRestoreSnapshot(), baseVersion, timeMillis));
+      }
+      case DELETE_SNAPSHOT -> {
+        snapshots.deleteSnapshot(request.getDeleteSnapshot().getSnapshotId());
+        return COMPLETE;
       }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
@@ -321,7 +342,7 @@ public final class AdminService {
 
   private Range getRange(long rangeId) throws RpcException {
     Range range = metadata.getRange(rangeId);
-    if (range == null) {
+    if (range == null || range.isInSnapshot()) {
       throw new RpcException(Code.NOT_FOUND, "no range has range_id=" + rangeId);
     }
     return range;
@@ -336,6 +357,7 @@ public final class AdminService {
   }
 
   public void close() {
+    snapshots.endAttempt();
     pendingCommands.forEach(command -> Coordinator.failAsStandby(command.responder()));
   }
 }

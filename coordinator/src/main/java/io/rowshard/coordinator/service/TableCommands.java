@@ -5,6 +5,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,17 +39,10 @@ final class TableCommands {
 
   /** Creates the table and all its ranges in one batch. */
   public Table createTable(AdminRequest.CreateTable command, long baseVersion) throws RpcException {
-    String name = command.getName();
-    Table existing = metadata.getTable(name);
+    Table existing = findCreatedTable(command.getName(), command.getToken());
     if (existing != null) {
-      if (existing.record.getCreationToken() != command.getToken()) {
-        throw new RpcException(Code.ALREADY_EXISTS, "table '" + name + "' already exists");
-      }
       return existing;
     }
-    requireValid(
-        TABLE_NAME.matcher(name).matches(),
-        "a table name must have 1 to 255 characters and no control character");
     TableOptions options = validateOptions(command.getOptions().toBuilder());
     List<ByteString> splitKeys = sortSplitKeys(command.getSplitKeysList());
     // Each split key is the end of one range and the start of the next.
@@ -55,6 +50,37 @@ final class TableCommands {
     metadata
         .getBudget()
         .checkCapacity(splitKeys.size() + 1, keyBytes + options.getSerializedSize());
+    Table table =
+        addTable(
+            TableInfo.newBuilder().setName(command.getName()).setOptions(options),
+            command.getToken(),
+            baseVersion);
+    assigner.createRanges(table, splitKeys);
+    LOG.info("Created table '{}' with {} ranges", command.getName(), table.ranges.size());
+    return table;
+  }
+
+  /**
+   * Returns the table that an earlier command with {@code token} created, or null if {@code name}
+   * is free.
+   */
+  @Nullable Table findCreatedTable(String name, long token) throws RpcException {
+    validateName("table", name);
+    Table existing = metadata.getTable(name);
+    if (existing != null && existing.record.getCreationToken() != token) {
+      throw new RpcException(Code.ALREADY_EXISTS, "table '" + name + "' already exists");
+    }
+    return existing;
+  }
+
+  static void validateName(String kind, String name) throws RpcException {
+    requireValid(
+        TABLE_NAME.matcher(name).matches(),
+        "a " + kind + " name must have 1 to 255 characters and no control character");
+  }
+
+  /** Stores a table under a new ID. The caller creates its ranges. */
+  Table addTable(TableInfo.Builder info, long token, long baseVersion) throws RpcException {
     if (assigner.listCandidates().isEmpty()) {
       throw new RpcException(Code.UNAVAILABLE, "no server has registered yet");
     }
@@ -65,16 +91,7 @@ final class TableCommands {
       throw new RpcException(Code.UNAVAILABLE, waitReason);
     }
     requireUnchanged(metadata.getTableDropVersion(), baseVersion);
-    Table table =
-        metadata.putTable(
-            TableInfo.newBuilder()
-                .setTableId(metadata.allocateTableId())
-                .setName(name)
-                .setOptions(options),
-            command.getToken());
-    assigner.createRanges(table, splitKeys);
-    LOG.info("Created table '{}' with {} ranges", name, table.ranges.size());
-    return table;
+    return metadata.putTable(info.setTableId(metadata.allocateTableId()), token);
   }
 
   private static List<ByteString> sortSplitKeys(List<ByteString> keys) throws RpcException {
@@ -151,21 +168,14 @@ final class TableCommands {
 
   /** Keeps everything expired that has expired under the options of {@code info}. */
   private TableInfo.Builder recordCutoffs(TableInfo info) {
-    TableInfo.Builder builder = info.toBuilder();
-    long timeToLiveMillis = info.getOptions().getTimeToLiveMillis();
-    if (timeToLiveMillis > 0) {
-      builder.setExpiredBeforeMillis(
-          Math.max(
-              info.getExpiredBeforeMillis(), metadata.getExpiryTimeMillis() - timeToLiveMillis));
-    }
-    long retentionMillis = info.getOptions().getIdempotencyKeyRetentionMillis();
-    return builder.setKeysExpiredBeforeMillis(
-        Math.max(
-            info.getKeysExpiredBeforeMillis(), metadata.getExpiryTimeMillis() - retentionMillis));
+    long expiryTimeMillis = metadata.getExpiryTimeMillis();
+    return info.toBuilder()
+        .setExpiredBeforeMillis(TableExpiry.computeRowCutoffMillis(info, expiryTimeMillis))
+        .setKeysExpiredBeforeMillis(TableExpiry.computeKeyCutoffMillis(info, expiryTimeMillis));
   }
 
   /** A client that still waits builds the command again. A delayed copy ends here. */
-  private static void requireUnchanged(long changeVersion, long baseVersion) throws RpcException {
+  static void requireUnchanged(long changeVersion, long baseVersion) throws RpcException {
     if (changeVersion > baseVersion) {
       throw new RpcException(
           Code.UNAVAILABLE,
@@ -180,18 +190,21 @@ final class TableCommands {
     if (table == null ? metadata.isTableIdIssued(tableId) : table.getInfo().getDropped()) {
       return;
     }
-    table = getLiveTable(tableId);
+    dropTable(getLiveTable(tableId));
+  }
+
+  void dropTable(Table table) {
     // The change comes first, so that it retains the closed logs that only these ranges need.
     metadata.putTable(
-        table.getInfo().toBuilder().clearOptions().setDropped(true),
-        table.record.getCreationToken());
+        table.record.toBuilder()
+            .setTable(table.getInfo().toBuilder().clearOptions().setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);
-    LOG.info("Dropped table '{}'", table.getInfo().getName());
+    LOG.info("Dropped table '{}'", table.describeName());
   }
 
   private Table getLiveTable(int tableId) throws RpcException {
     Table table = metadata.getTable(tableId);
-    if (table == null || table.getInfo().getDropped()) {
+    if (table == null || table.getInfo().getDropped() || table.isInSnapshot()) {
       throw new RpcException(Code.NOT_FOUND, "no table has table_id=" + tableId);
     }
     return table;
@@ -216,7 +229,7 @@ final class TableCommands {
     return options;
   }
 
-  private static void requireValid(boolean condition, String message) throws RpcException {
+  static void requireValid(boolean condition, String message) throws RpcException {
     if (!condition) {
       throw new RpcException(Code.INVALID_ARGUMENT, message);
     }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnknownFieldSet;
 import io.netty.buffer.ByteBuf;
@@ -304,6 +303,7 @@ public final class MapService {
     Set<String> tableNames = new HashSet<>(query.tableNames());
     for (TableInfo table : map.getTables()) {
       if (!table.getDropped()
+          && table.getSnapshotId() == 0
           && tableNames.contains(table.getName())
           && !Grants.canLocate(query.caller(), table)) {
         tableNames.remove(table.getName());
@@ -316,8 +316,10 @@ public final class MapService {
         update.toBuilder()
             .clearTables()
             .addAllTables(
-                Lists.transform(
-                    update.getTablesList(), table -> Grants.redactGrants(query.caller(), table))));
+                update.getTablesList().stream()
+                    .filter(table -> table.getSnapshotId() == 0)
+                    .map(table -> Grants.redactGrants(query.caller(), table))
+                    .toList()));
     return response.build().toByteArray();
   }
 }

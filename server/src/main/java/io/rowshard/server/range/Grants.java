@@ -50,6 +50,9 @@ public final class Grants {
 
   private static @Nullable String findDenial(
       PeerIdentity caller, TableInfo table, List<String> grantees, String access) {
+    if (table.getSnapshotId() != 0) {
+      return "table_id=%d belongs to a snapshot".formatted(table.getTableId());
+    }
     if (isGranted(caller, grantees)) {
       return null;
     }

@@ -52,6 +52,10 @@ public final class GroupCommitter {
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
   private long dueNanos = Long.MAX_VALUE;
+
+  /** Null unless replies are suspended; then the waiters whose state is committed. */
+  private @Nullable List<Waiter> suspendedWaiters;
+
   private int lastGroupBytes;
   private long appendedLsn;
   private long committedLsn;
@@ -190,7 +194,25 @@ public final class GroupCommitter {
   }
 
   private void releaseOldestWaiters() {
-    heldWaiters.remove().forEach(Waiter::onCommit);
+    List<Waiter> waiters = heldWaiters.remove();
+    if (suspendedWaiters == null) {
+      waiters.forEach(Waiter::onCommit);
+    } else {
+      suspendedWaiters.addAll(waiters);
+    }
+  }
+
+  /** Holds every reply until {@link #resumeReplies}. Groups still commit. */
+  public void suspendReplies() {
+    suspendedWaiters = new ArrayList<>();
+  }
+
+  public void resumeReplies() {
+    List<Waiter> waiters = suspendedWaiters;
+    suspendedWaiters = null;
+    if (waiters != null) {
+      waiters.forEach(Waiter::onCommit);
+    }
   }
 
   private int getOpenBytes() {
@@ -219,6 +241,10 @@ public final class GroupCommitter {
     if (group != null) {
       group.release();
       group = null;
+    }
+    if (suspendedWaiters != null) {
+      heldWaiters.addFirst(suspendedWaiters);
+      suspendedWaiters = null;
     }
     heldWaiters.add(groupWaiters);
     heldWaiters.forEach(waiters -> waiters.forEach(Waiter::onAbort));

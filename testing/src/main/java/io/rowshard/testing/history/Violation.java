@@ -16,6 +16,8 @@ public record Violation(Kind kind, String description) {
     CORRUPT_ROW("P1"),
     /** A scan returned rows out of order, out of bounds or beyond its limit. */
     MALFORMED_SCAN("P1"),
+    /** A snapshot has a write, but lacks one that was saved before that was issued. */
+    INCONSISTENT_CUT("P1"),
     /** A write has no outcome although its client is still open. */
     MISSING_OUTCOME("P2"),
     /** A write has two outcomes, or an operation failed in a way that the API does not allow. */

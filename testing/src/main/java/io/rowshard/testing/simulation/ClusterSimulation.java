@@ -23,6 +23,7 @@ import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
 import io.rowshard.testing.simulation.workload.RecreationWorkload;
 import io.rowshard.testing.simulation.workload.SelectionWorkload;
+import io.rowshard.testing.simulation.workload.SnapshotWorkload;
 import io.rowshard.testing.simulation.workload.TableWorkload;
 import io.rowshard.testing.simulation.workload.WideRowReader;
 import io.rowshard.testing.simulation.workload.WorkloadContext;
@@ -219,6 +220,7 @@ public final class ClusterSimulation {
                 new OverflowWorkload(context, finalReader),
                 new MixedRowWorkload(context, finalReader),
                 new SelectionWorkload(context),
+                new SnapshotWorkload(context),
                 new RecreationWorkload(context, cluster.getMetadata()::watchOwner),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));

@@ -47,6 +47,8 @@ enum InjectedBug {
   MERGE_KEEPS_ONE_FLOOR,
   MERGE_WITHOUT_FLUSH,
   MERGE_REMOVES_USER_BOUND,
+  /** An owner answers writes after its capture, while others have yet to capture. */
+  SNAPSHOT_WITHOUT_HOLD,
   FLUSH_REPORTED_EARLY,
   FLUSHED_RECORDS_REPLAYED,
   LOG_RELEASED_EARLY,
@@ -181,6 +183,8 @@ enum InjectedBug {
       case MERGE_REMOVES_USER_BOUND ->
           replaceUses(
               "coordinator.placement.Assigner", "mergeRanges", "getAutomaticStart", "$_ = true;");
+      case SNAPSHOT_WITHOUT_HOLD ->
+          replaceBody("server.write.GroupCommitter", "suspendReplies", "{}");
       case FLUSH_REPORTED_EARLY ->
           prependCode("server.range.RangeLogPosition", "onFreeze", "flushedLsn = lastLsn;");
       case FLUSHED_RECORDS_REPLAYED ->

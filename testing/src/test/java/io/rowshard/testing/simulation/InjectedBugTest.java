@@ -136,6 +136,11 @@ final class InjectedBugTest {
       case MERGE_KEEPS_ONE_FLOOR -> new ScenarioTest(merge, "requestOlderThanEitherFloorIsRefused");
       case MERGE_REMOVES_USER_BOUND ->
           new ScenarioTest(merge, "automaticBoundThatAUserChoosesTooStays");
+      case SNAPSHOT_WITHOUT_HOLD ->
+          new ScenarioTest(
+              SnapshotScenarioTest.class,
+              "cutIsConsistentWhenOneOwnerCapturesLate",
+              "INCONSISTENT_CUT");
       case FLUSHED_RECORDS_REPLAYED ->
           new ScenarioTest(FlushScenarioTest.class, "flushedPutIsNotReplayedOverALaterOne");
       case CLOCK_VOTE_AMONG_RESPONDERS ->

@@ -10,6 +10,7 @@ import io.rowshard.client.NodeMetrics;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowKeys;
+import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.ClientContext;
@@ -27,6 +28,7 @@ import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.SnapshotInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -34,6 +36,7 @@ import io.rowshard.runtime.Address;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,8 +45,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +89,7 @@ public final class AsyncAdmin {
         "createTable of table=" + table,
         operation -> {
           if (command.getToken() == 0) {
-            command.setToken(context.loop().getRandom().nextLong() | 1);
+            command.setToken(createToken());
           }
           if (command.build().getSerializedSize() > Limits.MAX_MUTATION_BYTES) {
             operation.fail(
@@ -194,6 +199,78 @@ public final class AsyncAdmin {
         "flushTable of table=" + table,
         table,
         operation -> serverCalls.flushRanges(operation, getRoutes(table), flushedRangeIds));
+  }
+
+  public CompletableFuture<Void> createSnapshot(String snapshot, List<String> tables) {
+    AdminRequest.CreateSnapshot.Builder command =
+        AdminRequest.CreateSnapshot.newBuilder().setName(snapshot).addAllTableNames(tables);
+    return runOperation(
+        "createSnapshot of snapshot=" + snapshot,
+        operation -> {
+          if (command.getToken() == 0) {
+            command.setToken(createToken());
+          }
+          operation.await(
+              fetchSnapshots(operation)
+                  .thenCompose(
+                      found ->
+                          callCoordinator(
+                              operation,
+                              AdminRequest.newBuilder()
+                                  .setCreateSnapshot(command)
+                                  .setBaseMapVersion(found.getMapVersion())))
+                  .thenApply(response -> true)
+                  .exceptionallyCompose(
+                      failure ->
+                          failure.getCause() instanceof RpcException cause
+                                  && cause.getCode() == Code.ALREADY_EXISTS
+                              ? CompletableFuture.completedFuture(false)
+                              : CompletableFuture.failedFuture(failure)),
+              isCreated -> {
+                if (isCreated) {
+                  operation.complete(null);
+                } else {
+                  operation.fail(ErrorCode.SNAPSHOT_EXISTS, "the snapshot already exists");
+                }
+              });
+        });
+  }
+
+  public CompletableFuture<Void> restoreSnapshot(String snapshot, String table, String newTable) {
+    AdminRequest.RestoreSnapshot.Builder command =
+        AdminRequest.RestoreSnapshot.newBuilder().setTableName(table).setNewTableName(newTable);
+    return useSnapshot(
+        "restoreSnapshot",
+        snapshot,
+        snapshotId -> {
+          if (command.getToken() == 0) {
+            command.setToken(createToken());
+          }
+          return AdminRequest.newBuilder().setRestoreSnapshot(command.setSnapshotId(snapshotId));
+        });
+  }
+
+  public CompletableFuture<Void> deleteSnapshot(String snapshot) {
+    return useSnapshot(
+        "deleteSnapshot",
+        snapshot,
+        snapshotId ->
+            AdminRequest.newBuilder()
+                .setDeleteSnapshot(
+                    AdminRequest.DeleteSnapshot.newBuilder().setSnapshotId(snapshotId)));
+  }
+
+  public CompletableFuture<List<SnapshotDescription>> listSnapshots() {
+    return runOperation(
+        "listSnapshots",
+        operation ->
+            operation.await(
+                fetchSnapshots(operation),
+                found ->
+                    operation.complete(
+                        found.getSnapshotsList().stream()
+                            .map(AsyncAdmin::describeSnapshot)
+                            .toList())));
   }
 
   public CompletableFuture<Void> splitRange(String table, byte[] splitKey) {
@@ -365,6 +442,49 @@ public final class AsyncAdmin {
     }
   }
 
+  private CompletableFuture<AdminResponse> fetchSnapshots(Operation<?> operation) {
+    return callCoordinator(
+        operation, AdminRequest.newBuilder().setListSnapshots(Empty.getDefaultInstance()));
+  }
+
+  /**
+   * Stays with the snapshot that it found first, so that no retry uses a later one of that name.
+   */
+  private CompletableFuture<Void> useSnapshot(
+      String verb, String snapshot, IntFunction<AdminRequest.Builder> factory) {
+    AtomicInteger snapshotId = new AtomicInteger();
+    return runOperation(
+        verb + " of snapshot=" + snapshot,
+        operation ->
+            operation.await(
+                fetchSnapshots(operation),
+                found -> {
+                  found.getSnapshotsList().stream()
+                      .filter(info -> info.getName().equals(snapshot))
+                      .forEach(info -> snapshotId.compareAndSet(0, info.getSnapshotId()));
+                  if (snapshotId.get() == 0) {
+                    operation.fail(ErrorCode.SNAPSHOT_NOT_FOUND, "the snapshot does not exist");
+                  } else {
+                    sendCommand(
+                        operation,
+                        factory.apply(snapshotId.get()).setBaseMapVersion(found.getMapVersion()));
+                  }
+                }));
+  }
+
+  private static SnapshotDescription describeSnapshot(SnapshotInfo info) {
+    return new SnapshotDescription(
+        info.getName(),
+        List.copyOf(info.getTableNamesList()),
+        Instant.ofEpochMilli(info.getTimeMillis()),
+        info.getComplete());
+  }
+
+  /** Returns a non-zero identifier for the retries of one command. Call it on the event loop. */
+  private long createToken() {
+    return context.loop().getRandom().nextLong() | 1;
+  }
+
   private CompletableFuture<Void> changeGrant(
       String verb, String table, String identity, Consumer<Set<Permission>> change) {
     return changeTable(
@@ -416,7 +536,7 @@ public final class AsyncAdmin {
         description,
         operation -> {
           if (command.getToken() == 0) {
-            command.setToken(context.loop().getRandom().nextLong() | 1);
+            command.setToken(createToken());
           }
           operation.await(
               callCoordinator(operation, AdminRequest.newBuilder().setReplicaCommand(command)),

@@ -1,0 +1,37 @@
+package io.rowshard.coordinator.metadata;
+
+import io.rowshard.protocol.proto.TableInfo;
+import java.util.List;
+
+/**
+ * The hidden tables that hold one snapshot. It has no record of its own.
+ *
+ * @param tables not empty, in ascending order of ID
+ */
+public record Snapshot(List<Table> tables) {
+  public int getId() {
+    return tables.get(0).getInfo().getSnapshotId();
+  }
+
+  public String getName() {
+    return tables.get(0).record.getSnapshot().getSnapshotName();
+  }
+
+  public long getCreationToken() {
+    return tables.get(0).record.getCreationToken();
+  }
+
+  public boolean isComplete() {
+    return tables.get(0).record.getSnapshot().getComplete();
+  }
+
+  /** Returns the expiry time at which the snapshot began. */
+  public long getTimeMillis() {
+    TableInfo info = tables.get(0).getInfo();
+    return info.getExpiryPauses(info.getExpiryPausesCount() - 1).getStartMillis();
+  }
+
+  public List<String> listTableNames() {
+    return tables.stream().map(table -> table.getInfo().getName()).toList();
+  }
+}

@@ -1,0 +1,310 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Snapshot;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.ExpiryPause;
+import io.rowshard.protocol.proto.RangeCapture;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.SnapshotInfo;
+import io.rowshard.protocol.proto.SnapshotMembership;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableRecord;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.ExponentialBackoff;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, restores and deletes snapshots. Each command may be repeated. One {@link
+ * SnapshotAttempt} runs at a time, and a waiting command starts the next after a failure. The
+ * tables of a failed attempt are dropped, also those that an earlier term has left.
+ */
+public final class SnapshotService {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotService.class);
+
+  /** A failed attempt may have delayed replies and caused a flush of every range. */
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
+
+  private final EventLoop loop;
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final TableCommands tables;
+  private final Function<Address, RpcChannel> channelFactory;
+  private @Nullable SnapshotAttempt attempt;
+  private String lastFailure = "";
+  private int failureCount;
+  private long retryNanos;
+
+  /** Whether a command has waited for ranges to open since {@link #allowsBalancing}. */
+  private boolean isAwaitingRanges;
+
+  public SnapshotService(
+      EventLoop loop,
+      Metadata metadata,
+      GroupCommitter committer,
+      Assigner assigner,
+      Function<Address, RpcChannel> channelFactory) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.committer = committer;
+    this.channelFactory = channelFactory;
+    tables = new TableCommands(metadata, assigner);
+    retryNanos = loop.getMonotonicNanos();
+    metadata.getSnapshots().stream()
+        .filter(snapshot -> !snapshot.isComplete())
+        .toList()
+        .forEach(this::dropTables);
+  }
+
+  /** A delayed copy of the command must not create a snapshot again after its deletion. */
+  void validateCreation(AdminRequest.CreateSnapshot command, long baseVersion) throws RpcException {
+    TableCommands.validateName("snapshot", command.getName());
+    TableCommands.requireValid(
+        command.getTableNamesCount() > 0, "a snapshot needs at least one table");
+    if (metadata.getSnapshot(command.getName()) == null) {
+      TableCommands.requireUnchanged(metadata.getTableDropVersion(), baseVersion);
+    }
+  }
+
+  /** Returns what the creation waits for, or null if the snapshot is complete. */
+  @Nullable String advanceCreation(AdminRequest.CreateSnapshot command) throws RpcException {
+    Snapshot existing = metadata.getSnapshot(command.getName());
+    if (existing != null && existing.isComplete()) {
+      if (existing.getCreationToken() != command.getToken()) {
+        throw new RpcException(
+            Code.ALREADY_EXISTS, "snapshot '" + command.getName() + "' already exists");
+      }
+      return null;
+    }
+    if (attempt != null) {
+      String name = attempt.getSnapshot().getName();
+      return attempt.isCutConfirmed()
+          ? "snapshot '%s' waits for the flushes of %d ranges"
+              .formatted(name, attempt.countMissingRanges())
+          : "snapshot '%s' is being captured".formatted(name);
+    }
+    List<Table> sources = getSourceTables(command);
+    if (loop.getMonotonicNanos() < retryNanos) {
+      return "the last attempt at a snapshot failed: " + lastFailure;
+    }
+    for (Table source : sources) {
+      if (source.openingRangeCount > 0) {
+        isAwaitingRanges = true;
+        return "%d ranges of table '%s' are not open"
+            .formatted(source.openingRangeCount, source.getInfo().getName());
+      }
+    }
+    if (metadata.getExpiryTimeMillis() == 0) {
+      return "the cluster time is not known yet";
+    }
+    checkCapacity(sources);
+    attempt =
+        new SnapshotAttempt(
+            loop, metadata, addTables(command, sources), channelFactory, this::handleProgress);
+    committer.runAfterCommit(attempt::start);
+    return "snapshot '%s' is being captured".formatted(command.getName());
+  }
+
+  private List<Table> getSourceTables(AdminRequest.CreateSnapshot command) throws RpcException {
+    List<Table> sources = new ArrayList<>();
+    for (String name : new TreeSet<>(command.getTableNamesList())) {
+      Table table = metadata.getTable(name);
+      if (table == null) {
+        throw new RpcException(Code.NOT_FOUND, "table '" + name + "' does not exist");
+      }
+      sources.add(table);
+    }
+    return sources;
+  }
+
+  private void checkCapacity(List<Table> sources) throws RpcException {
+    List<Range> ranges = sources.stream().flatMap(table -> table.ranges.stream()).toList();
+    metadata
+        .getBudget()
+        .checkCapacity(ranges.size(), ranges.stream().mapToLong(Range::getRecordBytes).sum());
+  }
+
+  private Snapshot addTables(AdminRequest.CreateSnapshot command, List<Table> sources) {
+    int snapshotId = 0;
+    for (Table source : sources) {
+      int tableId = metadata.allocateTableId();
+      snapshotId = snapshotId == 0 ? tableId : snapshotId;
+      TableInfo.Builder info =
+          source.getInfo().toBuilder()
+              .setTableId(tableId)
+              .setSnapshotId(snapshotId)
+              .addExpiryPauses(
+                  ExpiryPause.newBuilder().setStartMillis(metadata.getExpiryTimeMillis()));
+      // A restore must not revive a grant that has been revoked since.
+      info.getOptionsBuilder().clearReaders().clearWriters();
+      metadata.putTable(
+          TableRecord.newBuilder()
+              .setTable(info)
+              .setCreationToken(command.getToken())
+              .setSnapshot(
+                  SnapshotMembership.newBuilder()
+                      .setSnapshotName(command.getName())
+                      .setSourceTableId(source.getInfo().getTableId())));
+    }
+    return requireNonNull(metadata.getSnapshot(command.getName()));
+  }
+
+  /**
+   * Returns whether moves may start, which would keep a cut from succeeding. Call this at each
+   * tick.
+   */
+  public boolean allowsBalancing() {
+    boolean isCutDue = isAwaitingRanges || (attempt != null && !attempt.isCutConfirmed());
+    isAwaitingRanges = false;
+    return !isCutDue;
+  }
+
+  boolean expectsCapture(Log log, RangeCapture capture) {
+    return attempt != null && attempt.expectsCapture(log, capture);
+  }
+
+  void addCapture(Log log, RangeCapture capture) {
+    if (expectsCapture(log, capture)) {
+      requireNonNull(attempt).addCapture(log, capture);
+    }
+  }
+
+  private void handleProgress() {
+    advanceAttempt();
+    committer.scheduleBatch();
+  }
+
+  /** Ends the attempt if it has failed or is complete. */
+  void advanceAttempt() {
+    if (attempt == null) {
+      return;
+    }
+    Snapshot snapshot = attempt.getSnapshot();
+    String failure = attempt.findFailure();
+    if (failure != null) {
+      LOG.info("An attempt at snapshot '{}' failed: {}", snapshot.getName(), failure);
+      lastFailure = failure;
+      retryNanos = loop.getMonotonicNanos() + BACKOFF.getDelayNanos(failureCount++);
+      endAttempt();
+      dropTables(snapshot);
+    } else if (attempt.isCutConfirmed() && attempt.countMissingRanges() == 0) {
+      failureCount = 0;
+      endAttempt();
+      for (Table table : snapshot.tables()) {
+        TableRecord.Builder record = table.record.toBuilder();
+        record.getSnapshotBuilder().setComplete(true);
+        metadata.putTable(record);
+      }
+      LOG.info("Created snapshot '{}' of tables {}", snapshot.getName(), snapshot.listTableNames());
+    }
+  }
+
+  /** Abandons the attempt, if there is one. */
+  void endAttempt() {
+    SnapshotAttempt ended = attempt;
+    attempt = null;
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
+  /**
+   * Creates a table that shares the snapshot's runs, and whose expiry resumes at {@code
+   * timeMillis}.
+   */
+  Table restoreTable(AdminRequest.RestoreSnapshot command, long baseVersion, long timeMillis)
+      throws RpcException {
+    Table existing = tables.findCreatedTable(command.getNewTableName(), command.getToken());
+    if (existing != null) {
+      return existing;
+    }
+    Table source = getSnapshotTable(command.getSnapshotId(), command.getTableName());
+    if (timeMillis == 0) {
+      throw new RpcException(Code.UNAVAILABLE, "no majority of the machines has reported the time");
+    }
+    checkCapacity(List.of(source));
+    TableInfo.Builder info =
+        source.getInfo().toBuilder().setName(command.getNewTableName()).clearSnapshotId();
+    info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1)
+        .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()));
+    Table table = tables.addTable(info, command.getToken(), baseVersion);
+    for (Range range : source.ranges) {
+      RangeRecord record = range.decodeRecord();
+      metadata.createRange(
+          SnapshotAttempt.copyRange(record, record.getManifest(), table), range.getOwner());
+    }
+    LOG.info("Restored table '{}' as '{}'", source.describeName(), command.getNewTableName());
+    return table;
+  }
+
+  private Table getSnapshotTable(int snapshotId, String tableName) throws RpcException {
+    Snapshot snapshot = findSnapshot(snapshotId);
+    if (snapshot == null || !snapshot.isComplete()) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, "no complete snapshot has snapshot_id=" + snapshotId);
+    }
+    List<String> names = snapshot.listTableNames();
+    if (!names.contains(tableName)) {
+      throw new RpcException(
+          Code.NOT_FOUND,
+          "snapshot '%s' has no table '%s', only %s"
+              .formatted(snapshot.getName(), tableName, names));
+    }
+    return snapshot.tables().get(names.indexOf(tableName));
+  }
+
+  void deleteSnapshot(int snapshotId) {
+    Snapshot snapshot = findSnapshot(snapshotId);
+    if (snapshot != null) {
+      if (!snapshot.isComplete()) {
+        endAttempt();
+      }
+      dropTables(snapshot);
+    }
+  }
+
+  private void dropTables(Snapshot snapshot) {
+    List.copyOf(snapshot.tables()).forEach(tables::dropTable);
+  }
+
+  private @Nullable Snapshot findSnapshot(int snapshotId) {
+    return metadata.getSnapshots().stream()
+        .filter(snapshot -> snapshot.getId() == snapshotId)
+        .findAny()
+        .orElse(null);
+  }
+
+  List<SnapshotInfo> listSnapshots() {
+    return metadata.getSnapshots().stream()
+        .map(
+            snapshot ->
+                SnapshotInfo.newBuilder()
+                    .setSnapshotId(snapshot.getId())
+                    .setName(snapshot.getName())
+                    .addAllTableNames(snapshot.listTableNames())
+                    .setTimeMillis(snapshot.getTimeMillis())
+                    .setComplete(snapshot.isComplete())
+                    .build())
+        .toList();
+  }
+}
