@@ -9,27 +9,32 @@ import java.lang.reflect.Proxy;
 import java.util.Optional;
 
 /**
- * Implements an interface with the public methods of an object that has only some of them. HBase's
+ * Implements an interface with the public methods of objects that have only some of them. HBase's
  * {@code Admin} has about 200 abstract methods, and each minor release adds more.
  */
 final class PartialImplementation {
   private PartialImplementation() {}
 
-  /** A method that {@code target} lacks runs its default, or throws an error that names it. */
-  static <T> T create(Class<T> type, Object target) {
+  /**
+   * A call goes to the first of {@code targets} that has its method. If none has, it runs the
+   * method's default, or throws an error that names it.
+   */
+  static <T> T create(Class<T> type, Object... targets) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          Optional<Method> implementation = findImplementation(target, method);
-          if (implementation.isEmpty()) {
-            return invokeDefault(proxy, method, arguments);
+          for (Object target : targets) {
+            Optional<Method> implementation = findImplementation(target, method);
+            if (implementation.isPresent()) {
+              try {
+                return method.getName().equals("equals")
+                    ? (Object) (proxy == arguments[0])
+                    : implementation.get().invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw requireNonNullElse(e.getCause(), e);
+              }
+            }
           }
-          try {
-            return method.getName().equals("equals")
-                ? (Object) (proxy == arguments[0])
-                : implementation.get().invoke(target, arguments);
-          } catch (InvocationTargetException e) {
-            throw requireNonNullElse(e.getCause(), e);
-          }
+          return invokeDefault(proxy, method, arguments);
         };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }

@@ -3,34 +3,36 @@ package io.rowshard.hbase;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RangeLocation;
+import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotDisabledException;
 import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** The supported methods of HBase's {@link Admin}, called through {@link PartialImplementation}. */
+/**
+ * The methods of HBase's {@link Admin} that create, disable and delete tables. {@link #create}
+ * combines them with the other supported methods.
+ */
 final class RowshardAdmin {
   private final Connection connection;
   private final io.rowshard.client.Admin admin;
   private final Schemas schemas;
   private final int operationTimeoutMillis;
 
-  RowshardAdmin(
+  private RowshardAdmin(
       Connection connection,
       io.rowshard.client.Admin admin,
       Schemas schemas,
@@ -39,6 +41,24 @@ final class RowshardAdmin {
     this.admin = admin;
     this.schemas = schemas;
     this.operationTimeoutMillis = operationTimeoutMillis;
+  }
+
+  static Admin create(
+      Connection connection, RowshardClient client, Schemas schemas, int operationTimeoutMillis) {
+    var tables = new RowshardAdmin(connection, client.admin(), schemas, operationTimeoutMillis);
+    var listings = new ListingAdmin(client.admin(), schemas);
+    var families = new FamilyAdmin(client, schemas);
+    var namespaces = new NamespaceAdmin(client, schemas, listings);
+    var regions = new RegionAdmin(connection, client.admin(), listings);
+    return PartialImplementation.create(
+        Admin.class,
+        tables,
+        listings,
+        families,
+        namespaces,
+        regions,
+        new FutureAdmin(tables, families, namespaces),
+        new DeprecatedAdmin(listings, families, namespaces, regions));
   }
 
   public Connection getConnection() {
@@ -51,6 +71,18 @@ final class RowshardAdmin {
 
   public int getOperationTimeout() {
     return operationTimeoutMillis;
+  }
+
+  public int getSyncWaitTimeout() {
+    return operationTimeoutMillis;
+  }
+
+  public void abort(String reason, @Nullable Throwable cause) {
+    connection.abort(reason, cause);
+  }
+
+  public boolean isAborted() {
+    return connection.isAborted();
   }
 
   public void createTable(TableDescriptor descriptor) throws IOException {
@@ -75,20 +107,9 @@ final class RowshardAdmin {
 
   public void createTable(TableDescriptor descriptor, byte @Nullable [][] splitKeys)
       throws IOException {
-    Unsupported.rejectOptions(descriptor);
-    if (descriptor.getColumnFamilyCount() == 0 || descriptor.getTableName().isSystemTable()) {
-      throw new DoNotRetryIOException(
-          "table="
-              + descriptor.getTableName()
-              + " needs a column family, and a namespace other than hbase");
-    }
-    int seconds = descriptor.getColumnFamilies()[0].getTimeToLive();
-    if (seconds <= 0) {
-      throw new DoNotRetryIOException("timeToLive=" + seconds + " must be positive");
-    }
+    Descriptors.validateDescriptor(descriptor);
     TableOptions options =
-        TableOptions.DEFAULT.withTimeToLive(
-            Duration.ofSeconds(seconds == HConstants.FOREVER ? 0 : seconds));
+        TableOptions.DEFAULT.withTimeToLive(Descriptors.getTimeToLive(descriptor));
     List<byte[]> sortedKeys =
         splitKeys == null
             ? List.of()
@@ -98,21 +119,11 @@ final class RowshardAdmin {
     schemas.saveDescriptor(descriptor);
   }
 
-  public boolean tableExists(TableName name) throws IOException {
-    return schemas.findTable(name).isPresent();
-  }
-
-  /** Omits Rowshard tables whose names HBase does not allow. */
-  public TableName[] listTableNames() throws IOException {
-    return Failures.call(admin::listTables).stream()
-        .map(TableDescription::name)
-        .flatMap(name -> parseTableName(name).stream())
-        .filter(name -> !name.isSystemTable())
-        .toArray(TableName[]::new);
-  }
-
-  public TableDescriptor getDescriptor(TableName name) throws IOException {
-    return schemas.loadDescriptor(name);
+  public void cloneTableSchema(TableName name, TableName newName, boolean preserveSplits)
+      throws IOException {
+    createTable(
+        TableDescriptorBuilder.copy(newName, schemas.loadDescriptor(name)),
+        preserveSplits ? listSplitKeys(name).toArray(byte[][]::new) : null);
   }
 
   public boolean isTableEnabled(TableName name) throws IOException {
@@ -124,11 +135,18 @@ final class RowshardAdmin {
   }
 
   public boolean isTableAvailable(TableName name) throws IOException {
-    return tableExists(name)
+    return schemas.findTable(name).isPresent()
         && isTableEnabled(name)
-        && Failures.call(() -> admin.listRanges(name.getNameAsString())).stream()
-            .map(RangeLocation::serverAddress)
-            .allMatch(Objects::nonNull);
+        && listRanges(name).stream().map(RangeLocation::serverAddress).allMatch(Objects::nonNull);
+  }
+
+  public boolean isTableAvailable(TableName name, byte @Nullable [][] splitKeys)
+      throws IOException {
+    return isTableAvailable(name)
+        && (splitKeys == null
+            || Arrays.deepEquals(
+                listSplitKeys(name).toArray(),
+                Stream.of(splitKeys).sorted(Bytes.BYTES_COMPARATOR).toArray()));
   }
 
   public void disableTable(TableName name) throws IOException {
@@ -149,11 +167,41 @@ final class RowshardAdmin {
     schemas.deleteSchema(schema);
   }
 
+  /** Deletes the table and creates it again, with the same options, grants and descriptor. */
+  public void truncateTable(TableName name, boolean preserveSplits) throws IOException {
+    TableDescriptor descriptor = loadDisabledSchema(name).descriptor();
+    TableDescription table = schemas.describeTable(name);
+    List<byte[]> splitKeys = preserveSplits ? listSplitKeys(name) : List.of();
+    deleteTable(name);
+    Failures.run(() -> admin.createTable(table.name(), splitKeys, table.options()));
+    if (descriptor != null) {
+      schemas.saveDescriptor(descriptor);
+    }
+    Failures.run(
+        () ->
+            table
+                .grants()
+                .forEach((identity, granted) -> admin.grant(table.name(), identity, granted)));
+  }
+
   public void flush(TableName name) throws IOException {
     Failures.run(() -> admin.flushTable(name.getNameAsString()));
   }
 
+  /** A flush also runs the compactions that are due. */
+  public void compact(TableName name) throws IOException {
+    flush(name);
+  }
+
   public void close() {}
+
+  private List<RangeLocation> listRanges(TableName name) throws IOException {
+    return Failures.call(() -> admin.listRanges(name.getNameAsString()));
+  }
+
+  private List<byte[]> listSplitKeys(TableName name) throws IOException {
+    return listRanges(name).stream().skip(1).map(RangeLocation::startKey).toList();
+  }
 
   private Schema loadDisabledSchema(TableName name) throws IOException {
     Schema schema = schemas.loadSchema(name);
@@ -161,13 +209,5 @@ final class RowshardAdmin {
       throw new TableNotDisabledException(name);
     }
     return schema;
-  }
-
-  private static Optional<TableName> parseTableName(String name) {
-    try {
-      return Optional.of(TableName.valueOf(name));
-    } catch (IllegalArgumentException e) {
-      return Optional.empty();
-    }
   }
 }

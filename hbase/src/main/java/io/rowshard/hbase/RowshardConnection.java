@@ -145,9 +145,7 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public Admin getAdmin() {
-    return PartialImplementation.create(
-        Admin.class,
-        new RowshardAdmin(this, directClient.admin(), schemas, settings.operationTimeoutMillis()));
+    return RowshardAdmin.create(this, directClient, schemas, settings.operationTimeoutMillis());
   }
 
   @Override

@@ -30,6 +30,13 @@ record Schema(TableName name, int tableId, @Nullable TableDescriptor descriptor,
     }
   }
 
+  /** Returns how many versions of a cell HBase would keep in {@code family}. */
+  int getMaxVersions(byte[] family) {
+    return descriptor != null && descriptor.hasColumnFamily(family)
+        ? descriptor.getColumnFamily(family).getMaxVersions()
+        : 1;
+  }
+
   TableDescriptor requireDescriptor() {
     if (descriptor == null) {
       throw Unsupported.create(

@@ -1,5 +1,6 @@
 package io.rowshard.hbase;
 
+import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
@@ -52,6 +53,16 @@ record SchemaRow(TableName name, Optional<Row> row) {
         ? Optional.of(
             new Put(TABLE, name.getName()).add(V1_TABLE_ID_COLUMN, Bytes.toBytes(tableId)))
         : Optional.empty();
+  }
+
+  /** Returns a put that has no effect if the descriptor has changed since this row was read. */
+  Put encodeReplacement(int tableId, TableDescriptor descriptor) {
+    String column = toColumn(DESCRIPTOR_FIELD, tableId);
+    return encodeDescriptor(tableId, descriptor)
+        .condition(
+            getValue(column)
+                .map(stored -> Condition.isEqual(column, stored))
+                .orElseGet(() -> Condition.isAbsent(column)));
   }
 
   /** Returns the highest table ID in this row, or 0 if it has none. */

@@ -12,14 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 
 /**
  * Reads, caches and writes each table's {@link Schema}. A cached schema is a lease: no connection
@@ -69,7 +65,7 @@ final class Schemas {
 
   private Schema loadSchema(TableName name, int tableId) throws IOException {
     long startNanos = System.nanoTime();
-    SchemaRow row = Failures.await(fetchRow(name));
+    SchemaRow row = loadRow(name);
     // An identity without a write grant leaves the migration to the next one that has it.
     var unused = row.encodeMigration(tableId).map(client::tryWrite);
     return cacheSchema(row.decodeSchema(tableId), startNanos);
@@ -78,19 +74,11 @@ final class Schemas {
   /** Returns the stored descriptor with the time to live that the table has now. */
   TableDescriptor loadDescriptor(TableName name) throws IOException {
     TableDescription table = describeTable(name);
-    TableDescriptor stored = loadSchema(name, table.id()).requireDescriptor();
-    Duration timeToLive = table.options().timeToLive();
-    Unsupported.rejectIf(
-        timeToLive.toMillisPart() != 0 || timeToLive.toSeconds() >= HConstants.FOREVER,
-        "a descriptor for table=%s, whose time to live of %s is no 32-bit number of seconds"
-            .formatted(name, timeToLive));
-    int seconds = timeToLive.isZero() ? HConstants.FOREVER : (int) timeToLive.toSeconds();
-    TableDescriptorBuilder descriptor = TableDescriptorBuilder.newBuilder(stored);
-    for (ColumnFamilyDescriptor family : stored.getColumnFamilies()) {
-      descriptor.modifyColumnFamily(
-          ColumnFamilyDescriptorBuilder.newBuilder(family).setTimeToLive(seconds).build());
-    }
-    return descriptor.build();
+    return Descriptors.applyTimeToLive(loadSchema(name, table.id()).requireDescriptor(), table);
+  }
+
+  SchemaRow loadRow(TableName name) throws IOException {
+    return Failures.await(fetchRow(name));
   }
 
   Optional<TableDescription> findTable(TableName name) throws IOException {
@@ -101,22 +89,44 @@ final class Schemas {
 
   void saveDescriptor(TableDescriptor descriptor) throws IOException {
     TableName name = descriptor.getTableName();
-    writeRow(name, SchemaRow.encodeDescriptor(describeTable(name).id(), descriptor));
+    saveRow(name, SchemaRow.encodeDescriptor(describeTable(name).id(), descriptor));
   }
 
   /** Returns when the change holds for every call that any connection starts afterwards. */
   void saveDisabled(Schema schema, boolean disabled) throws IOException {
-    writeRow(schema.name(), SchemaRow.encodeDisabled(schema, disabled));
+    saveRow(schema.name(), SchemaRow.encodeDisabled(schema, disabled));
     if (disabled) {
-      Uninterruptibles.sleepUninterruptibly(LEASE_DURATION);
+      waitForLeases();
     }
   }
 
-  void deleteSchema(Schema schema) throws IOException {
-    writeRow(schema.name(), SchemaRow.encodeDeletion(schema));
+  /** Returns when no connection uses a schema that was read before this call. */
+  void waitForLeases() {
+    Uninterruptibles.sleepUninterruptibly(LEASE_DURATION);
   }
 
-  private TableDescription describeTable(TableName name) throws IOException {
+  void deleteSchema(Schema schema) throws IOException {
+    saveRow(schema.name(), SchemaRow.encodeDeletion(schema));
+  }
+
+  /** As {@link #saveRow(Mutation)}, for the row of the table {@code name}. */
+  boolean saveRow(TableName name, Mutation mutation) throws IOException {
+    boolean isApplied = saveRow(mutation);
+    leases.invalidate(name);
+    return isApplied;
+  }
+
+  /** Writes to {@link SchemaRow#TABLE}. Returns false if the mutation's condition does not hold. */
+  boolean saveRow(Mutation mutation) throws IOException {
+    try {
+      return Failures.await(client.write(mutation)).isApplied();
+    } catch (TableNotFoundException e) {
+      createSchemaTable();
+      return Failures.await(client.write(mutation)).isApplied();
+    }
+  }
+
+  TableDescription describeTable(TableName name) throws IOException {
     return findTable(name).orElseThrow(() -> new TableNotFoundException(name));
   }
 
@@ -141,16 +151,6 @@ final class Schemas {
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure))
         .thenApply(row -> new SchemaRow(name, row));
-  }
-
-  private void writeRow(TableName name, Mutation mutation) throws IOException {
-    try {
-      Failures.await(client.write(mutation));
-    } catch (TableNotFoundException e) {
-      createSchemaTable();
-      Failures.await(client.write(mutation));
-    }
-    leases.invalidate(name);
   }
 
   private void createSchemaTable() throws IOException {

@@ -2,14 +2,10 @@ package io.rowshard.hbase;
 
 import java.util.Map;
 import java.util.Set;
-import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.KeepDeletedCells;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.OperationWithAttributes;
 import org.apache.hadoop.hbase.client.Query;
 import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.TimeRange;
 
 /** Rejects the HBase features that Rowshard lacks, so that none is ignored. */
@@ -73,22 +69,6 @@ final class Unsupported {
     rejectIf(scan.isReversed(), "reversed scans");
     rejectIf(scan.getBatch() > 0, "Scan.setBatch");
     rejectIf(scan.isNeedCursorResult(), "cursor results");
-  }
-
-  static void rejectOptions(TableDescriptor table) {
-    rejectIf(!table.getCoprocessorDescriptors().isEmpty(), "coprocessors");
-    rejectIf(table.getRegionReplication() > 1, "region replicas");
-    rejectIf(table.isReadOnly(), "read-only tables");
-    for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
-      rejectIf(family.getMaxVersions() > 1 || family.getMinVersions() > 0, "cell versions");
-      rejectIf(family.getKeepDeletedCells() != KeepDeletedCells.FALSE, "keeping deleted cells");
-      rejectIf(
-          family.getScope() != HConstants.REPLICATION_SCOPE_LOCAL, "replication to other clusters");
-      rejectIf(family.getEncryptionType() != null, "encryption at rest");
-      rejectIf(
-          family.getTimeToLive() != table.getColumnFamilies()[0].getTimeToLive(),
-          "a different time to live for each family");
-    }
   }
 
   private static void rejectQueryOptions(Query query, int maxVersions, TimeRange timeRange) {

@@ -172,9 +172,7 @@ final class RowshardConnectionTest {
                 admin.createTable(
                     describeTable(TABLE)
                         .modifyColumnFamily(
-                            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
-                                .setMaxVersions(3)
-                                .build())
+                            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setScope(1).build())
                         .build()));
 
     for (int index = 0; index < calls.size(); index++) {
