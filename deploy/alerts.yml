@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: No majority of the machines agrees on the time
 
+      - alert: RowshardClockSetback
+        expr: rowshard_coordinator_clocks_setback_seconds > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most clocks have stepped back, so ranges can refuse writes for {{ $value | humanizeDuration }}"
+
       - alert: RowshardFrequentEvictions
         expr: sum(increase(rowshard_coordinator_evictions_total[15m])) > 3
         labels: {severity: warning}
@@ -109,11 +116,13 @@ groups:
           summary: "The 99th percentile of write latency on {{ $labels.instance }} is above 100 ms"
 
       - alert: RowshardWritesRefused
-        expr: rate(rowshard_server_write_refusals_total[5m]) > 0.01 * rate(rowshard_server_write_requests_total[5m])
+        expr: >-
+          rate(rowshard_server_write_refusals_total[5m]) > 0.01 *
+            (rate(rowshard_server_write_refusals_total[5m]) + rate(rowshard_server_write_rows_total[5m]))
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} asks clients to retry more than 1% of their writes"
+          summary: "{{ $labels.instance }} refuses more than 1% of the rows that it receives"
 
       - alert: RowshardDiskSpaceLow
         expr: rowshard_disk_free_bytes / rowshard_disk_total_bytes < 0.15

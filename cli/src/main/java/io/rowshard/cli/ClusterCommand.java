@@ -84,6 +84,7 @@ final class ClusterCommand {
         "Rowshard %s is ready: %d servers, %d coordinators%n",
         Release.VERSION, cluster.getServers().size(), cluster.getCoordinators().size());
     output.println("bootstrap servers: " + cluster.getBootstrapServers());
+    output.println("status page:       " + cluster.getServers().get(0).getStatusPageUrl());
     output.println("data and logs:     " + cluster.getDirectory());
     output.println(
         "TLS:               "

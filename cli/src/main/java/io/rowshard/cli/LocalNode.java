@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.node.NodeState;
 import io.rowshard.node.config.NodeConfig;
 import io.rowshard.node.config.NodeRole;
+import io.rowshard.node.http.StatusPage;
 import io.rowshard.runtime.Address;
 import java.io.File;
 import java.io.IOException;
@@ -55,6 +56,12 @@ public final class LocalNode {
   /** Returns a server's address for clients, or a coordinator's address for servers. */
   public Address getAddress() {
     return config.getAddress();
+  }
+
+  String getStatusPageUrl() throws IOException {
+    return (config.loadCredentials() == null ? "http://" : "https://")
+        + config.getHttpAddress()
+        + StatusPage.PATH;
   }
 
   /** Returns every port that the node opens: first that of its address, last the HTTP port. */

@@ -481,6 +481,46 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void locateNamesTheRangeOfAKey() throws IOException {
+    JsonNode ranges =
+        new ObjectMapper().readTree(runSuccessfully("range", "list", table, "--json"));
+
+    assertThat(runSuccessfully("range", "locate", table, "lzz", "--json"))
+        .isEqualTo("[" + ranges.get(0) + "]\n");
+    assertThat(runSuccessfully("range", "locate", table, "m", "--json"))
+        .isEqualTo("[" + ranges.get(1) + "]\n");
+    assertThat(runSuccessfully("range", "locate", table, "ff", "--key-encoding=hex", "--details"))
+        .matches("START KEY .* RACK +ID +ROWS/S +STORED\nm +\\(last\\) +\\S+ +- +\\d+ +0 +0 B\n");
+  }
+
+  @Test
+  void plainExportOmitsMetadataAndStillEscapesFormulas() {
+    runSuccessfully("put", table, "r", "note==1+1");
+    runSuccessfully("increment", table, "r", "km=5");
+
+    assertThat(runSuccessfully("export", table, "-", "--format=csv", "--counter=km", "--plain"))
+        .isEqualTo("key,km,note\r\nr,5,'=1+1\r\n");
+    assertThat(runSuccessfully("export", table, "-", "--format=jsonl", "--counter=km", "--plain"))
+        .isEqualTo("{\"key\":\"r\",\"km\":5,\"note\":\"=1+1\"}\n");
+  }
+
+  @Test
+  void unauthenticatedStatusPageOmitsRowKeys() throws IOException {
+    runSuccessfully("range", "split", table, "secret");
+    String json;
+    do {
+      runSuccessfully("put", table, "secret", "c=v");
+      json = fetchPage(cluster.getNodes().get(0), "/status.json");
+    } while (!new ObjectMapper()
+        .readTree(json)
+        .at("/load/busiest_rows")
+        .findValuesAsText("table")
+        .contains(table));
+
+    assertThat(json).contains("\"host\":\"127.0.0.1\"").doesNotContain("secret");
+  }
+
+  @Test
   void everyNodeServesTheStatusPage() throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       assertThat(fetchPage(node, "/status")).contains("<title>Rowshard status</title>");

@@ -46,6 +46,9 @@ public interface Admin {
   /** Returns a table's ranges in key order. */
   List<RangeLocation> listRanges(String table);
 
+  /** Like {@link #listRanges}, with each range's ID, load and size. Needs role admin. */
+  List<RangeDescription> describeRanges(String table);
+
   /** Returns when the table's memtables are flushed and its due compactions are done. */
   void flushTable(String table);
 

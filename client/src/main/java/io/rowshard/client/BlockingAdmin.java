@@ -40,6 +40,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public List<RangeDescription> describeRanges(String table) {
+    return Blocking.await(admin.describeRanges(table));
+  }
+
+  @Override
   public List<RangeLocation> listRanges(String table) {
     return Blocking.await(admin.listRanges(table));
   }

@@ -86,6 +86,11 @@ public final class CoordinatorMetrics {
         unused -> clocks.getSkewsCount());
     createGauge(
         registry,
+        "clocks.setback.seconds",
+        "How far most clocks are behind a time that they had reached",
+        unused -> clocks.getSetbackMillis() / 1e3);
+    createGauge(
+        registry,
         "clocks.majority.missing",
         "1 while no majority of the machines agrees on the time",
         unused -> clocks.getMajorityMissing() ? 1 : 0);

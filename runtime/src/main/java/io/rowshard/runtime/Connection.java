@@ -56,6 +56,9 @@ public interface Connection {
   /** Returns the peer's identity. Valid once the connection is open. */
   PeerIdentity getPeerIdentity();
 
+  /** Returns the peer's IP address or host name. Valid once the connection is open. */
+  String getPeerHost();
+
   /** Closes the connection. Its handler receives no further event. */
   void close();
 }

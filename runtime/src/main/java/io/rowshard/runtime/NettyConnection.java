@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -44,6 +45,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private State state = State.OPENING;
   private PeerIdentity peerIdentity = PeerIdentity.UNAUTHENTICATED;
+  private String peerHost = "";
   private @Nullable Channel channel;
 
   /** Null unless frames may bypass the channel's pipeline. */
@@ -163,6 +165,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public String getPeerHost() {
+    return peerHost;
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return peerIdentity;
   }
@@ -243,6 +250,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     state = State.OPEN;
+    if (requireNonNull(channel).remoteAddress() instanceof InetSocketAddress address) {
+      peerHost = address.getHostString();
+    }
     Channel socket = requireNonNull(channel);
     if (socket.pipeline().get(SslHandler.class) == null) {
       nativeSocket = Transport.getNativeSocket(socket);

@@ -153,6 +153,7 @@ final class SocketRelay {
   private final class RelayedConnection implements Connection {
     private final Connection socket;
     private final PeerIdentity peerIdentity;
+    private final String peerHost;
     private long sentBytes;
 
     /** The part of {@link #sentBytes} that has reached the socket. Written by the relay alone. */
@@ -167,6 +168,7 @@ final class SocketRelay {
     RelayedConnection(Connection socket) {
       this.socket = socket;
       peerIdentity = socket.getPeerIdentity();
+      peerHost = socket.getPeerHost();
     }
 
     void open(Function<Connection, Handler> acceptor) {
@@ -219,6 +221,11 @@ final class SocketRelay {
     public long getPendingBytes() {
       // An open socket's count is one volatile field of its channel.
       return sentBytes - forwardedBytes + socket.getPendingBytes();
+    }
+
+    @Override
+    public String getPeerHost() {
+      return peerHost;
     }
 
     @Override

@@ -170,7 +170,7 @@ public final class TlsCredentials {
     }
   }
 
-  static PeerIdentity getPeerIdentity(SSLSession session) throws SSLException {
+  public static PeerIdentity getPeerIdentity(SSLSession session) throws SSLException {
     try {
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
       certificate.checkValidity(); // A resumed session skips the trust manager.

@@ -93,6 +93,11 @@ final class SocketRelayTest {
     }
 
     @Override
+    public String getPeerHost() {
+      return "peer";
+    }
+
+    @Override
     public PeerIdentity getPeerIdentity() {
       return PeerIdentity.UNAUTHENTICATED;
     }

@@ -8,6 +8,7 @@ import io.rowshard.server.admission.Admission;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
+import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.write.WriteCall;
 import io.rowshard.storage.StorageEngine;
 
@@ -27,10 +28,17 @@ public record ServerContext(
     IdentityFile identity,
     long certificateExpiryMillis,
     Admission admission,
-    ServerMetrics metrics) {
+    ServerMetrics metrics,
+    LoadMonitor loadMonitor) {
 
   public WriteCall.Factory createWriteCallFactory() {
     return new WriteCall.Factory(
-        loop, clock::getTimeMillis, map, admission, metrics, config.groupIntervalNanos());
+        loop,
+        clock::getTimeMillis,
+        map,
+        admission,
+        metrics,
+        loadMonitor,
+        config.groupIntervalNanos());
   }
 }

@@ -43,19 +43,13 @@ public final class ServerMetrics {
 
   public ServerMetrics(MeterRegistry registry) {
     this.registry = registry;
-    writeLatency =
-        Timer.builder("rowshard.server.write.latency")
-            .description("Time from a write request to its committed reply")
-            .serviceLevelObjectives(
-                LongStream.of(2, 5, 10, 20, 50, 100, 500, 2_000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registry);
+    writeLatency = buildWriteLatencyTimer("rowshard.server.").register(registry);
     writeRequests = createCounter("write.requests", "Write requests received");
     writeRows = createCounter("write.rows", "Mutations applied and committed");
     duplicateRows = createCounter("write.duplicates", "Retried mutations that were not reapplied");
     rejectedRows = createCounter("write.rejections", "Mutations that failed permanently");
-    refusedRows = createCounter("write.refusals", "Attempts refused without effect");
+    refusedRows =
+        createCounter("write.refusals", "Attempts of mutations that were refused without effect");
     pendingRows =
         createCounter("write.pending", "Puts and deletes logged before their range opened");
     parkedBatches = createCounter("write.parks", "Batches that waited for a run read");
@@ -77,6 +71,15 @@ public final class ServerMetrics {
     outcomeEvictions =
         createCounter("session.evictions", "Sessions whose unacknowledged outcomes were evicted");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
+  }
+
+  public static Timer.Builder buildWriteLatencyTimer(String namePrefix) {
+    return Timer.builder(namePrefix + "write.latency")
+        .description("Time from a write request to its committed reply")
+        .serviceLevelObjectives(
+            LongStream.of(2, 5, 10, 20, 50, 100, 500, 2_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new));
   }
 
   /** Records a write of which {@code commitNanos} passed between its last step and its commit. */

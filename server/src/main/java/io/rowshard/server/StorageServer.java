@@ -21,6 +21,7 @@ import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
+import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
 import io.rowshard.server.read.ReadGate;
@@ -89,7 +90,8 @@ public final class StorageServer {
             identity,
             network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
             new Admission(loop, budget, config.timeSliceNanos()),
-            new ServerMetrics(registry));
+            new ServerMetrics(registry),
+            new LoadMonitor(registry, map, incarnation));
     MapService mapService =
         new MapService(
             context.loop(),

@@ -78,6 +78,11 @@ final class Endpoint implements Connection {
   }
 
   @Override
+  public String getPeerHost() {
+    return peer == null ? "" : peer.process.getMachine().getHost();
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return peer == null ? PeerIdentity.UNAUTHENTICATED : peer.process.getMachine().getIdentity();
   }

@@ -73,6 +73,11 @@ final class RelayedConnection implements Connection, Connection.Handler {
   }
 
   @Override
+  public String getPeerHost() {
+    return socket.getPeerHost();
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return socket.getPeerIdentity();
   }

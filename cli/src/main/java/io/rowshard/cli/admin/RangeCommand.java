@@ -1,12 +1,7 @@
 package io.rowshard.cli.admin;
 
-import io.rowshard.cli.data.ByteEncoding;
 import io.rowshard.cli.data.KeyFormat;
-import io.rowshard.cli.data.Output;
-import io.rowshard.client.RangeLocation;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
+import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -20,29 +15,28 @@ public final class RangeCommand {
   @Command(name = "list", description = "Lists a table's ranges and their servers.")
   void listRanges(
       @Parameters(paramLabel = "TABLE") String table,
+      @Mixin RangeListing listing,
       @Mixin KeyFormat keys,
       @Mixin AdminOptions options) {
-    ByteEncoding encoding = keys.getEncoding();
-    List<List<Object>> rows = new ArrayList<>();
-    List<Object> json = new ArrayList<>();
-    for (RangeLocation range : options.query(admin -> admin.listRanges(table))) {
-      rows.add(
-          List.of(
-              range.startKey().length == 0
-                  ? "(first)"
-                  : encoding.formatForDisplay(range.startKey()),
-              range.endKey().length == 0 ? "(last)" : encoding.formatForDisplay(range.endKey()),
-              Objects.requireNonNullElse(range.serverAddress(), "(unassigned)")));
-      json.add(
-          Output.createObject(
-              "start_key",
-              encoding.toJson(range.startKey()),
-              "end_key",
-              encoding.toJson(range.endKey()),
-              "server",
-              range.serverAddress()));
-    }
-    options.output.printTable(List.of("START KEY", "END KEY", "SERVER"), rows, json);
+    listing.printRanges(options, keys.getEncoding(), table, range -> true);
+  }
+
+  @Command(name = "locate", description = "Shows the range that holds KEY, and its server.")
+  void locateKey(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Parameters(paramLabel = "KEY") String key,
+      @Mixin RangeListing listing,
+      @Mixin KeyFormat keys,
+      @Mixin AdminOptions options) {
+    byte[] rowKey = keys.parseArgument(key);
+    listing.printRanges(
+        options,
+        keys.getEncoding(),
+        table,
+        range ->
+            Arrays.compareUnsigned(range.startKey(), rowKey) <= 0
+                && (range.endKey().length == 0
+                    || Arrays.compareUnsigned(rowKey, range.endKey()) < 0));
   }
 
   @Command(name = "split", description = "Starts a new range at KEY.")

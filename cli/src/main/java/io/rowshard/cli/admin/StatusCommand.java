@@ -1,5 +1,9 @@
 package io.rowshard.cli.admin;
 
+import static io.rowshard.cli.data.Output.formatBytes;
+import static io.rowshard.cli.data.Output.formatMeasurement;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
@@ -7,22 +11,23 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.node.http.ReplicaSummary;
 import io.rowshard.node.http.StatusReport;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code rowshard status}. */
 @Command(
     name = "status",
-    description = "Shows servers, ranges and load. Exits with 3 if the cluster is degraded.")
+    description =
+        "Shows servers, tables and where the load is. Exits with 3 if the cluster is degraded.")
 public final class StatusCommand implements Callable<Integer> {
   private static final int EXIT_DEGRADED = 3;
-  private static final int MAX_PRINTED_RANGES = 5;
-  private static final double BYTES_PER_GIB = 1 << 30;
+  private static final int BUSIEST_COUNT = 5;
 
   @Mixin private AdminOptions options = new AdminOptions();
 
@@ -35,14 +40,18 @@ public final class StatusCommand implements Callable<Integer> {
       options.explainFailure(e).printReport(options.output);
       return EXIT_DEGRADED;
     }
-    List<String> sections = new ArrayList<>(List.of(formatSummary(report), formatServers(report)));
-    if (!report.replicas().actions().isEmpty()) {
-      sections.add(String.join("\n", report.replicas().actions()));
-    }
-    if (!report.busiestRanges().isEmpty()) {
-      sections.add(formatRanges(report));
-    }
-    options.output.printResult(String.join("\n\n", sections), report.toJson());
+    String text =
+        Stream.of(
+                formatSummary(report),
+                formatServers(report),
+                String.join("\n", report.replicas().actions()),
+                formatTables(report),
+                formatBusiestRanges(report),
+                formatBusiestRows(report),
+                formatBusiestClients(report))
+            .filter(section -> !section.isEmpty())
+            .collect(Collectors.joining("\n\n"));
+    options.output.printResult(text, report.toJson());
     return report.problems().isEmpty() ? 0 : EXIT_DEGRADED;
   }
 
@@ -56,6 +65,7 @@ public final class StatusCommand implements Callable<Integer> {
         tables        %,d
         ranges        %,d (%,d unavailable, %,d moving)
         replicas      %,d (%,d missing, %,d corrupt, %,d unverified)
+        disks         %s free of %s
         writes        %,d rows/s""",
         report.clusterId(),
         report.problems().isEmpty()
@@ -75,6 +85,8 @@ public final class StatusCommand implements Callable<Integer> {
         replicas.missing(),
         replicas.corrupt(),
         replicas.unverified(),
+        formatBytes(report.diskFreeBytes()),
+        formatBytes(report.diskTotalBytes()),
         report.rowsPerSecond());
   }
 
@@ -91,7 +103,9 @@ public final class StatusCommand implements Callable<Integer> {
             "CORRUPT",
             "UNVERIFIED",
             "RUNS TO REPAIR",
-            "VERSION"),
+            "VERSION",
+            "ID",
+            "RACK"),
         report.servers().stream()
             .map(
                 server ->
@@ -101,27 +115,83 @@ public final class StatusCommand implements Callable<Integer> {
                         server.rangeCount(),
                         server.rowsPerSecond(),
                         server.maxWriteLatencyMillis() + " ms",
-                        server.diskTotalBytes() == 0
-                            ? "-"
-                            : String.format(
-                                Locale.ROOT, "%.1f GiB", server.diskFreeBytes() / BYTES_PER_GIB),
+                        server.diskTotalBytes() == 0 ? "-" : formatBytes(server.diskFreeBytes()),
                         server.replicas().missing(),
                         server.replicas().corrupt(),
                         server.replicas().unverified(),
                         server.repairBacklogRunCount(),
-                        server.version()))
+                        server.version(),
+                        server.id(),
+                        server.rack().isEmpty() ? "-" : server.rack()))
             .toList());
   }
 
-  private static String formatRanges(StatusReport report) {
-    return Output.formatTable(
-        List.of("BUSIEST RANGE OF", "START KEY", "SERVER", "ROWS/S"),
-        report.busiestRanges().stream()
-            .limit(MAX_PRINTED_RANGES)
-            .map(
-                range ->
-                    List.<Object>of(
-                        range.table(), range.startKey(), range.server(), range.rowsPerSecond()))
-            .toList());
+  private static String formatTables(StatusReport report) {
+    return formatSection(
+        List.of(
+            "TABLE",
+            "ID",
+            "RANGES",
+            "ROWS/S",
+            "BYTES/S",
+            "READS/S",
+            "MEAN LATENCY",
+            "MAX LATENCY",
+            "STORED",
+            "MEMTABLES"),
+        report.load().tables().stream(),
+        table ->
+            List.of(
+                table.name(),
+                table.id(),
+                table.rangeCount(),
+                formatMeasurement(table.rowsPerSecond()),
+                formatBytes(table.bytesPerSecond()),
+                formatMeasurement(table.readsPerSecond()),
+                formatLatency(table.meanWriteLatencyMillis()),
+                formatLatency(table.maxWriteLatencyMillis()),
+                formatBytes(table.storedBytes()),
+                formatBytes(table.memtableBytes())));
+  }
+
+  private static String formatLatency(double latencyMillis) {
+    return latencyMillis == 0 ? "-" : formatMeasurement(latencyMillis) + " ms";
+  }
+
+  private static String formatBusiestRanges(StatusReport report) {
+    return formatSection(
+        List.of("BUSIEST RANGE OF", "START KEY", "SERVER", "ROWS/S", "STORED", "ID"),
+        report.busiestRanges().stream().limit(BUSIEST_COUNT),
+        range ->
+            List.of(
+                range.table(),
+                "".equals(range.startKey()) ? "(first)" : requireNonNull(range.startKey()),
+                range.server(),
+                range.rowsPerSecond(),
+                formatBytes(range.storedBytes()),
+                range.id()));
+  }
+
+  private static String formatBusiestRows(StatusReport report) {
+    return formatSection(
+        List.of("BUSIEST ROW OF", "KEY", "ROWS/S"),
+        report.load().busiestRows().stream().limit(BUSIEST_COUNT),
+        row ->
+            List.of(
+                row.table(), requireNonNull(row.key()), formatMeasurement(row.rowsPerSecond())));
+  }
+
+  private static String formatBusiestClients(StatusReport report) {
+    return formatSection(
+        List.of("BUSIEST CLIENT", "HOST", "ROWS/S"),
+        report.load().busiestClients().stream().limit(BUSIEST_COUNT),
+        client -> List.of(client.name(), client.host(), formatMeasurement(client.rowsPerSecond())));
+  }
+
+  /** Returns a table of {@code items}, or the empty string if there are none. */
+  private static <T> String formatSection(
+      List<String> header, Stream<T> items, Function<T, List<Object>> getCells) {
+    List<List<Object>> rows = items.map(getCells).toList();
+    return rows.isEmpty() ? "" : Output.formatTable(header, rows);
   }
 }

@@ -25,6 +25,10 @@ final class CsvRecordWriter implements RecordWriter {
   private final char delimiter;
   private final CsvLineFormat lineFormat;
   private final boolean hasSelectedColumns;
+
+  /** Omits the metadata column even if import would need it. Formulas are still escaped. */
+  private final boolean isPlain;
+
   private final Set<String> columns;
 
   /** The key column and then the other columns, without the metadata column. */
@@ -39,7 +43,9 @@ final class CsvRecordWriter implements RecordWriter {
   private boolean isKeyAmbiguous;
   private boolean headerNeedsExplicitEscaping;
 
-  CsvRecordWriter(Writer writer, FileOptions options, Set<String> selectedColumns) {
+  CsvRecordWriter(
+      Writer writer, FileOptions options, Set<String> selectedColumns, boolean isPlain) {
+    this.isPlain = isPlain;
     this.writer = writer;
     this.options = options;
     delimiter = options.getDelimiters().get(0);
@@ -53,7 +59,7 @@ final class CsvRecordWriter implements RecordWriter {
 
   /** Returns whether another record could change the header. */
   boolean needsInspection() {
-    return !hasSelectedColumns || !hasMetadataColumn;
+    return !hasSelectedColumns || (!isPlain && !hasMetadataColumn);
   }
 
   void inspectRecord(FileRecord record) {
@@ -90,7 +96,8 @@ final class CsvRecordWriter implements RecordWriter {
   public void writeRecord(FileRecord record) throws IOException {
     String metadataText = completeMetadata(record);
     if (!header.containsAll(record.fields().keySet())
-        || (!hasMetadataColumn
+        || (!isPlain
+            && !hasMetadataColumn
             && (!metadataText.isEmpty() || needsConventions(record.fields().values())))) {
       throw new IOException(
           "row %s changed during the export and needs a column that the header lacks; list the columns and %s in --columns, or use JSON Lines"
@@ -161,7 +168,7 @@ final class CsvRecordWriter implements RecordWriter {
     for (String text : texts) {
       fields.add(fields.isEmpty() ? escaping.escapeFirstField(text) : escaping.escape(text));
     }
-    if (hasMetadataColumn) {
+    if (hasMetadataColumn && !isPlain) {
       fields.add(metadataText);
     }
     writer.write(lineFormat.formatLine(fields));

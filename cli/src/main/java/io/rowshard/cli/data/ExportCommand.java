@@ -32,6 +32,12 @@ public final class ExportCommand extends FileCommand {
   @Option(names = "--overwrite", description = "Replaces an existing file.")
   private boolean overwrite;
 
+  @Option(
+      names = "--plain",
+      description =
+          "Omits the field _rowshard, without which import may not restore the rows exactly.")
+  private boolean isPlain;
+
   @Override
   public Integer call() throws IOException {
     FileOptions.Format format = options.getFormat();
@@ -73,7 +79,7 @@ public final class ExportCommand extends FileCommand {
       RecordWriter records =
           format == FileOptions.Format.CSV
               ? startCsv(client, encoder, writer)
-              : new JsonRecordWriter(writer);
+              : new JsonRecordWriter(writer, isPlain);
       Progress progress = new Progress(output.getErrorWriter(), "exported", "rows");
       try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
         for (Row row : scanner) {
@@ -88,7 +94,7 @@ public final class ExportCommand extends FileCommand {
   /** Writes the header, after the scan that determines it. */
   private RecordWriter startCsv(RowshardClient client, RowEncoder encoder, Writer writer)
       throws IOException {
-    CsvRecordWriter records = new CsvRecordWriter(writer, options, selectedColumns);
+    CsvRecordWriter records = new CsvRecordWriter(writer, options, selectedColumns, isPlain);
     Progress progress = new Progress(output.getErrorWriter(), "collected the columns of", "rows");
     try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
       Iterator<Row> rows = scanner.iterator();

@@ -5,8 +5,12 @@ import java.io.Writer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Writes JSON Lines, with counters as numbers and all other values as strings. */
-record JsonRecordWriter(Writer writer) implements RecordWriter {
+/**
+ * Writes JSON Lines, with counters as numbers and all other values as strings.
+ *
+ * @param isPlain omits the metadata field
+ */
+record JsonRecordWriter(Writer writer, boolean isPlain) implements RecordWriter {
   @Override
   public void writeRecord(FileRecord record) throws IOException {
     RecordMetadata metadata = record.metadata();
@@ -17,7 +21,7 @@ record JsonRecordWriter(Writer writer) implements RecordWriter {
             (name, text) ->
                 object.put(name, metadata.counters.contains(name) ? Long.valueOf(text) : text));
     String metadataText = metadata.format();
-    if (!metadataText.isEmpty()) {
+    if (!isPlain && !metadataText.isEmpty()) {
       object.put(RecordMetadata.FIELD, metadataText);
     }
     writer.append(Output.formatJson(object)).append('\n');

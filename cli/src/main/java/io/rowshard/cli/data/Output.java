@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.math.LongMath;
 import java.io.PrintWriter;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,6 +63,23 @@ public final class Output {
     return lines.stream()
         .map(line -> format.formatted(line.toArray()).stripTrailing())
         .collect(Collectors.joining("\n"));
+  }
+
+  /** Returns a size such as "512 B" or "1.5 GiB". */
+  public static String formatBytes(long byteCount) {
+    int exponent = LongMath.log2(Math.max(1, byteCount), RoundingMode.FLOOR) / 10;
+    return exponent == 0
+        ? byteCount + " B"
+        : String.format(
+            Locale.ROOT,
+            "%.1f %ciB",
+            byteCount / Math.pow(1024, exponent),
+            "KMGTPE".charAt(exponent - 1));
+  }
+
+  /** Returns a measured value, with one decimal only if it is positive and below 10. */
+  public static String formatMeasurement(double value) {
+    return String.format(Locale.ROOT, value >= 0.05 && value < 10 ? "%.1f" : "%.0f", value);
   }
 
   /** Returns a JSON object with alternating names and values, in that order. */

@@ -198,7 +198,7 @@ final class FileRoundTripTest {
 
     String formatCsv() throws IOException {
       StringWriter text = new StringWriter();
-      CsvRecordWriter writer = new CsvRecordWriter(text, options, Set.of());
+      CsvRecordWriter writer = new CsvRecordWriter(text, options, Set.of(), /* isPlain= */ false);
       rows.forEach(row -> writer.inspectRecord(encoder.encodeRow(row)));
       writer.writeHeader();
       writeRows(writer);
@@ -207,7 +207,7 @@ final class FileRoundTripTest {
 
     String formatJson() throws IOException {
       StringWriter text = new StringWriter();
-      writeRows(new JsonRecordWriter(text));
+      writeRows(new JsonRecordWriter(text, /* isPlain= */ false));
       return text.toString();
     }
 

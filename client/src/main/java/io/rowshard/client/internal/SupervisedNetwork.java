@@ -63,6 +63,11 @@ public final class SupervisedNetwork implements Network {
     }
 
     @Override
+    public String getPeerHost() {
+      return connection.getPeerHost();
+    }
+
+    @Override
     public PeerIdentity getPeerIdentity() {
       return connection.getPeerIdentity();
     }

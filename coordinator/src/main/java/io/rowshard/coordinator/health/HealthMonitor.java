@@ -110,17 +110,11 @@ public final class HealthMonitor {
   private void applyActions(List<Action> actions) {
     // All logs close before any range is assigned, so that no failed server receives another's.
     List<Server> evictedServers = new ArrayList<>();
-    List<String> descriptions = new ArrayList<>();
+    List<Runnable> reports = new ArrayList<>();
     for (Action action : actions) {
       if (action instanceof Action.Evict evict) {
         Server server = requireNonNull(metadata.getServer(evict.serverId()));
-        descriptions.add(
-            "%s: cause=%s log_id=%d range_count=%d"
-                .formatted(
-                    server,
-                    evict.cause(),
-                    server.registration.getLogId(),
-                    server.getRanges().size()));
+        reports.add(prepareReport(server, evict.cause()));
         evictedServers.add(server);
         if (evict.cause() == Action.Cause.UNUSABLE_RACK) {
           server.excludedUntilNanos = server.health.quarantine().endNanos();
@@ -131,12 +125,24 @@ public final class HealthMonitor {
     }
     assigner.evictServers(evictedServers);
     // A coordinator that is cut off finds every server silent, but its evictions never take effect.
-    descriptions.forEach(
-        description -> committer.runAfterCommit(() -> reportEviction(description)));
+    reports.forEach(committer::runAfterCommit);
   }
 
-  private void reportEviction(String description) {
-    LOG.warn("Evicting server {}", description);
-    metrics.evictions.increment();
+  /** Returns the task that logs and counts the eviction of {@code server} in its present state. */
+  private Runnable prepareReport(Server server, Action.Cause cause) {
+    int logId = server.registration.getLogId();
+    int rangeCount = server.getRanges().size();
+    if (server.isLeaving() && rangeCount == 0) {
+      return () -> LOG.info("Drained server {} has left: cause={} log_id={}", server, cause, logId);
+    }
+    return () -> {
+      LOG.warn(
+          "Evicting server {}: cause={} log_id={} range_count={}",
+          server,
+          cause,
+          logId,
+          rangeCount);
+      metrics.evictions.increment();
+    };
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.protocol.proto.LoadReport;
 import io.rowshard.protocol.proto.LogInfo;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -28,6 +29,9 @@ public final class Log {
   public boolean isMapSource;
 
   public int mapTransferCount;
+
+  /** The server's latest window. */
+  public LoadReport load = LoadReport.getDefaultInstance();
 
   Log(Server server, LogInfo record) {
     this.id = record.getLogId();

@@ -11,6 +11,9 @@ public final class Table {
   public final Set<Range> ranges = new LinkedHashSet<>();
   public int openingRangeCount;
 
+  /** The sum over {@link #ranges}. */
+  long storedBytes;
+
   Table(TableRecord record) {
     this.record = record;
   }
@@ -24,6 +27,10 @@ public final class Table {
         ? "%s (in snapshot %s)"
             .formatted(getInfo().getName(), record.getSnapshot().getSnapshotName())
         : getInfo().getName();
+  }
+
+  public long getStoredBytes() {
+    return storedBytes;
   }
 
   public TableInfo getInfo() {

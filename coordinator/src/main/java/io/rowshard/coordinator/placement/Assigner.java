@@ -215,7 +215,7 @@ public final class Assigner {
     for (RangeRecord.Builder half : createHalves(record, splitKey, isAutomatic)) {
       Range created = metadata.createRange(half, range.getOwner());
       created.rowsPerSecond = range.rowsPerSecond / 2;
-      created.storedBytes = range.storedBytes / 2;
+      created.setStoredBytes(range.getStoredBytes() / 2);
     }
     deleteRange(range);
     metrics.splits.increment();
@@ -243,7 +243,7 @@ public final class Assigner {
             .setManifest(manifest);
     if (upperRecord.getAutomaticStart()) {
       Range merged = metadata.createRange(record.setMerged(true), lower.getOwner());
-      merged.storedBytes = lower.storedBytes + upper.storedBytes;
+      merged.setStoredBytes(lower.getStoredBytes() + upper.getStoredBytes());
       metrics.merges.increment();
     } else {
       // A user has since chosen the same bound. The new records tell the owner so.

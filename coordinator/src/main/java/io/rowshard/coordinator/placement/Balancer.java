@@ -64,7 +64,7 @@ public final class Balancer {
 
     void addRange(Range range, int sign) {
       rowsPerSecond += sign * range.rowsPerSecond;
-      storedBytes += sign * (double) range.storedBytes;
+      storedBytes += sign * (double) range.getStoredBytes();
     }
 
     double getDiskBytes() {
@@ -188,7 +188,7 @@ public final class Balancer {
   /** Chooses the range that works least against the other criteria. */
   private @Nullable Range chooseRangeForCount(Share source, Share target, int countDifference) {
     if (target.isFullerThan(source) && target.getFill() > source.getFill()) {
-      return findClosestRange(source, range -> (double) range.storedBytes, 0, range -> true);
+      return findClosestRange(source, range -> (double) range.getStoredBytes(), 0, range -> true);
     }
     // This rate would even out the load, if all the remaining moves had it.
     double targetRate = (source.rowsPerSecond - target.rowsPerSecond) / countDifference;
@@ -228,7 +228,8 @@ public final class Balancer {
                 MAX_TO_MEAN_RATIO
                     * source.storedBytes
                     / Math.max(1, source.server.getPlannedRangeCount());
-            transferLoad(source, target, range -> (double) range.storedBytes, difference, minBytes);
+            transferLoad(
+                source, target, range -> (double) range.getStoredBytes(), difference, minBytes);
           }
         });
   }

@@ -81,7 +81,7 @@ final class MergePlanner {
 
   /** Moves the smaller range, because the other's server probably holds more of the runs. */
   private boolean tryColocate(Neighbors pair) {
-    boolean isLowerSmaller = pair.lower.storedBytes < pair.upper.storedBytes;
+    boolean isLowerSmaller = pair.lower.getStoredBytes() < pair.upper.getStoredBytes();
     return isSettled(pair.lower)
         && isSettled(pair.upper)
         && (isLowerSmaller ? tryMove(pair.lower, pair.upper) : tryMove(pair.upper, pair.lower));

@@ -179,6 +179,9 @@ public final class AdminService {
         snapshots.deleteSnapshot(request.getDeleteSnapshot().getSnapshotId());
         return COMPLETE;
       }
+      case DESCRIBE_RANGES -> {
+        return describeRanges(request.getDescribeRanges().getRangeIdsList());
+      }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
       }
@@ -213,6 +216,24 @@ public final class AdminService {
             ? TableChangeEnforcer.findWaitReason(metadata, changeVersion)
             : "%d of the %d ranges of table '%s' are not open yet"
                 .formatted(table.openingRangeCount, table.ranges.size(), table.getInfo().getName());
+  }
+
+  private Operation describeRanges(List<Long> rangeIds) throws RpcException {
+    AdminResponse.Builder response = AdminResponse.newBuilder();
+    for (long rangeId : rangeIds) {
+      response.addRanges(ClusterReport.describeRange(getRange(rangeId)));
+    }
+    return new Operation() {
+      @Override
+      public @Nullable String advanceCommand() {
+        return null;
+      }
+
+      @Override
+      public AdminResponse.Builder buildResponse() {
+        return response;
+      }
+    };
   }
 
   private Operation startReplicaCommand(ReplicaCommand command) throws RpcException {

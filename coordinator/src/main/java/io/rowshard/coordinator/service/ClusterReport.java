@@ -1,16 +1,20 @@
 package io.rowshard.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.proto.TableSize;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import java.util.Collection;
@@ -18,7 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Summarizes the cluster for operators, in time proportional to the number of servers. */
+/** Summarizes the cluster for operators, without a pass over all ranges. */
 public final class ClusterReport {
   private static final int BUSIEST_RANGE_COUNT = 20;
 
@@ -72,19 +76,36 @@ public final class ClusterReport {
         index ->
             status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
     servers.forEach(server -> status.addServers(buildServerStatus(network, server)));
-    metadata.getTables().forEach(table -> status.addTables(table.getInfo()));
+    for (Table table : metadata.getTables()) {
+      status.addTables(table.getInfo());
+      status.putTableSizes(
+          table.getInfo().getTableId(),
+          TableSize.newBuilder()
+              .setRangeCount(table.ranges.size())
+              .setStoredBytes(table.getStoredBytes())
+              .build());
+    }
+    status.setLoad(
+        LoadReports.sumReports(
+            servers.stream()
+                .filter(server -> server.log != null && canCommit(server))
+                .map(server -> requireNonNull(server.log).load)
+                .toList()));
     Stream<Range> candidates =
         servers.stream()
             .filter(ClusterReport::canCommit)
             .flatMap(server -> server.busiestRanges.stream().filter(server.getRanges()::contains));
     for (Range range : selectBusiestRanges(candidates)) {
       status.addBusiestRanges(
-          RangeStatus.newBuilder()
-              .setRoute(Metadata.toRoute(range.decodeRecord(), range.getOwner()))
-              .setRowsPerSecond((float) range.rowsPerSecond)
-              .setStoredBytes(range.storedBytes));
+          describeRange(range).setRoute(Metadata.toRoute(range.decodeRecord(), range.getOwner())));
     }
     return status.build();
+  }
+
+  static RangeStatus.Builder describeRange(Range range) {
+    return RangeStatus.newBuilder()
+        .setRowsPerSecond(canCommit(range.getOwner().server) ? (float) range.rowsPerSecond : 0)
+        .setStoredBytes(range.getStoredBytes());
   }
 
   private static ServerStatus buildServerStatus(ClusterNetwork network, Server server) {

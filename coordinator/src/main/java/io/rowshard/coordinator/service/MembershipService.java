@@ -141,6 +141,9 @@ public final class MembershipService {
     if (request.getRangeLoadsCount() > 0) {
       recordLoads(log, request.getRangeLoadsList());
     }
+    if (request.hasLoad()) {
+      log.load = request.getLoad();
+    }
     if (request.getDiskFull() != server.info.getDiskFull()) {
       metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
     }
@@ -165,7 +168,7 @@ public final class MembershipService {
       Range range = metadata.getRange(load.getRangeId());
       if (range != null && range.getOwner() == log && Float.isFinite(load.getRowsPerSecond())) {
         range.rowsPerSecond += LOAD_SMOOTHING * (load.getRowsPerSecond() - range.rowsPerSecond);
-        range.storedBytes = load.getStoredBytes();
+        range.setStoredBytes(load.getStoredBytes());
         range.isMergeable = load.getMergeable();
       }
     }

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsExchange;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -16,6 +17,8 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -83,7 +86,13 @@ public final class StatusPage implements HttpHandler {
         exchange,
         HttpURLConnection.HTTP_OK,
         "application/json",
-        StatusReport.create(status).toJson().toString());
+        StatusReport.create(status, isAdmin(exchange)).toJson().toString());
+  }
+
+  /** Without TLS no caller is authenticated, and this port may be more exposed than the others. */
+  private static boolean isAdmin(HttpExchange exchange) throws IOException {
+    return exchange instanceof HttpsExchange secured
+        && TlsCredentials.getPeerIdentity(secured.getSSLSession()).role().includes(Role.ADMIN);
   }
 
   private void fetchStatus(int index, int remainingCount, CompletableFuture<ClusterStatus> result) {

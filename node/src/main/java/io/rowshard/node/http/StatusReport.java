@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's status as {@code rowshard status} and the status page show it.
@@ -33,13 +34,17 @@ public record StatusReport(
     List<String> coordinators,
     List<String> coordinatorVersions,
     String activeCoordinator,
+    List<String> downCoordinators,
     List<String> tables,
     int rangeCount,
     int unavailableRangeCount,
     int movingRangeCount,
     long rowsPerSecond,
+    long diskTotalBytes,
+    long diskFreeBytes,
     List<Server> servers,
     List<Range> busiestRanges,
+    LoadSummary load,
     ReplicaSummary replicas) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
@@ -50,6 +55,7 @@ public record StatusReport(
 
   /** One server; its load is that of its last heartbeat. */
   public record Server(
+      int id,
       String address,
       String rack,
       String version,
@@ -64,11 +70,24 @@ public record StatusReport(
       int repairBacklogRunCount,
       long compactionBacklogBytes) {}
 
-  /** One range; bytes of its start key that are not text appear as {@code \xNN}. */
+  /**
+   * One range. Its start key is null if the reader may not see keys; bytes that are not text appear
+   * as {@code \xNN}.
+   */
   public record Range(
-      String table, String startKey, String server, long rowsPerSecond, long storedBytes) {}
+      long id,
+      String table,
+      @Nullable String startKey,
+      String server,
+      long rowsPerSecond,
+      long storedBytes) {}
 
   public static StatusReport create(ClusterStatus status) {
+    return create(status, /* includesKeys= */ true);
+  }
+
+  /** {@code includesKeys} is for readers that may read every table. */
+  static StatusReport create(ClusterStatus status, boolean includesKeys) {
     Map<Integer, String> tableNames = new HashMap<>();
     status.getTablesList().stream()
         .filter(table -> !table.getDropped())
@@ -91,23 +110,30 @@ public record StatusReport(
         status.getCoordinatorAddressesList(),
         Lists.transform(status.getCoordinatorVersionsList(), StatusReport::describeVersion),
         status.getActiveCoordinatorAddress(),
+        status.getMissingCoordinatorAddressesList(),
         tableNames.values().stream().sorted().toList(),
         status.getRangeCount(),
         status.getUnavailableRangeCount(),
         status.getMovingRangeCount(),
         servers.stream().mapToLong(Server::rowsPerSecond).sum(),
+        servers.stream().mapToLong(Server::diskTotalBytes).sum(),
+        servers.stream().mapToLong(Server::diskFreeBytes).sum(),
         servers,
         status.getBusiestRangesList().stream()
             .filter(range -> Math.round(range.getRowsPerSecond()) > 0)
             .map(
                 range ->
                     new Range(
+                        range.getRoute().getRangeId(),
                         tableNames.getOrDefault(range.getRoute().getTableId(), "(dropped)"),
-                        Keys.formatForDisplay(range.getRoute().getStartKey().toByteArray()),
+                        includesKeys
+                            ? Keys.formatForDisplay(range.getRoute().getStartKey().toByteArray())
+                            : null,
                         addresses.getOrDefault(range.getRoute().getServerId(), "(unassigned)"),
                         Math.round(range.getRowsPerSecond()),
                         range.getStoredBytes()))
             .toList(),
+        LoadSummary.create(status, tableNames, includesKeys),
         ReplicaSummary.create(
             status.getReplicas(), serverId -> requireNonNull(addresses.get(serverId))));
   }
@@ -119,6 +145,7 @@ public record StatusReport(
   private static Server convertServer(ServerStatus status) {
     ServerInfo server = status.getServer();
     return new Server(
+        server.getServerId(),
         server.getClientAddress(),
         server.getRack(),
         describeVersion(status.getVersion()),

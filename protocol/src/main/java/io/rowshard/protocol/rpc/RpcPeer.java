@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection of an {@link RpcServer}, as its handlers see it. */
 public interface RpcPeer {
+  /** Returns the caller's IP address or host name. */
+  String getHost();
+
   /** Returns the size of all responses so far. */
   long getSentBytes();
 

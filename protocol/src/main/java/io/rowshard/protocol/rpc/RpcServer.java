@@ -209,6 +209,11 @@ public final class RpcServer {
       }
     }
 
+    @Override
+    public String getHost() {
+      return connection.getPeerHost();
+    }
+
     PeerIdentity getIdentity() {
       return connection.getPeerIdentity();
     }

@@ -153,6 +153,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   @Override
+  public String getPeerHost() {
+    return transport.getPeerHost();
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return transport.getPeerIdentity();
   }

@@ -105,6 +105,9 @@ public final class HeartbeatSender {
     if (merged.getRangeLoadsCount() == 0) {
       merged.addAllRangeLoads(status.getRangeLoadsList());
     }
+    if (!merged.hasLoad() && status.hasLoad()) {
+      merged.setLoad(status.getLoad());
+    }
     status = merged.build();
     nextStatusNanos = loop.getMonotonicNanos() + lifetimeNanos;
     sendHeartbeat();
@@ -139,6 +142,7 @@ public final class HeartbeatSender {
           status.toBuilder()
               .clearFailedRangeIds()
               .clearRangeLoads()
+              .clearLoad()
               .clearMaxWriteLatencyMillis()
               .build();
     }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.LoadReport;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.runtime.EventLoop;
@@ -17,6 +18,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.StorageEngine;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reports one log's health and load to the active coordinator, and applies its responses. */
 public final class Heartbeater {
@@ -33,6 +35,9 @@ public final class Heartbeater {
   private final int logId;
   private final ReplicatedLog log;
   private final GarbageCollector garbageCollector;
+
+  /** The report for the next heartbeat. */
+  private @Nullable LoadReport load;
 
   private long lastSendNanos;
   private long lastResponseNanos;
@@ -77,7 +82,7 @@ public final class Heartbeater {
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
-    HeartbeatRequest request =
+    HeartbeatRequest.Builder request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setLogStallMillis(toMillis(getStallNanos()))
@@ -94,11 +99,18 @@ public final class Heartbeater {
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
             .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
             .setRowsPerSecond(
-                (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)))
-            .build();
+                (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)));
+    if (load != null) {
+      request.setLoad(load);
+      load = null;
+    }
     lastSendNanos = nowNanos;
     lastRowCount = rowCount;
-    sender.sendStatus(request);
+    sender.sendStatus(request.build());
+  }
+
+  public void setLoad(LoadReport load) {
+    this.load = load;
   }
 
   public void handleResponse(HeartbeatResponse response, long roundTripNanos) {

@@ -18,7 +18,10 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.load.LoadMonitor;
+import io.rowshard.server.load.RequestLoad;
 import io.rowshard.server.range.Grants;
+import io.rowshard.server.range.Range;
 import io.rowshard.server.session.SessionId;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
       ClusterMap map,
       Admission admission,
       ServerMetrics metrics,
+      LoadMonitor loadMonitor,
       long groupIntervalNanos) {
     /** Answers a request that arrived while the server had no log, and so no range. */
     public void refuseRequest(ByteBuf request, Responder<ByteBuf> responder) {
@@ -58,7 +62,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final SessionId sessionId;
   private final ByteBuf response =
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
-  private int appliedRowCount;
+  private final RequestLoad load;
   private boolean revealsState;
   private long holdStartNanos;
   private int batchCount;
@@ -72,6 +76,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     this.factory = factory;
     client = factory.admission.getAccount(responder.getPeer());
     this.responder = responder;
+    load = new RequestLoad(factory.loadMonitor, responder);
     requestBytes = request.readableBytes();
     usesCredit = factory.admission.getCredits().startRequest(client, requestBytes);
     startNanos = factory.loop.getMonotonicNanos();
@@ -98,8 +103,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   }
 
   /** Counts a row that the metrics report once it is committed. */
-  void countAppliedRow() {
-    appliedRowCount++;
+  void countAppliedRow(Range range, MutationView mutation) {
+    load.addRow(range, mutation);
   }
 
   /** Refuses the current mutation of {@code batch} and, to keep their order, all after it. */
@@ -184,7 +189,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     releaseHeldReply();
     sendResponse();
     long nowNanos = factory.loop.getMonotonicNanos();
-    factory.metrics.writeRows.increment(appliedRowCount);
+    factory.metrics.writeRows.increment(load.recordCommit(nowNanos - startNanos));
     factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
   }
 

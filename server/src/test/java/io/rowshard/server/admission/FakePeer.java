@@ -26,6 +26,11 @@ final class FakePeer implements RpcPeer {
   }
 
   @Override
+  public String getHost() {
+    return "client";
+  }
+
+  @Override
   public long getSentBytes() {
     return sentBytes;
   }

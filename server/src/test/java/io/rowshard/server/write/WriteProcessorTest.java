@@ -34,6 +34,7 @@ import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.session.RangeSessions;
@@ -91,7 +92,14 @@ final class WriteProcessorTest {
         new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =
         new WriteProcessor(
-            new WriteCall.Factory(loop, () -> 0, map, admission, metrics, 0),
+            new WriteCall.Factory(
+                loop,
+                () -> 0,
+                map,
+                admission,
+                metrics,
+                new LoadMonitor(new SimpleMeterRegistry(), map, 1),
+                0),
             server.getNetwork().getAllocator(),
             ranges,
             groups,

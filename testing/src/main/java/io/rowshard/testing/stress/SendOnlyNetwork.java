@@ -74,6 +74,11 @@ final class SendOnlyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public String getPeerHost() {
+      return "peer";
+    }
+
+    @Override
     public PeerIdentity getPeerIdentity() {
       return PeerIdentity.UNAUTHENTICATED;
     }

@@ -71,6 +71,22 @@ class StatusScenarioTest {
     assertThat(getReport().problems()).isEmpty();
   }
 
+  @Test
+  void stopOfADrainedServerIsNoEviction() {
+    Node drained = scenario.getOwner();
+    simulation.await(scenario.getAdmin().drainServer(drained.getAddress().toString()));
+    drained.getMachine().cutPower();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getReport().problems()).contains("1 of 4 servers down");
+    drained.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.getCount("coordinator.evictions")).isZero();
+
+    scenario.getOwner().getMachine().cutPower();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.getCount("coordinator.evictions")).isOne();
+  }
+
   private static void setCapacity(Node server, long capacityBytes) {
     server.getMachine().getDisk().setCapacityBytes(capacityBytes);
   }

@@ -8,6 +8,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.NodeMetrics;
 import io.rowshard.client.Permission;
+import io.rowshard.client.RangeDescription;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowKeys;
 import io.rowshard.client.SnapshotDescription;
@@ -26,6 +27,7 @@ import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.SnapshotInfo;
@@ -37,6 +39,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -58,6 +61,8 @@ import org.jspecify.annotations.Nullable;
  * command is idempotent, and goes through a random server to the active coordinator.
  */
 public final class AsyncAdmin {
+  private static final int RANGE_PAGE_SIZE = 10_000;
+
   private final ClientContext context;
   private final Supplier<Cluster> cluster;
   private final Operations operations;
@@ -177,19 +182,60 @@ public final class AsyncAdmin {
     return runOnFreshMap(
         "listRanges of table=" + table,
         table,
+        operation -> operation.complete(listLocations(getRoutes(table))));
+  }
+
+  private List<RangeLocation> listLocations(TableRoutes routes) {
+    return IntStream.range(0, routes.getRangeCount())
+        .mapToObj(
+            index ->
+                new RangeLocation(
+                    routes.getStartKey(index),
+                    routes.getEndKey(index),
+                    Objects.toString(
+                        cluster.get().cache().getAddress(routes.getServerId(index)), null)))
+        .toList();
+  }
+
+  public CompletableFuture<List<RangeDescription>> describeRanges(String table) {
+    return runOnFreshMap(
+        "describeRanges of table=" + table,
+        table,
         operation -> {
           TableRoutes routes = getRoutes(table);
-          operation.complete(
-              IntStream.range(0, routes.getRangeCount())
-                  .mapToObj(
-                      index ->
-                          new RangeLocation(
-                              routes.getStartKey(index),
-                              routes.getEndKey(index),
-                              Objects.toString(
-                                  cluster.get().cache().getAddress(routes.getServerId(index)),
-                                  null)))
-                  .toList());
+          List<Long> rangeIds =
+              IntStream.range(0, routes.getRangeCount()).mapToObj(routes::getRangeId).toList();
+          describeRemainingRanges(operation, rangeIds, listLocations(routes), new ArrayList<>());
+        });
+  }
+
+  private void describeRemainingRanges(
+      Operation<List<RangeDescription>> operation,
+      List<Long> rangeIds,
+      List<RangeLocation> locations,
+      List<RangeDescription> descriptions) {
+    if (descriptions.size() == rangeIds.size()) {
+      operation.complete(List.copyOf(descriptions));
+      return;
+    }
+    int endIndex = Math.min(rangeIds.size(), descriptions.size() + RANGE_PAGE_SIZE);
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request
+        .getDescribeRangesBuilder()
+        .addAllRangeIds(rangeIds.subList(descriptions.size(), endIndex));
+    operation.await(
+        sendRangeCommand(operation, request),
+        response -> {
+          for (RangeStatus range : response.getRangesList()) {
+            int index = descriptions.size();
+            descriptions.add(
+                new RangeDescription(
+                    rangeIds.get(index),
+                    locations.get(index),
+                    range.getRowsPerSecond(),
+                    range.getStoredBytes()));
+          }
+          describeRemainingRanges(operation, rangeIds, locations, descriptions);
         });
   }
 

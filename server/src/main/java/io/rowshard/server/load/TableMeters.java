@@ -1,0 +1,114 @@
+package io.rowshard.server.load;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.rowshard.protocol.proto.TableLoad;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.range.Range;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** One table's meters on one server. A scrape from another thread may see stale values. */
+final class TableMeters {
+  private static final String PREFIX = "rowshard.table.";
+
+  private final MeterRegistry registry;
+  private final Tags tags;
+  private final Timer writeLatency;
+  private final List<Meter> meters;
+
+  private long rowCount;
+  private long byteCount;
+  private long readCount;
+  private long storedBytes;
+  private long memtableBytes;
+  private int rangeCount;
+
+  // The current window.
+  private long startRowCount;
+  private long startByteCount;
+  private long requestCount;
+  private long totalLatencyNanos;
+  private long maxLatencyNanos;
+
+  TableMeters(MeterRegistry registry, String tableName) {
+    this.registry = registry;
+    tags = Tags.of("table", tableName);
+    writeLatency = ServerMetrics.buildWriteLatencyTimer(PREFIX).tags(tags).register(registry);
+    meters =
+        List.of(
+            writeLatency,
+            createCounter("write.rows", "Mutations applied and committed", table -> table.rowCount),
+            createCounter(
+                "write.bytes", "Request bytes of committed mutations", table -> table.byteCount),
+            createCounter("reads", "Gets and scan pages", table -> table.readCount),
+            createGauge(
+                "stored.bytes", "One copy of the open ranges' runs", table -> table.storedBytes),
+            createGauge(
+                "memtable.bytes", "Memory of active memtables", table -> table.memtableBytes),
+            createGauge("ranges", "Ranges open on this server", table -> table.rangeCount));
+  }
+
+  private Meter createCounter(String name, String description, ToLongFunction<TableMeters> getter) {
+    return FunctionCounter.builder(PREFIX + name, this, table -> (double) getter.applyAsLong(table))
+        .description(description)
+        .tags(tags)
+        .register(registry);
+  }
+
+  private Meter createGauge(String name, String description, ToLongFunction<TableMeters> getter) {
+    return Gauge.builder(PREFIX + name, () -> getter.applyAsLong(this))
+        .description(description)
+        .tags(tags)
+        .register(registry);
+  }
+
+  /** Records this table's part of a committed request. */
+  void recordRequest(int requestRowCount, int requestByteCount, long latencyNanos) {
+    rowCount += requestRowCount;
+    byteCount += requestByteCount;
+    requestCount++;
+    totalLatencyNanos += latencyNanos;
+    maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
+    writeLatency.record(latencyNanos, NANOSECONDS);
+  }
+
+  /** Returns the load of the window that has just ended for {@code ranges}, and starts the next. */
+  TableLoad.Builder endWindow(double windowSeconds, List<Range> ranges) {
+    double readsPerSecond = 0;
+    storedBytes = 0;
+    memtableBytes = 0;
+    for (Range range : ranges) {
+      readsPerSecond += range.getLoad().getReadsPerSecond();
+      storedBytes += range.getStore().getStoredBytes();
+      memtableBytes += range.getStore().getActiveMemtableBytes();
+    }
+    rangeCount = ranges.size();
+    readCount += Math.round(readsPerSecond * windowSeconds);
+    TableLoad.Builder load =
+        TableLoad.newBuilder()
+            .setRowsPerSecond((float) ((rowCount - startRowCount) / windowSeconds))
+            .setBytesPerSecond((float) ((byteCount - startByteCount) / windowSeconds))
+            .setReadsPerSecond((float) readsPerSecond)
+            .setWriteRequestCount(requestCount)
+            .setTotalWriteLatencyNanos(totalLatencyNanos)
+            .setMaxWriteLatencyNanos(maxLatencyNanos)
+            .setMemtableBytes(memtableBytes);
+    startRowCount = rowCount;
+    startByteCount = byteCount;
+    requestCount = 0;
+    totalLatencyNanos = 0;
+    maxLatencyNanos = 0;
+    return load;
+  }
+
+  void unregister() {
+    meters.forEach(registry::remove);
+  }
+}
