@@ -72,13 +72,15 @@ class LoadStatusScenarioTest {
       scenario.save(createFleetPut(Integer.toString(i)));
     }
     simulation.await(scenario.getAdmin().flushTable("fleet"));
+    simulation.await(scenario.getAdmin().createSnapshot("hidden", List.of("fleet")));
     assertSizesAgree();
     simulation.await(scenario.getAdmin().splitRange("fleet", toBytes("8")));
     assertSizesAgree();
     simulation.await(
         scenario
             .getAdmin()
-            .moveRange("fleet", toBytes("8"), scenario.getOwner().getAddress().toString()));
+            .moveRange(
+                "fleet", toBytes("8"), SimulatedCluster.getClientAddress(scenario.getOwner())));
     scenario.getOwner().getMachine().cutPower();
     assertSizesAgree();
 

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -74,7 +75,7 @@ class StatusScenarioTest {
   @Test
   void stopOfADrainedServerIsNoEviction() {
     Node drained = scenario.getOwner();
-    simulation.await(scenario.getAdmin().drainServer(drained.getAddress().toString()));
+    simulation.await(scenario.getAdmin().drainServer(SimulatedCluster.getClientAddress(drained)));
     drained.getMachine().cutPower();
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(getReport().problems()).contains("1 of 4 servers down");
@@ -85,6 +86,21 @@ class StatusScenarioTest {
     scenario.getOwner().getMachine().cutPower();
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(scenario.getCount("coordinator.evictions")).isOne();
+  }
+
+  @Test
+  void clocksThatSteppedBackAreAProblemAlsoAfterARestart() {
+    simulation.getMachines().forEach(machine -> machine.jumpWallClock(Duration.ofHours(-1)));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getReport().problems()).anyMatch(problem -> problem.startsWith("most clocks are"));
+
+    for (Node node :
+        Iterables.concat(scenario.cluster.getCoordinators(), scenario.cluster.getServers())) {
+      node.getMachine().cutPower();
+      node.start();
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getReport().problems()).anyMatch(problem -> problem.startsWith("most clocks are"));
   }
 
   private static void setCapacity(Node server, long capacityBytes) {
