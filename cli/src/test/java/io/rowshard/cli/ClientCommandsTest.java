@@ -490,7 +490,7 @@ final class ClientCommandsTest {
     assertThat(runSuccessfully("range", "locate", table, "m", "--json"))
         .isEqualTo("[" + ranges.get(1) + "]\n");
     assertThat(runSuccessfully("range", "locate", table, "ff", "--key-encoding=hex", "--details"))
-        .matches("START KEY .* RACK +ID +ROWS/S +STORED\nm +\\(last\\) +\\S+ +- +\\d+ +0 +0 B\n");
+        .matches("START KEY .* RACK +ID +ROWS/S +STORED\n6d +\\(last\\) +\\S+ +- +\\d+ +0 +0 B\n");
   }
 
   @Test

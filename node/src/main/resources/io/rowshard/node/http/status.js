@@ -18,7 +18,9 @@ const formatCount = (count) => count.toLocaleString("en-US", { maximumFractionDi
 const formatMillis = (millis) => `${formatCount(millis)} ms`;
 const formatLatency = (millis) => (millis === 0 ? "–" : formatMillis(millis));
 const hasProblem = (server) => PROBLEM_STATES.includes(server.state);
-const needsAttention = (server) => hasProblem(server) || REPLICA_DEFECTS.some(([, key]) => server.replicas[key] > 0);
+const listDefects = ({ replicas }) =>
+  REPLICA_DEFECTS.filter(([, key]) => replicas[key] > 0).map(([, key]) => `${formatCount(replicas[key])} ${key}`);
+const needsAttention = (server) => hasProblem(server) || listDefects(server).length > 0;
 
 function formatBytes(bytes) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
@@ -157,8 +159,7 @@ function renderServers(servers) {
     ["Rows/s", whileUp((server) => formatCount(server.rows_per_second)), "number"],
     ["Highest latency", whileUp((server) => formatMillis(server.max_write_latency_millis)), "number"],
     ["Disk free", whileUp((server) => formatBytes(server.disk_free_bytes)), "number"],
-    ...REPLICA_DEFECTS.map(([name, key]) =>
-      [name, (server) => formatCount(server.replicas[key]), "number", (server) => server.replicas[key] > 0]),
+    ["Replicas", (server) => listDefects(server).join(", ") || "intact", "", (server) => listDefects(server).length > 0],
     ["Runs to repair", whileUp((server) => formatCount(server.repair_backlog_run_count)), "number"],
     ["To compact", whileUp((server) => formatBytes(server.compaction_backlog_bytes)), "number"],
   ], servers.toSorted((left, right) => needsAttention(right) - needsAttention(left)), "No server has registered.");

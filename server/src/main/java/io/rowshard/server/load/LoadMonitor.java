@@ -1,23 +1,25 @@
 package io.rowshard.server.load;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.LoadReport;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableLoad;
 import io.rowshard.server.range.Range;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
-/** Keeps the meters of the tables that have a range on this server, and a sample of the writes. */
+/**
+ * Keeps the meters of the tables that have had a range on this server, and a sample of the writes.
+ */
 public final class LoadMonitor {
   private final MeterRegistry registry;
   private final ClusterMap map;
   private final WriteSampler sampler;
-  private final Map<String, TableMeters> metersByTableName = new LinkedHashMap<>();
+  private final Int2ObjectMap<TableMeters> metersByTableId = new Int2ObjectLinkedOpenHashMap<>();
 
   public LoadMonitor(MeterRegistry registry, ClusterMap map, long seed) {
     this.registry = registry;
@@ -29,51 +31,52 @@ public final class LoadMonitor {
     return sampler;
   }
 
-  TableMeters getMeters(String tableName) {
-    TableMeters meters = metersByTableName.get(tableName);
+  TableMeters getMeters(Range range) {
+    TableMeters meters = metersByTableId.get(range.getTableId());
     if (meters == null) {
-      meters = new TableMeters(registry, tableName);
-      metersByTableName.put(tableName, meters);
+      removeDroppedTables(); // One of them may have had the same name.
+      meters = new TableMeters(registry, range.getTable().getName());
+      metersByTableId.put(range.getTableId(), meters);
     }
     return meters;
   }
 
   /** Reports the window that has just ended for {@code openRanges}, and starts the next. */
   public LoadReport endWindow(double windowSeconds, List<Range> openRanges) {
-    ListMultimap<String, Range> rangesByTableName =
-        MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    removeDroppedTables();
+    ListMultimap<TableMeters, Range> rangesByMeters = ArrayListMultimap.create();
     for (Range range : openRanges) {
-      TableInfo table = map.getTable(range.getTableId());
-      if (table != null && !table.getDropped()) {
-        rangesByTableName.put(table.getName(), range);
+      if (!isDropped(range.getTableId())) {
+        rangesByMeters.put(getMeters(range), range);
       }
     }
-    retainMeters(rangesByTableName.keySet());
     LoadReport.Builder report = LoadReport.newBuilder();
-    for (String tableName : rangesByTableName.keySet()) {
-      List<Range> ranges = rangesByTableName.get(tableName);
-      report.addTables(
-          getMeters(tableName)
-              .endWindow(windowSeconds, ranges)
-              .setTableId(ranges.get(0).getTableId()));
-    }
+    metersByTableId.forEach(
+        (tableId, meters) -> {
+          TableLoad.Builder load = meters.endWindow(windowSeconds, rangesByMeters.get(meters));
+          if (rangesByMeters.containsKey(meters) || load.getWriteRequestCount() > 0) {
+            report.addTables(load.setTableId(tableId));
+          }
+        });
     sampler.endWindow(windowSeconds, report);
     return report.build();
   }
 
-  /** Removes all meters and samples, when the server has lost its ranges. */
-  public void clear() {
-    retainMeters(Set.of());
-    sampler.clear();
+  /** Discards the current window and the sizes, when the server has lost its ranges. */
+  public void discardWindow() {
+    endWindow(/* windowSeconds= */ 1, List.of());
   }
 
-  private void retainMeters(Set<String> tableNames) {
-    metersByTableName.forEach(
-        (tableName, meters) -> {
-          if (!tableNames.contains(tableName)) {
-            meters.unregister();
-          }
-        });
-    metersByTableName.keySet().retainAll(tableNames);
+  private void removeDroppedTables() {
+    for (int tableId : metersByTableId.keySet().toIntArray()) {
+      if (isDropped(tableId)) {
+        metersByTableId.remove(tableId).unregister();
+      }
+    }
+  }
+
+  private boolean isDropped(int tableId) {
+    TableInfo table = map.getTable(tableId);
+    return table == null || table.getDropped();
   }
 }

@@ -54,8 +54,7 @@ public final class RequestLoad {
         return part;
       }
     }
-    firstPart =
-        new TablePart(range.getTableId(), monitor.getMeters(range.getTable().getName()), firstPart);
+    firstPart = new TablePart(range.getTableId(), monitor.getMeters(range), firstPart);
     return firstPart;
   }
 

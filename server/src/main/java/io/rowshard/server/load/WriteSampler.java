@@ -1,13 +1,13 @@
 package io.rowshard.server.load;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.LoadReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 
@@ -98,36 +98,35 @@ final class WriteSampler {
   /** Adds the busiest rows and clients to {@code report}, and starts the next window. */
   void endWindow(double windowSeconds, LoadReport.Builder report) {
     double ratePerSample = Math.max(1, (double) writeCount / CAPACITY) / windowSeconds;
-    for (Multiset.Entry<Row> row : findMostFrequent(Sample::toRow)) {
+    for (Map.Entry<Row, Integer> row : findMostFrequent(Sample::toRow)) {
       report
           .addBusiestRowsBuilder()
-          .setTableId(row.getElement().tableId())
-          .setKeyPrefix(row.getElement().keyPrefix())
-          .setKeyLength(row.getElement().keyLength())
-          .setRowsPerSecond((float) (row.getCount() * ratePerSample));
+          .setTableId(row.getKey().tableId())
+          .setKeyPrefix(row.getKey().keyPrefix())
+          .setKeyLength(row.getKey().keyLength())
+          .setRowsPerSecond((float) (row.getValue() * ratePerSample));
     }
-    for (Multiset.Entry<Client> client : findMostFrequent(Sample::toClient)) {
+    for (Map.Entry<Client, Integer> client : findMostFrequent(Sample::toClient)) {
       report
           .addBusiestClientsBuilder()
-          .setName(client.getElement().name())
-          .setHost(client.getElement().host())
-          .setRowsPerSecond((float) (client.getCount() * ratePerSample));
+          .setName(client.getKey().name())
+          .setHost(client.getKey().host())
+          .setRowsPerSecond((float) (client.getValue() * ratePerSample));
     }
-    clear();
-  }
-
-  void clear() {
     writeCount = 0;
     nextSampledCount = 1;
     threshold = 1;
   }
 
-  private <T> List<Multiset.Entry<T>> findMostFrequent(Function<Sample, T> classifier) {
-    Multiset<T> counts = LinkedHashMultiset.create();
-    samples.stream().limit(writeCount).map(classifier).forEach(counts::add);
+  private <T> List<Map.Entry<T, Integer>> findMostFrequent(Function<Sample, T> classifier) {
+    Map<T, Integer> counts = new LinkedHashMap<>();
+    samples.stream()
+        .limit(writeCount)
+        .map(classifier)
+        .forEach(key -> counts.merge(key, 1, Integer::sum));
     return counts.entrySet().stream()
-        .filter(entry -> writeCount <= CAPACITY || entry.getCount() >= MIN_SAMPLE_COUNT)
-        .sorted(Comparator.comparingInt(entry -> -entry.getCount()))
+        .filter(entry -> writeCount <= CAPACITY || entry.getValue() >= MIN_SAMPLE_COUNT)
+        .sorted(Comparator.comparingInt(entry -> -entry.getValue()))
         .limit(MAX_REPORTED_COUNT)
         .toList();
   }

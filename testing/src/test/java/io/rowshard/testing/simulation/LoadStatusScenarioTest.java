@@ -58,6 +58,11 @@ class LoadStatusScenarioTest {
         .containsExactly("worker", "client");
     assertThat(load.busiestClients().get(0).rowsPerSecond()).isCloseTo(200, withinPercentage(10));
 
+    // The counters of the former owners must remain.
+    String owner = SimulatedCluster.getClientAddress(scenario.getOwner());
+    for (String key : List.of("0", "3", "6")) {
+      simulation.await(scenario.getAdmin().moveRange("fleet", toBytes(key), owner));
+    }
     awaitLoadReports();
     assertThat(sumMetric("write.rows.fleet")).isEqualTo(2_400);
     assertThat(sumMetric("reads.table")).isEqualTo(240);
