@@ -138,7 +138,8 @@ final class SecuredClusterTest {
     for (int port : zooKeeperPorts) {
       assertThat(createProbe(identity).isRefused(port)).as("port %d", port).isTrue();
     }
-    List<Method<?, ?>> peerMethods = new ArrayList<>(List.of(Methods.PING, Methods.PROBE));
+    List<Method<?, ?>> peerMethods =
+        new ArrayList<>(List.of(Methods.PING, Methods.PROBE, Methods.CAPTURE));
     for (Field field : SegmentMethods.class.getFields()) {
       peerMethods.add((Method<?, ?>) field.get(null));
     }
@@ -215,6 +216,28 @@ final class SecuredClusterTest {
       admin.admin().revoke("granted", "client", Set.of(Permission.READ));
       assertThat(findErrorCode(() -> client.get("granted", ROW_KEY)))
           .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void snapshotsNeedRoleAdminAndRestoreNoGrant() throws IOException {
+    try (RowshardClient admin = connect("admin");
+        RowshardClient client = connect("client")) {
+      admin.admin().createTable("captured", List.of());
+      admin.admin().grant("captured", "client", Set.of(Permission.READ));
+      admin.admin().createSnapshot("snapshot", List.of("captured"));
+      admin.admin().restoreSnapshot("snapshot", "captured", "restored");
+
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> client.admin().createSnapshot("other", List.of("captured")),
+                  () -> client.admin().restoreSnapshot("snapshot", "captured", "other"),
+                  () -> client.admin().deleteSnapshot("snapshot"),
+                  client.admin()::listSnapshots,
+                  () -> client.get("restored", ROW_KEY)))
+          .map(SecuredClusterTest::findErrorCode)
+          .containsOnly(ErrorCode.PERMISSION_DENIED);
+      assertThat(client.get("captured", ROW_KEY)).isEmpty();
     }
   }
 

@@ -14,6 +14,7 @@ import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterRecord;
@@ -30,6 +31,7 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.protocol.proto.TableRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -169,6 +171,8 @@ class MetadataFormatTest {
         "pruned_tables { last_table_id: 1 retained_table_ids: 2 map_version: 3 } table_change_version: 4 enforced_table_change_version: 5 expiry_time_millis: 6 table_drop_version: 7",
         "420708011201021803a00104a80105b00106b80107");
     assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
+    assertEncoding(TableInfo.class, "expiry_pauses { end_millis: 1 }", "fa01021001");
+    assertEncoding(RangeManifest.class, "ignores_checkpoint: true", "f00101");
     assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
     assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
     assertEncoding(LogManifest.class, "commit_marks { lsn: 1 time_millis: 2 }", "520408011002");
@@ -184,6 +188,27 @@ class MetadataFormatTest {
     assertEncoding(RangeManifest.class, "expired_floor_millis: 0", "5000");
     assertEncoding(RangeRecord.class, "pending_logs { log_id: 1 epoch: 2 }", "5a0408011002");
     assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
+  }
+
+  @Test
+  void firstSnapshotRaisesTheVersion() throws IOException {
+    TableRecord.Builder table =
+        TableRecord.parseFrom(
+            ByteString.fromHex("0a0d0802120174f00102fa01020805" + "1a070a017310011801"))
+            .toBuilder();
+    Map<String, ByteString> entries = new HashMap<>(readFixture());
+    Metadata metadata = new Metadata(entries, new Random(1), 1 << 30);
+
+    metadata.putTable(table);
+    metadata.takeWrites().forEach(write -> entries.put(write.key(), write.value()));
+
+    assertThat(ClusterRecord.parseFrom(entries.get(MetadataKeys.CLUSTER)).getFormatVersion())
+        .isEqualTo(4);
+    assertThat(new Metadata(entries, new Random(1), 1 << 30).getSnapshot("s"))
+        .returns(2, Snapshot::getId)
+        .returns(List.of("t"), Snapshot::listTableNames)
+        .returns(5L, Snapshot::getTimeMillis)
+        .returns(true, Snapshot::isComplete);
   }
 
   @Test
@@ -235,8 +260,8 @@ class MetadataFormatTest {
     Map<String, ByteString> entries =
         Map.of(
             MetadataKeys.CLUSTER,
-            ClusterRecord.newBuilder().setFormatVersion(4).build().toByteString());
+            ClusterRecord.newBuilder().setFormatVersion(5).build().toByteString());
     assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
-        .hasMessageContaining("format_version=4");
+        .hasMessageContaining("format_version=5");
   }
 }

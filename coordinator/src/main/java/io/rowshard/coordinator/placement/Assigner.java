@@ -138,7 +138,11 @@ public final class Assigner {
       metadata.closeLog(requireNonNull(server.log));
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
-    rangesByServer.forEach(this::spreadRanges);
+    // A snapshot's ranges need no replay, so they must not fill a server's share of the others.
+    for (List<Range> ranges : rangesByServer) {
+      spreadRanges(ranges.stream().filter(range -> !range.isInSnapshot()).toList());
+      spreadRanges(ranges.stream().filter(Range::isInSnapshot).toList());
+    }
   }
 
   private void spreadRanges(List<Range> ranges) {

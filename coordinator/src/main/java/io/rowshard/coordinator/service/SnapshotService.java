@@ -11,6 +11,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.RangeCapture;
@@ -210,13 +211,22 @@ public final class SnapshotService {
     } else if (attempt.isCutConfirmed() && attempt.countMissingRanges() == 0) {
       failureCount = 0;
       endAttempt();
-      for (Table table : snapshot.tables()) {
-        TableRecord.Builder record = table.record.toBuilder();
-        record.getSnapshotBuilder().setComplete(true);
-        metadata.putTable(record);
-      }
+      snapshot.tables().forEach(this::completeTable);
       LOG.info("Created snapshot '{}' of tables {}", snapshot.getName(), snapshot.listTableNames());
     }
+  }
+
+  private void completeTable(Table table) {
+    TableRecord.Builder record = table.record.toBuilder();
+    Table source = requireNonNull(metadata.getTable(record.getSnapshot().getSourceTableId()));
+    // The flushes may have dropped keys that expired after the snapshot began. A restored table
+    // must refuse their replays, and not apply them again.
+    record
+        .getTableBuilder()
+        .setKeysExpiredBeforeMillis(
+            TableExpiry.computeKeyCutoffMillis(source.getInfo(), metadata.getExpiryTimeMillis()));
+    record.getSnapshotBuilder().setComplete(true);
+    metadata.putTable(record);
   }
 
   /** Abandons the attempt, if there is one. */

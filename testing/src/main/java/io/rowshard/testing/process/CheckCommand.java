@@ -14,7 +14,12 @@ import picocli.CommandLine.Option;
     description = "Checks Rowshard's promises on real processes.",
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {FaultsCommand.class, HistoryCommand.class, StressCommand.class})
+    subcommands = {
+      FaultsCommand.class,
+      HistoryCommand.class,
+      SnapshotsCommand.class,
+      StressCommand.class
+    })
 public final class CheckCommand {
   @Option(
       names = {"-h", "--help"},

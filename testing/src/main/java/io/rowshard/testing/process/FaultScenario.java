@@ -58,6 +58,7 @@ enum FaultScenario {
   CHANGE_TABLES_OF_CUT_OFF_OWNER(PROXIED, TableChangeFaults::changeTablesOfCutOffOwner),
   CHANGE_TABLES_OF_PAUSED_OWNER(DIRECT, TableChangeFaults::changeTablesOfPausedOwner),
   RECREATE_TABLE_OF_IDLE_CLIENT(DIRECT, TableChangeFaults::recreateTableOfIdleClient),
+  KILL_DURING_SNAPSHOTS(DIRECT, SnapshotFaults::killDuringSnapshots),
   CLOCKS_AHEAD_IN_PARTITION(PROXIED, ClockFaults::partitionWithClocksAhead),
   CLOCK_BRIEFLY_AHEAD(DIRECT, ClockFaults::advanceClockBriefly),
   CLOCK_BEHIND(DIRECT, ClockFaults::setClockBehind),

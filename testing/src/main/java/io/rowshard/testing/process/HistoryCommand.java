@@ -1,17 +1,14 @@
 package io.rowshard.testing.process;
 
-import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.TlsSettings;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -26,14 +23,7 @@ final class HistoryCommand implements Callable<Integer> {
   private static final int EXIT_VIOLATION = 4;
   private static final int EXIT_INCOMPLETE = 5;
 
-  @Option(
-      names = "--bootstrap-servers",
-      required = true,
-      description = "host:port,... of any servers.")
-  private String bootstrapServers = "";
-
-  @Option(names = "--tls-dir", description = "Holds ca.crt, tls.crt and tls.key of an admin.")
-  private @Nullable Path tlsDirectory;
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--duration", description = "Seconds of load.")
   private int durationSeconds = 60;
@@ -59,7 +49,7 @@ final class HistoryCommand implements Callable<Integer> {
     CheckCommand.checkPositive("--ranges", rangeCount);
     String prefix = "history-" + System.currentTimeMillis();
     WorkloadConfig config = new WorkloadConfig(List.of(prefix + "-a", prefix + "-b"), 2_048, 1_024);
-    try (RowshardClient client = RowshardClient.connect(configureClient().build())) {
+    try (RowshardClient client = RowshardClient.connect(connection.configureClient().build())) {
       config
           .tables()
           .forEach(
@@ -69,15 +59,13 @@ final class HistoryCommand implements Callable<Integer> {
     System.out.printf("Loading tables=%s%n", config.tables());
     try (RecordedLoad load =
         new RecordedLoad(
-            this::configureClient, new Workload(config, seed), clientCount, requestsPerSecond)) {
+            connection::configureClient,
+            new Workload(config, seed),
+            clientCount,
+            requestsPerSecond)) {
       printProgress(load);
       return checkHistory(load);
     }
-  }
-
-  private ClientConfig.Builder configureClient() {
-    ClientConfig.Builder config = ClientConfig.builder().bootstrapServers(bootstrapServers);
-    return tlsDirectory == null ? config : config.tls(TlsSettings.fromDirectory(tlsDirectory));
   }
 
   private void printProgress(RecordedLoad load) {

@@ -43,6 +43,7 @@ final class FaultInjector {
   private final DiskFaults diskFaults;
   private final ClockFaults clockFaults;
   private final RecoveryFaults recoveryFaults;
+  private final CaptureFaults captureFaults;
   private final @Nullable FormerCluster formerCluster;
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
   private final Map<SimulatedMachine, Integer> diskOperationsUntilCrash = new HashMap<>();
@@ -65,12 +66,14 @@ final class FaultInjector {
     this.clockFaults = new ClockFaults(cluster, schedule);
     this.recoveryFaults = new RecoveryFaults(cluster, schedule);
     this.simulation = cluster.getSimulation();
+    this.captureFaults = new CaptureFaults(simulation, schedule);
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
     network.setFrameFilter(
         (source, target, content) ->
             recoveryFaults.mustHoldFrame(source, content)
+                    || captureFaults.tryHoldFrame(source, content)
                 ? Verdict.HOLD
                 : chooseVerdict(source, target, content.remaining()));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
@@ -240,6 +243,7 @@ final class FaultInjector {
       case FALSE_SUSPICION -> causeSuspicion(server, duration.plusSeconds(2));
       case DELAYED_FENCE -> suspectWithDelayedFences(server, duration.plusSeconds(3));
       case DELAYED_REPLAY -> crashWithDelayedReplay(server, duration.plusSeconds(3));
+      case DELAYED_CAPTURE -> captureFaults.delayCaptures();
       case COORDINATORS_UNREACHABLE ->
           cutOff(server, cluster.getCoordinators(), duration.plusSeconds(3));
       case PARTITION -> partition(chooseMachines(), duration, /* isSymmetric= */ true);

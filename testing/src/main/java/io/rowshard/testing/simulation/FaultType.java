@@ -56,6 +56,8 @@ public enum FaultType {
    * pending records crash, are suspected, or cannot commit their opens.
    */
   DELAYED_REPLAY,
+  /** Some owners receive the requests of each snapshot late. */
+  DELAYED_CAPTURE,
   /** A server cannot reach the coordinators, but everyone else reaches it. */
   COORDINATORS_UNREACHABLE,
   PARTITION,

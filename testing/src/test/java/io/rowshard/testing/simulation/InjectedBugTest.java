@@ -8,6 +8,7 @@ import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_FLUSH_COMMIT;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
+import static io.rowshard.testing.simulation.FaultType.DELAYED_CAPTURE;
 import static io.rowshard.testing.simulation.FaultType.DELAYED_REPLAY;
 import static io.rowshard.testing.simulation.FaultType.EMPTY_DISK;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
@@ -136,11 +137,6 @@ final class InjectedBugTest {
       case MERGE_KEEPS_ONE_FLOOR -> new ScenarioTest(merge, "requestOlderThanEitherFloorIsRefused");
       case MERGE_REMOVES_USER_BOUND ->
           new ScenarioTest(merge, "automaticBoundThatAUserChoosesTooStays");
-      case SNAPSHOT_WITHOUT_HOLD ->
-          new ScenarioTest(
-              SnapshotScenarioTest.class,
-              "cutIsConsistentWhenOneOwnerCapturesLate",
-              "INCONSISTENT_CUT");
       case FLUSHED_RECORDS_REPLAYED ->
           new ScenarioTest(FlushScenarioTest.class, "flushedPutIsNotReplayedOverALaterOne");
       case CLOCK_VOTE_AMONG_RESPONDERS ->
@@ -189,6 +185,7 @@ final class InjectedBugTest {
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
+      case SNAPSHOT_WITHOUT_HOLD -> Set.of(Kind.INCONSISTENT_CUT);
       case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
@@ -223,6 +220,7 @@ final class InjectedBugTest {
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> List.of(DELAYED_REPLAY);
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> List.of(DELAYED_REPLAY, FRAME_LOSS);
+      case SNAPSHOT_WITHOUT_HOLD -> List.of(DELAYED_CAPTURE);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
       case NO_READ_BARRIER -> List.of(SERVER_ISOLATION);

@@ -13,12 +13,14 @@ import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CaptureRequest.Step;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.CutChecker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -53,9 +55,9 @@ class SnapshotScenarioTest {
 
   @Test
   void cutIsConsistentWhenOneOwnerCapturesLate() {
-    verifyCut(
-        () ->
-            delayCapture(() -> simulation.schedule(Duration.ofMillis(150), this::releaseCapture)));
+    delayStep(
+        Step.CAPTURE, () -> simulation.schedule(Duration.ofMillis(150), this::releaseCapture));
+    verifyCut();
 
     assertThat(Duration.ofNanos(longestWriteNanos))
         .isBetween(Duration.ofMillis(130), Duration.ofMillis(380));
@@ -63,9 +65,9 @@ class SnapshotScenarioTest {
 
   @Test
   void attemptIsRepeatedWhenAHoldTimesOut() {
-    verifyCut(
-        () ->
-            delayCapture(() -> simulation.schedule(Duration.ofMillis(1500), this::releaseCapture)));
+    delayStep(
+        Step.CAPTURE, () -> simulation.schedule(Duration.ofMillis(1500), this::releaseCapture));
+    verifyCut();
 
     assertThat(Duration.ofNanos(longestWriteNanos)).isLessThan(Duration.ofMillis(500));
   }
@@ -73,24 +75,24 @@ class SnapshotScenarioTest {
   @Test
   void attemptIsRepeatedAfterACrashOfAnOwner() {
     Node owner = findUpperOwner();
-    verifyCut(
-        () -> delayCapture(() -> simulation.schedule(Duration.ZERO, owner.getMachine()::cutPower)));
+    delayStep(Step.CAPTURE, () -> simulation.schedule(Duration.ZERO, owner.getMachine()::cutPower));
+    verifyCut();
   }
 
   @Test
   void attemptIsRepeatedAfterACrashOfAllCoordinators() {
     List<Node> coordinators = scenario.cluster.getCoordinators();
-    verifyCut(
+    delayStep(
+        Step.CAPTURE,
         () ->
-            delayCapture(
-                () ->
-                    simulation.schedule(
-                        Duration.ofMillis(100),
-                        () -> {
-                          coordinators.forEach(node -> node.getMachine().cutPower());
-                          coordinators.forEach(Node::start);
-                          releaseCapture();
-                        })));
+            simulation.schedule(
+                Duration.ofMillis(100),
+                () -> {
+                  coordinators.forEach(node -> node.getMachine().cutPower());
+                  coordinators.forEach(Node::start);
+                  releaseCapture();
+                }));
+    verifyCut();
   }
 
   @Test
@@ -129,9 +131,7 @@ class SnapshotScenarioTest {
     assertThat(metadata.listRunReplicas())
         .isNotEmpty()
         .noneMatch(replica -> replica.host().equals(host));
-    restoreSnapshot();
-    assertThat(scenario.save(createEvent(RESTORED, LOWER_KEY)).isDuplicate()).isTrue();
-    assertThat(scenario.save(createEvent(RESTORED, UPPER_KEY)).isDuplicate()).isTrue();
+    verifyRestoredEvents();
   }
 
   @Test
@@ -155,6 +155,65 @@ class SnapshotScenarioTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(simulation.await(scenario.observer.get(RESTORED, LOWER_KEY))).isEmpty();
     assertThat(scenario.save(createEvent(RESTORED, UPPER_KEY)).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void keysThatExpireDuringTheCreationAreNotAppliedAgain() {
+    simulation.await(
+        admin.alterTable(SOURCE, new TableOptions(Duration.ZERO, Duration.ofSeconds(3))));
+    List<Increment> events = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      events.add(
+          new Increment(SOURCE, UPPER_KEY)
+              .add("timed", 1)
+              .idempotencyKey(
+                  toBytes("event" + index), scenario.observerProcess.getWallClockMillis()));
+      scenario.save(events.get(index));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    delayStep(
+        Step.PREPARE, () -> simulation.schedule(Duration.ofMillis(1500), this::releaseCapture));
+    createSnapshot();
+    simulation.await(admin.dropTable(SOURCE));
+    simulation.await(admin.restoreSnapshot(SNAPSHOT, SOURCE, SOURCE));
+
+    events.stream()
+        .map(
+            event ->
+                scenario
+                    .observer
+                    .write(event)
+                    .handle(
+                        (result, failure) ->
+                            failure == null
+                                ? result.isDuplicate()
+                                : ((RowshardException) failure).getCode() == ErrorCode.KEY_EXPIRED))
+        .toList()
+        .forEach(
+            replay ->
+                assertThat(simulation.await(replay))
+                    .as("a replay is a duplicate or expired")
+                    .isTrue());
+  }
+
+  @Test
+  void corruptRunOfASnapshotIsReplacedWithoutARead() {
+    simulation.await(admin.dropTable(Scenario.TABLE));
+    createSnapshot();
+    simulation.await(admin.dropTable(SOURCE));
+    CommittedMetadata metadata = scenario.cluster.getMetadata();
+    CommittedMetadata.Replica replica = metadata.listRunReplicas().get(0);
+
+    scenario
+        .cluster
+        .findNode(replica.host())
+        .getMachine()
+        .getDisk()
+        .flipBit("%016x.run".formatted(replica.fileId()), 100);
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(metadata.listRunReplicas()).doesNotContain(replica);
+    verifyRestoredEvents();
   }
 
   @Test
@@ -217,6 +276,12 @@ class SnapshotScenarioTest {
     simulation.await(admin.restoreSnapshot(SNAPSHOT, SOURCE, RESTORED));
   }
 
+  private void verifyRestoredEvents() {
+    restoreSnapshot();
+    assertThat(scenario.save(createEvent(RESTORED, LOWER_KEY)).isDuplicate()).isTrue();
+    assertThat(scenario.save(createEvent(RESTORED, UPPER_KEY)).isDuplicate()).isTrue();
+  }
+
   private Node findUpperOwner() {
     CommittedMetadata metadata = scenario.cluster.getMetadata();
     RangeRecord upper =
@@ -228,16 +293,16 @@ class SnapshotScenarioTest {
   }
 
   /**
-   * Holds the first attempt's second request to the upper range's owner, and runs {@code onHeld}.
+   * Holds the first request for {@code step} to the upper range's owner, and runs {@code onHeld}.
    */
-  private void delayCapture(Runnable onHeld) {
+  private void delayStep(Step step, Runnable onHeld) {
     SimulatedMachine owner = findUpperOwner().getMachine();
     AtomicInteger requestCount = new AtomicInteger();
     scenario.network.setFrameFilter(
         (source, target, content) -> {
           if (target == owner
               && Scenario.getMethodId(content) == Methods.CAPTURE.id()
-              && requestCount.incrementAndGet() == 2) {
+              && requestCount.getAndIncrement() == step.getNumber()) {
             onHeld.run();
             return Verdict.HOLD;
           }
@@ -254,8 +319,7 @@ class SnapshotScenarioTest {
   }
 
   /** Takes a snapshot while one write after another goes to alternate ranges. */
-  private void verifyCut(Runnable injectFault) {
-    injectFault.run();
+  private void verifyCut() {
     long startTime = checker.readTime();
     CompletableFuture<Void> creation = admin.createSnapshot(SNAPSHOT, List.of(SOURCE));
     while (!creation.isDone()) {
