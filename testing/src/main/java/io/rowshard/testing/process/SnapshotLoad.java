@@ -48,7 +48,8 @@ final class SnapshotLoad implements AutoCloseable {
         RowshardClient.connect(
             config.linger(Duration.ZERO).deliveryTimeout(DELIVERY_TIMEOUT).build());
     admin = client.admin();
-    List<byte[]> splitKeys = WorkloadConfig.createSplitKeys(admin.getClusterStatus().getServersCount());
+    List<byte[]> splitKeys =
+        WorkloadConfig.createSplitKeys(admin.getClusterStatus().getServersCount());
     tables.forEach(table -> admin.createTable(table, splitKeys));
     writers =
         Stream.generate(

@@ -204,12 +204,10 @@ class SnapshotScenarioTest {
     CommittedMetadata metadata = scenario.cluster.getMetadata();
     CommittedMetadata.Replica replica = metadata.listRunReplicas().get(0);
 
-    scenario
-        .cluster
-        .findNode(replica.host())
-        .getMachine()
-        .getDisk()
-        .flipBit("%016x.run".formatted(replica.fileId()), 100);
+    SimulatedMachine holder = scenario.cluster.findNode(replica.host()).getMachine();
+    ReplicaFiles.listFileNames(holder).stream()
+        .filter(name -> ReplicaFiles.parseReplica(holder, name).equals(replica))
+        .forEach(name -> holder.getDisk().flipBit(name, 100));
     simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(metadata.listRunReplicas()).doesNotContain(replica);
