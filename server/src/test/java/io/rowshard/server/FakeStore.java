@@ -10,8 +10,8 @@ import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.storage.ParsedSelection;
 import io.rowshard.storage.RangeStore;
-import io.rowshard.storage.entry.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +125,8 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
-  public CompletableFuture<ByteBuf> get(byte[] rowKey, Projection projection, PeerIdentity caller) {
+  public CompletableFuture<ByteBuf> get(
+      byte[] rowKey, ParsedSelection selection, PeerIdentity caller) {
     throw new UnsupportedOperationException();
   }
 

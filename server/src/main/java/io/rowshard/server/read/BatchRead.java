@@ -16,7 +16,7 @@ import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.GroupCommitter;
-import io.rowshard.storage.entry.Projection;
+import io.rowshard.storage.ParsedSelection;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
 
   private final ReadContext context;
   private final GetBatchRequest request;
-  private final Projection projection;
+  private final ParsedSelection selection;
   private final Responder<ByteBuf> responder;
   private final ByteBuf response = Unpooled.buffer();
 
@@ -56,12 +56,12 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
       ReadContext context,
       ClientAccount client,
       GetBatchRequest request,
-      Projection projection,
+      ParsedSelection selection,
       Responder<ByteBuf> responder) {
     super(client, client.getReadFlow(), client.getReadFlow());
     this.context = context;
     this.request = request;
-    this.projection = projection;
+    this.selection = selection;
     this.responder = responder;
   }
 
@@ -112,7 +112,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
     range.getLoad().addRead();
     revealsOpenGroup |= context.isInOpenGroup(range, ReadProcessor.getRowMask(key));
     long previousSnapshotBytes = context.snapshotBytes().getAsLong();
-    CompletableFuture<ByteBuf> page = range.getStore().get(key, projection, responder.getCaller());
+    CompletableFuture<ByteBuf> page = range.getStore().get(key, selection, responder.getCaller());
     long costBytes =
         GET_COST_BYTES + Math.max(0, context.snapshotBytes().getAsLong() - previousSnapshotBytes);
     client.reserveResponse(costBytes);

@@ -27,8 +27,8 @@ import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.write.GroupCommitter;
+import io.rowshard.storage.ParsedSelection;
 import io.rowshard.storage.RangeStore;
-import io.rowshard.storage.entry.Projection;
 import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,10 +100,10 @@ public final class ReadProcessor {
   }
 
   /** Returns null after refusing the request, if {@code selection} is invalid. */
-  private static @Nullable Projection parseSelection(
+  private static @Nullable ParsedSelection parseSelection(
       CellSelection selection, Responder<?> responder) {
     try {
-      return Projection.parse(selection);
+      return new ParsedSelection(selection);
     } catch (IllegalArgumentException e) {
       responder.fail(Code.INVALID_ARGUMENT, "invalid selection: " + e.getMessage());
       return null;
@@ -122,12 +122,12 @@ public final class ReadProcessor {
               .formatted(Limits.MAX_BATCH_KEY_COUNT, keyCounts.getSum(), keyCounts.getCount()));
       return;
     }
-    Projection projection = parseSelection(request.getSelection(), responder);
-    if (projection != null) {
+    ParsedSelection selection = parseSelection(request.getSelection(), responder);
+    if (selection != null) {
       ClientAccount client = admission.getAccount(responder.getPeer());
       admission
           .getReadScheduler()
-          .submit(new BatchRead(context, client, request, projection, responder));
+          .submit(new BatchRead(context, client, request, selection, responder));
     }
   }
 
