@@ -119,10 +119,7 @@ final class RunWriteJob {
     this.state = state;
     this.plan = plan;
     this.writeClass = writeClass;
-    mode =
-        olderRuns.isEmpty() && !writeClass.isFlush()
-            ? VersionMerger.Mode.COMPLETE
-            : VersionMerger.Mode.PARTIAL;
+    mode = chooseMode(writeClass, olderRuns);
     this.counters = counters;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
@@ -135,6 +132,14 @@ final class RunWriteJob {
             ? rangeCutoffs
             : rangeCutoffs.withoutRowExpiry();
     builder = createBuilder();
+  }
+
+  /** Without older runs, the tombstones of a merge hide nothing. */
+  private static VersionMerger.Mode chooseMode(
+      RunFiles.WriteClass writeClass, List<Run> olderRuns) {
+    return olderRuns.isEmpty() && !writeClass.isFlush()
+        ? VersionMerger.Mode.COMPLETE
+        : VersionMerger.Mode.PARTIAL;
   }
 
   private RunBuilder createBuilder() {

@@ -132,9 +132,9 @@ enum InjectedBug {
       case NO_READ_BARRIER ->
           replaceUses(
               "server.read.ReadProcessor$Read",
+              "runStep",
               "holdResponse",
-              "holdForAppendedGroups",
-              "if (range.getLogPosition().getLastLsn() <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
+              "if (!$2 && range.getLogPosition().getLastLsn() <= $0.groups().getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
           replaceBody("server.range.RangeLogPosition", "isWrittenIn", "return false;");
       case SESSIONS_NOT_FLUSHED ->
@@ -196,7 +196,7 @@ enum InjectedBug {
       case NO_RUN_CHECKSUM ->
           replaceBody("segment.format.RunFormat", "findInvalidBlock", "return -1L;");
       case TOMBSTONES_DROPPED_EARLY ->
-          replaceBody("storage.RangeCompactor", "includesOldestRun", "return true;");
+          replaceUses("storage.RunWriteJob", "chooseMode", "isEmpty", "$_ = true;");
       case STORE_FREED_DURING_LOAD ->
           replaceUses(
               "storage.RangeLoader",

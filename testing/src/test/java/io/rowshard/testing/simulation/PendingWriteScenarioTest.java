@@ -168,6 +168,7 @@ class PendingWriteScenarioTest {
     cutOffFromCoordinators(scenario.getOwner());
     jumpClocks(Duration.ofSeconds(-20));
     scenario.save(createPut("older"));
+    long olderMillis = scenario.readRow().getTimestamp("value");
     scenario.network.heal();
     holdFlushes();
     killOwner();
@@ -176,6 +177,9 @@ class PendingWriteScenarioTest {
     assertThat(countPendingWrites()).isEqualTo(1);
     scenario.flushTable(); // Reads skip a run whose rows have all expired.
 
+    assertThat(scenario.readRow().getTimestamp("value"))
+        .as("the value's timestamp")
+        .isGreaterThanOrEqualTo(olderMillis);
     String value = "newer";
     for (int second = 0; second < 100 && value.equals("newer"); second++) {
       simulation.runFor(Duration.ofSeconds(1));
