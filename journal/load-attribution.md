@@ -20,7 +20,8 @@ Costs in a warm loop on one core, with 16-byte keys:
 | Ranking the samples | 0.1 to 0.2 ms per window |
 | A table's counters and latency histogram | 160 to 185 ns per request and table |
 
-A request allocates one small object, and one more for each of its tables.
+A request allocates one small object, and one more for each of its tables. With `bench --clients 500 --duration 15` on three local servers
+of a shared machine, alternating runs gave 14,442, 13,314 and 14,817 rows per CPU second before, and 13,249, 15,708 and 14,579 after.
 
 ## What failed
 
