@@ -25,6 +25,7 @@
     <module>client-shaded</module>
     <module>segment</module>
     <module>storage</module>
+    <module>backup</module>
     <module>server</module>
     <module>coordinator</module>
     <module>node</module>
@@ -71,6 +72,13 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>5.14.5</version>
@@ -110,6 +118,11 @@
       <dependency>
         <groupId>io.rowshard</groupId>
         <artifactId>rowshard-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rowshard</groupId>
+        <artifactId>rowshard-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rowshard</groupId>
       <artifactId>rowshard-storage</artifactId>
     </dependency>
     <dependency>

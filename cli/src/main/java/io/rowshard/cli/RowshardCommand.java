@@ -4,6 +4,7 @@ import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rowshard.benchmark.BenchCommand;
+import io.rowshard.cli.admin.BackupCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
@@ -64,6 +65,7 @@ public final class RowshardCommand {
           TableCommand.class,
           RangeCommand.class,
           SnapshotCommand.class,
+          BackupCommand.class,
           WriteCommands.PutCommand.class,
           ReadCommands.GetCommand.class,
           ReadCommands.ScanCommand.class,

@@ -158,7 +158,14 @@ final class SecuredClusterTest {
   @Test
   void administrationNeedsRoleAdmin() throws IOException {
     assertCallsDenied(
-        "client", clientPort, List.of(Methods.ADMIN, Methods.GET_METRICS, Methods.FLUSH_RANGES));
+        "client",
+        clientPort,
+        List.of(
+            Methods.ADMIN,
+            Methods.GET_METRICS,
+            Methods.FLUSH_RANGES,
+            Methods.UPLOAD_PART,
+            Methods.DOWNLOAD_RUNS));
     assertCallsDenied("client", coordinatorPort, List.of(Methods.ADMIN, Methods.GET_METRICS));
   }
 

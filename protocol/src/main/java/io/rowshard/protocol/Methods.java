@@ -14,6 +14,8 @@ import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.CreditRequest;
 import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.proto.DownloadRunsRequest;
+import io.rowshard.protocol.proto.DownloadRunsResponse;
 import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Empty;
@@ -39,6 +41,7 @@ import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.UploadPartRequest;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Codec;
@@ -134,6 +137,22 @@ public final class Methods {
           Role.ADMIN,
           Codec.of(FlushRangesRequest.parser()),
           Codec.of(FlushRangesResponse.parser()));
+
+  public static final Method<UploadPartRequest, Empty> UPLOAD_PART =
+      new Method<>(
+          57,
+          "UploadPart",
+          Role.ADMIN,
+          Codec.of(UploadPartRequest.parser()),
+          Codec.of(Empty.parser()));
+
+  public static final Method<DownloadRunsRequest, DownloadRunsResponse> DOWNLOAD_RUNS =
+      new Method<>(
+          58,
+          "DownloadRuns",
+          Role.ADMIN,
+          Codec.of(DownloadRunsRequest.parser()),
+          Codec.of(DownloadRunsResponse.parser()));
 
   // Served on a server's client port and by coordinators.
 

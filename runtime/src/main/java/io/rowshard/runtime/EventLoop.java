@@ -28,7 +28,9 @@ public interface EventLoop extends Executor {
     /** The computation of flushes and recoveries. It never blocks. */
     FLUSH,
     /** The computation of compactions and repairs. It never blocks. */
-    COMPACTION
+    COMPACTION,
+    /** Blocking I/O on the files of backups. */
+    BACKUP
   }
 
   /** A scheduled task. */

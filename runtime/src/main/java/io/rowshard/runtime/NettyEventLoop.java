@@ -62,6 +62,7 @@ final class NettyEventLoop implements EventLoop {
       case READ -> 16;
       case REPLICA -> 48; // Blocked on the device; each flush and merge writes three replicas.
       case DELETE -> 4;
+      case BACKUP -> 8;
       // More threads than cores would only take the CPU from the event loop.
       case FLUSH -> Math.min(8, Runtime.getRuntime().availableProcessors());
       case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));

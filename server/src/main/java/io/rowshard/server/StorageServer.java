@@ -157,6 +157,16 @@ public final class StorageServer {
         Methods.FLUSH_RANGES,
         (request, responder) ->
             admin.flushRanges(context.admission(), membership.getHost(), request, responder));
+    clientRpc.register(
+        Methods.UPLOAD_PART,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getBackups().handleUpload(request, responder)));
+    clientRpc.register(
+        Methods.DOWNLOAD_RUNS,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getBackups().handleDownload(request, responder)));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);

@@ -221,7 +221,7 @@ public final class SimulatedProcess implements EventLoop {
           case LOG -> 100_000;
           case READ -> 400_000;
           case REPLICA, DELETE, FLUSH -> 1_000_000;
-          case COMPACTION -> 4_000_000;
+          case COMPACTION, BACKUP -> 4_000_000;
         };
     return schedulingRandom.nextLong(typicalNanos * (schedulingRandom.nextInt(20) == 0 ? 20 : 1));
   }

@@ -38,11 +38,12 @@ final class ArchitectureTest {
           .putAll("client", "client", "protocol", "runtime")
           .putAll("segment", "segment", "protocol", "runtime")
           .putAll("storage", "storage", "segment", "protocol", "runtime")
-          .putAll("server", "server", "storage", "segment", "protocol", "runtime")
+          .putAll("backup", "backup", "protocol", "runtime")
+          .putAll("server", "server", "backup", "storage", "segment", "protocol", "runtime")
           .putAll("coordinator", "coordinator", "protocol", "runtime")
           .putAll("benchmark", "benchmark", "storage", "client", "protocol")
           .putAll("node", "node", "coordinator", "server", "protocol", "runtime")
-          .putAll("cli", "cli", "benchmark", "node", "client", "protocol", "runtime")
+          .putAll("cli", "cli", "backup", "benchmark", "node", "client", "protocol", "runtime")
           .build();
 
   private static final String[] STATE_MACHINE_PACKAGES = {

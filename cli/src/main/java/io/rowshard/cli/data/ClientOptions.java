@@ -67,8 +67,12 @@ public final class ClientOptions {
     return tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory);
   }
 
+  public Duration getTimeout(Duration defaultTimeout) {
+    return timeout == null ? defaultTimeout : timeout;
+  }
+
   ClientConfig.Builder createConfigBuilder(Duration defaultTimeout) {
-    Duration deliveryTimeout = timeout == null ? defaultTimeout : timeout;
+    Duration deliveryTimeout = getTimeout(defaultTimeout);
     checkArgument(
         deliveryTimeout.toMillis() >= 100 && deliveryTimeout.compareTo(Duration.ofHours(1)) <= 0,
         "--timeout=%sms must be from 100ms to 1h",

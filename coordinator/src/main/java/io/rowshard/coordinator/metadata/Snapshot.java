@@ -25,6 +25,11 @@ public record Snapshot(List<Table> tables) {
     return tables.get(0).record.getSnapshot().getComplete();
   }
 
+  /** Returns whether a restore from a backup adds the ranges. Such a snapshot is never complete. */
+  public boolean isImported() {
+    return tables.get(0).record.getSnapshot().getSourceTableId() == 0;
+  }
+
   /** Returns the expiry time at which the snapshot began. */
   public long getTimeMillis() {
     TableInfo info = tables.get(0).getInfo();

@@ -16,6 +16,7 @@ import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -62,6 +63,7 @@ public final class AdminService {
   private final MetadataStore.Term term;
   private final TableCommands tables;
   private final SnapshotService snapshots;
+  private final BackupCommands backups;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
   public AdminService(
@@ -86,6 +88,7 @@ public final class AdminService {
     this.replicas = replicas;
     this.snapshots = snapshots;
     this.tables = new TableCommands(metadata, assigner);
+    this.backups = new BackupCommands(loop, metadata, assigner, tables, snapshots);
   }
 
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
@@ -182,6 +185,9 @@ public final class AdminService {
       case DESCRIBE_RANGES -> {
         return describeRanges(request.getDescribeRanges().getRangeIdsList());
       }
+      case BACKUP_COMMAND -> {
+        return startBackupCommand(request.getBackupCommand());
+      }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
       }
@@ -226,6 +232,42 @@ public final class AdminService {
     return new Operation() {
       @Override
       public @Nullable String advanceCommand() {
+        return null;
+      }
+
+      @Override
+      public AdminResponse.Builder buildResponse() {
+        return response;
+      }
+    };
+  }
+
+  private Operation startBackupCommand(BackupCommand command) throws RpcException {
+    int snapshotId = command.getSnapshotId();
+    AdminResponse.Builder response = AdminResponse.newBuilder();
+    List<Operation> waits = new ArrayList<>();
+    switch (command.getStepCase()) {
+      case LIST_RANGES ->
+          response.setSnapshotPage(
+              backups.listRanges(snapshotId, command.getListRanges().getAfterRangeId()));
+      case BEGIN_IMPORT -> backups.beginImport(command.getBeginImport());
+      case IMPORT_RANGE -> backups.importRange(snapshotId, command.getImportRange());
+      case FINISH_IMPORT ->
+          backups
+              .finishImport(snapshotId, clocks.getTime().getEarliestMillis())
+              .forEach(table -> waits.add(awaitOpenRanges(table)));
+      case STEP_NOT_SET ->
+          throw new RpcException(Code.INVALID_ARGUMENT, "the backup command has no known step");
+    }
+    return new Operation() {
+      @Override
+      public @Nullable String advanceCommand() throws RpcException {
+        for (Operation wait : waits) {
+          String waitReason = wait.advanceCommand();
+          if (waitReason != null) {
+            return waitReason;
+          }
+        }
         return null;
       }
 

@@ -72,7 +72,7 @@ public final class SnapshotService {
     tables = new TableCommands(metadata, assigner);
     retryNanos = loop.getMonotonicNanos();
     metadata.getSnapshots().stream()
-        .filter(snapshot -> !snapshot.isComplete())
+        .filter(snapshot -> !snapshot.isComplete() && !snapshot.isImported())
         .toList()
         .forEach(this::dropTables);
   }
@@ -90,7 +90,7 @@ public final class SnapshotService {
   /** Returns what the creation waits for, or null if the snapshot is complete. */
   @Nullable String advanceCreation(AdminRequest.CreateSnapshot command) throws RpcException {
     Snapshot existing = metadata.getSnapshot(command.getName());
-    if (existing != null && existing.isComplete()) {
+    if (existing != null && (existing.isComplete() || existing.isImported())) {
       if (existing.getCreationToken() != command.getToken()) {
         throw new RpcException(
             Code.ALREADY_EXISTS, "snapshot '" + command.getName() + "' already exists");
@@ -249,21 +249,30 @@ public final class SnapshotService {
       return existing;
     }
     Table source = getSnapshotTable(command.getSnapshotId(), command.getTableName());
+    checkRestorable(List.of(source), timeMillis);
+    return copyTable(
+        source, command.getNewTableName(), command.getToken(), baseVersion, timeMillis);
+  }
+
+  void checkRestorable(List<Table> sources, long timeMillis) throws RpcException {
     if (timeMillis == 0) {
       throw new RpcException(Code.UNAVAILABLE, "no majority of the machines has reported the time");
     }
-    checkCapacity(List.of(source));
-    TableInfo.Builder info =
-        source.getInfo().toBuilder().setName(command.getNewTableName()).clearSnapshotId();
+    checkCapacity(sources);
+  }
+
+  Table copyTable(Table source, String name, long token, long baseVersion, long timeMillis)
+      throws RpcException {
+    TableInfo.Builder info = source.getInfo().toBuilder().setName(name).clearSnapshotId();
     info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1)
         .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()));
-    Table table = tables.addTable(info, command.getToken(), baseVersion);
+    Table table = tables.addTable(info, token, baseVersion);
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();
       metadata.createRange(
           SnapshotAttempt.copyRange(record, record.getManifest(), table), range.getOwner());
     }
-    LOG.info("Restored table '{}' as '{}'", source.describeName(), command.getNewTableName());
+    LOG.info("Restored table '{}' as '{}'", source.describeName(), name);
     return table;
   }
 
@@ -286,7 +295,7 @@ public final class SnapshotService {
   void deleteSnapshot(int snapshotId) {
     Snapshot snapshot = findSnapshot(snapshotId);
     if (snapshot != null) {
-      if (!snapshot.isComplete()) {
+      if (!snapshot.isComplete() && !snapshot.isImported()) {
         endAttempt();
       }
       dropTables(snapshot);
@@ -297,7 +306,7 @@ public final class SnapshotService {
     List.copyOf(snapshot.tables()).forEach(tables::dropTable);
   }
 
-  private @Nullable Snapshot findSnapshot(int snapshotId) {
+  @Nullable Snapshot findSnapshot(int snapshotId) {
     return metadata.getSnapshots().stream()
         .filter(snapshot -> snapshot.getId() == snapshotId)
         .findAny()

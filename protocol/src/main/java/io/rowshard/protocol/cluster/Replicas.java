@@ -70,4 +70,11 @@ public final class Replicas {
   public static int hashIncarnations(List<SegmentReplica> replicas) {
     return hashIncarnations(replicas.stream().mapToLong(SegmentReplica::getIncarnation));
   }
+
+  /** Returns whether a coded file names all its shards, their holders and their cell size. */
+  public static boolean hasAllShards(FileInfo file) {
+    return file.getShardIdsCount() == Limits.SHARD_COUNT
+        && file.getServerIdsCount() == Limits.SHARD_COUNT
+        && file.getCellBytes() > 0;
+  }
 }

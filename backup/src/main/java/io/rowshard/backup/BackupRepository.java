@@ -1,0 +1,158 @@
+package io.rowshard.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.net.PercentEscaper;
+import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups at one location, in the format of {@code docs/formats/backup.md}. Thread-safe; every
+ * method blocks. A missing or damaged file causes an {@link RpcException} with {@link Code#CORRUPT}
+ * that names it.
+ */
+public final class BackupRepository implements AutoCloseable {
+  /** A format version and a checksum end each file. */
+  public static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_MANIFEST_BYTES = 1 << 30;
+  private static final String MANIFEST_DIRECTORY = "snapshots";
+  private static final PercentEscaper NAME_ESCAPER = new PercentEscaper("-_.", false);
+
+  private final ObjectStore store;
+
+  private BackupRepository(ObjectStore store) {
+    this.store = store;
+  }
+
+  public static BackupRepository open(BackupLocation location) throws RpcException {
+    try {
+      return new BackupRepository(
+          location.hasBucket()
+              ? new S3Store(location.getBucket())
+              : new DirectoryStore(Path.of(location.getDirectory())));
+    } catch (IllegalArgumentException e) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, "invalid backup location: " + e.getMessage(), e);
+    }
+  }
+
+  /** Servers create no directory, so one that lacks the mount cannot fill its own disk instead. */
+  void createDirectories(String clusterId) throws IOException {
+    store.createDirectory(MANIFEST_DIRECTORY);
+    store.createDirectory(RunParts.getDirectory(clusterId));
+  }
+
+  void writeManifest(String snapshotName, BackupManifest manifest) throws IOException {
+    writeFile(
+        getManifestName(snapshotName),
+        Arrays.copyOf(manifest.toByteArray(), manifest.getSerializedSize() + TRAILER_BYTES));
+  }
+
+  public BackupManifest readManifest(String snapshotName) throws IOException {
+    BackupManifest manifest = findManifest(snapshotName);
+    if (manifest == null) {
+      throw new RpcException(
+          Code.NOT_FOUND,
+          "snapshot '%s' has no complete backup: %s is missing"
+              .formatted(snapshotName, describeManifest(snapshotName)));
+    }
+    return manifest;
+  }
+
+  @Nullable BackupManifest findManifest(String snapshotName) throws IOException {
+    String name = getManifestName(snapshotName);
+    byte[] file = store.readObject(name, MAX_MANIFEST_BYTES);
+    if (file == null) {
+      return null;
+    }
+    BackupManifest manifest = BackupManifest.parseFrom(verifyFile(name, file));
+    RunParts.validateLayout(manifest.getClusterId(), manifest.getPartBytes());
+    return manifest;
+  }
+
+  String describeManifest(String snapshotName) {
+    return store.describeObject(getManifestName(snapshotName));
+  }
+
+  private static String getManifestName(String snapshotName) {
+    return MANIFEST_DIRECTORY + "/" + NAME_ESCAPER.escape(snapshotName) + ".manifest";
+  }
+
+  /** {@code file} holds the part's content, followed by {@link #TRAILER_BYTES} of space. */
+  public void writePart(RunParts run, int partIndex, byte[] file) throws IOException {
+    writeFile(run.getName(partIndex), file);
+  }
+
+  /** Returns the verified content of a part. */
+  public ByteBuffer readPart(RunParts run, int partIndex) throws IOException {
+    String name = run.getName(partIndex);
+    int expectedBytes = run.getLength(partIndex) + TRAILER_BYTES;
+    byte[] file = store.readObject(name, expectedBytes + 1);
+    if (file == null) {
+      throw createDamage(name, "is missing");
+    } else if (file.length != expectedBytes) {
+      throw createDamage(name, "does not have the expected length of " + expectedBytes + " bytes");
+    }
+    return verifyFile(name, file);
+  }
+
+  /** Passes the name and content length of each part from one cluster to {@code visitor}. */
+  void listParts(String clusterId, ObjLongConsumer<String> visitor) throws IOException {
+    store.listObjects(
+        RunParts.getDirectory(clusterId),
+        (name, length) -> visitor.accept(name, length - TRAILER_BYTES));
+  }
+
+  private void writeFile(String name, byte[] file) throws IOException {
+    ByteBuffer trailer = ByteBuffer.wrap(file, file.length - TRAILER_BYTES, TRAILER_BYTES);
+    trailer.putInt(FORMAT_VERSION);
+    trailer.putInt(computeChecksum(name, file));
+    store.writeObject(name, file);
+  }
+
+  private ByteBuffer verifyFile(String name, byte[] file) throws RpcException {
+    ByteBuffer buffer = ByteBuffer.wrap(file);
+    int contentBytes = file.length - TRAILER_BYTES;
+    if (contentBytes < 0
+        || buffer.getInt(file.length - Integer.BYTES) != computeChecksum(name, file)) {
+      throw createDamage(name, "has a wrong checksum");
+    }
+    int version = buffer.getInt(contentBytes);
+    if (version != FORMAT_VERSION) {
+      throw new RpcException(
+          Code.UNSUPPORTED,
+          "backup file %s has format version %d, but this release reads version %d"
+              .formatted(store.describeObject(name), version, FORMAT_VERSION));
+    }
+    return buffer.limit(contentBytes);
+  }
+
+  /** Covers the name, so that an intact file under another's name counts as damaged. */
+  private static int computeChecksum(String name, byte[] file) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(name.getBytes(UTF_8));
+    checksum.update(file, 0, file.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  private RpcException createDamage(String name, String defect) {
+    return new RpcException(
+        Code.CORRUPT, "backup file " + store.describeObject(name) + " " + defect);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

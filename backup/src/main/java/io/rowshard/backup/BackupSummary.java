@@ -1,0 +1,19 @@
+package io.rowshard.backup;
+
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.proto.TableInfo;
+import java.util.List;
+
+/**
+ * The result of a backup, restore or verification.
+ *
+ * @param copiedBytes the part of {@code totalBytes} that this job has transferred
+ */
+public record BackupSummary(List<String> tables, long totalBytes, long copiedBytes) {
+  static BackupSummary summarizeManifest(BackupManifest manifest, long copiedBytes) {
+    return new BackupSummary(
+        manifest.getTablesList().stream().map(TableInfo::getName).toList(),
+        RunParts.sumLengths(RunParts.listRuns(manifest, manifest.getRangesList())),
+        copiedBytes);
+  }
+}

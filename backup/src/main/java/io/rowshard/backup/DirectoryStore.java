@@ -1,0 +1,130 @@
+package io.rowshard.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A directory that all servers and the administrator's machine mount at the same path. */
+final class DirectoryStore implements ObjectStore {
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** For each thread, the JDK retains a direct buffer as large as its largest transfer. */
+  private static final int MAX_TRANSFER_BYTES = 512 << 10;
+
+  private final Path root;
+
+  DirectoryStore(Path root) {
+    checkArgument(root.isAbsolute(), "directory '%s' is not an absolute path", root);
+    this.root = root;
+  }
+
+  @Override
+  public void createDirectory(String directory) throws IOException {
+    createDirectories(root.resolve(directory));
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  @Override
+  public void writeObject(String name, byte[] content) throws IOException {
+    Path target = root.resolve(name);
+    Path temporary = target.resolveSibling(UUID.randomUUID() + TEMPORARY_SUFFIX);
+    try (FileChannel channel = createFile(temporary)) {
+      for (int offset = 0; offset < content.length; ) {
+        offset += channel.write(wrapTransfer(content, offset));
+      }
+      channel.force(true);
+      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    syncDirectory(requireNonNull(target.getParent()));
+  }
+
+  private static FileChannel createFile(Path path) throws IOException {
+    try {
+      return FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    } catch (NoSuchFileException | AccessDeniedException e) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "directory %s is missing or not writable; every server must mount it at this path"
+              .formatted(path.getParent()),
+          e);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String name, int maxBytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+      byte[] content = new byte[(int) Math.min(channel.size(), maxBytes)];
+      for (int offset = 0; offset < content.length; ) {
+        int readBytes = channel.read(wrapTransfer(content, offset));
+        if (readBytes < 0) {
+          return Arrays.copyOf(content, offset);
+        }
+        offset += readBytes;
+      }
+      return content;
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (AccessDeniedException e) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, describeObject(name) + ": permission denied", e);
+    }
+  }
+
+  private static ByteBuffer wrapTransfer(byte[] content, int offset) {
+    return ByteBuffer.wrap(content, offset, Math.min(MAX_TRANSFER_BYTES, content.length - offset));
+  }
+
+  @Override
+  public void listObjects(String directory, ObjLongConsumer<String> visitor) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve(directory))) {
+      for (Path file : files) {
+        if (!file.toString().endsWith(TEMPORARY_SUFFIX)) {
+          visitor.accept(directory + "/" + file.getFileName(), Files.size(file));
+        }
+      }
+    } catch (DirectoryIteratorException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  @Override
+  public String describeObject(String name) {
+    return root.resolve(name).toString();
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,137 @@
+package io.rowshard.backup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.runtime.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * Directs servers to copy runs, in passes. Each pass finds out what its target still lacks, so a
+ * retry after any fault is the same as a new job that resumes an interrupted one. Confined to the
+ * event loop.
+ */
+public abstract sealed class TransferJob permits BackupJob, RestoreJob {
+  private static final int TASKS_PER_SERVER = 4;
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  final ClusterCalls cluster;
+  final EventLoop loop;
+  final BackupLocation location;
+  private final CompletableFuture<BackupSummary> result = new CompletableFuture<>();
+  private ProgressListener listener = (completed, total) -> {};
+  private long totalBytes;
+  private long completedBytes;
+  private long copiedBytes;
+  private long maxCompletedBytes;
+  private long lastProgressNanos;
+
+  TransferJob(ClusterCalls cluster, BackupLocation location) {
+    this.cluster = cluster;
+    this.location = location;
+    loop = cluster.getLoop();
+  }
+
+  /** Starts the job. It fails once its retries have made no progress for {@code timeout}. */
+  public final CompletableFuture<BackupSummary> start(Duration timeout, ProgressListener listener) {
+    this.listener = listener;
+    lastProgressNanos = loop.getMonotonicNanos();
+    runPasses(timeout.toNanos());
+    return result;
+  }
+
+  abstract CompletableFuture<BackupManifest> runPass();
+
+  private void runPasses(long timeoutNanos) {
+    loop.observe(
+        runPass(),
+        manifest -> result.complete(BackupSummary.summarizeManifest(manifest, copiedBytes)),
+        failure -> {
+          if (isTransient(failure) && loop.getMonotonicNanos() - lastProgressNanos < timeoutNanos) {
+            loop.schedule(RETRY_DELAY_NANOS, () -> runPasses(timeoutNanos));
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private static boolean isTransient(IOException failure) {
+    return failure instanceof RpcException rpcFailure
+        && switch (rpcFailure.getCode()) {
+          case TIMEOUT,
+              DISCONNECTED,
+              UNREACHABLE,
+              CONNECTION_REFUSED,
+              UNAVAILABLE,
+              WRONG_OWNER,
+              IO_ERROR,
+              OVERLOADED ->
+              true;
+          default -> false;
+        };
+  }
+
+  final void resetProgress(long totalBytes, long missingBytes) {
+    this.totalBytes = totalBytes;
+    completedBytes = totalBytes - missingBytes;
+    addProgress(0);
+  }
+
+  /** {@code byteCount} is negative for work that a failure has undone. */
+  final void addProgress(long byteCount) {
+    copiedBytes += byteCount;
+    completedBytes += byteCount;
+    if (completedBytes > maxCompletedBytes) {
+      maxCompletedBytes = completedBytes;
+      lastProgressNanos = loop.getMonotonicNanos();
+    }
+    listener.onProgress(completedBytes, totalBytes);
+  }
+
+  /**
+   * Empties the queues of {@code servers}, with a few workers for each. A transient failure stops
+   * one worker, and fails the result after the others have ended. Any other ends the job.
+   */
+  final <T> CompletableFuture<Void> runTasks(
+      List<ServerInfo> servers,
+      Function<ServerInfo, Queue<T>> queues,
+      BiFunction<ServerInfo, T, CompletableFuture<?>> executor) {
+    List<CompletableFuture<Void>> workers = new ArrayList<>();
+    for (int index = 0; index < TASKS_PER_SERVER; index++) {
+      for (ServerInfo server : servers) {
+        CompletableFuture<Void> worker = new CompletableFuture<>();
+        workers.add(worker);
+        runWorker(queues.apply(server), task -> executor.apply(server, task), worker);
+      }
+    }
+    return CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private <T> void runWorker(
+      Queue<T> queue, Function<T, CompletableFuture<?>> executor, CompletableFuture<Void> worker) {
+    if (queue.isEmpty() || result.isDone()) {
+      worker.complete(null);
+      return;
+    }
+    loop.observe(
+        executor.apply(queue.remove()),
+        unused -> runWorker(queue, executor, worker),
+        failure -> {
+          if (isTransient(failure)) {
+            worker.completeExceptionally(failure);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+}

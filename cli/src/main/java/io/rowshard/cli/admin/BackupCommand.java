@@ -1,0 +1,203 @@
+package io.rowshard.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import io.rowshard.backup.BackupJob;
+import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.BackupSummary;
+import io.rowshard.backup.ClusterCalls;
+import io.rowshard.backup.ProgressListener;
+import io.rowshard.backup.RestoreJob;
+import io.rowshard.backup.RunParts;
+import io.rowshard.backup.TransferJob;
+import io.rowshard.backup.VerifyJob;
+import io.rowshard.cli.data.ClientOptions;
+import io.rowshard.cli.data.Output;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.TlsCredentials;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rowshard backup}. */
+@Command(
+    name = "backup",
+    description = "Copies snapshots out of a cluster, and restores their tables.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class BackupCommand {
+  /** How long a job retries without progress. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+
+  @Command(
+      name = "create",
+      description = "Copies the files of a snapshot that LOCATION lacks. Run it again to resume.")
+  void createBackup(
+      @Mixin BackupArguments backup, @Mixin ClientOptions options, @Mixin Output output)
+      throws IOException {
+    BackupLocation location = backup.parseLocation();
+    try (BackupRepository repository = BackupRepository.open(location)) {
+      BackupSummary summary =
+          runTransfer(
+              options,
+              output,
+              cluster ->
+                  new BackupJob(
+                      cluster, location, repository, backup.snapshot, RunParts.MAX_PART_BYTES));
+      printTransfer(output, "backed up", summary);
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Creates the tables of a backup, also in another cluster. Run it again to resume.")
+  void restoreBackup(
+      @Mixin BackupArguments backup,
+      @Option(
+              names = "--table",
+              paramLabel = "TABLE",
+              description = "Restores only this table. Repeatable.")
+          @Nullable List<String> tables,
+      @Option(
+              names = "--suffix",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Appends this to each table's name.")
+          String suffix,
+      @Mixin ClientOptions options,
+      @Mixin Output output)
+      throws IOException {
+    BackupLocation location = backup.parseLocation();
+    try (BackupRepository repository = BackupRepository.open(location)) {
+      BackupManifest manifest =
+          RestoreJob.selectTables(
+              repository.readManifest(backup.snapshot),
+              tables == null ? List.of() : tables,
+              suffix);
+      printTransfer(
+          output,
+          "restored",
+          runTransfer(options, output, cluster -> new RestoreJob(cluster, location, manifest)));
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Reads every file of a backup and names the damaged ones. Needs no cluster.")
+  void verifyBackup(@Mixin BackupArguments backup, @Mixin Output output) throws IOException {
+    try (BackupRepository repository = BackupRepository.open(backup.parseLocation())) {
+      BackupManifest manifest = repository.readManifest(backup.snapshot);
+      PrintWriter errors = output.getErrorWriter();
+      BackupSummary summary =
+          runJob(
+              runtime ->
+                  new VerifyJob(
+                          runtime.getEventLoop(),
+                          repository,
+                          manifest,
+                          new ProgressPrinter(errors),
+                          errors::println)
+                      .start());
+      output.printResult(
+          String.format(
+              Locale.ROOT,
+              "verified %s: %,d bytes",
+              String.join(", ", summary.tables()),
+              summary.totalBytes()),
+          Output.createObject("tables", summary.tables(), "total_bytes", summary.totalBytes()));
+    }
+  }
+
+  private static BackupSummary runTransfer(
+      ClientOptions options, Output output, Function<ClusterCalls, TransferJob> factory)
+      throws IOException {
+    try (RowshardClient client = options.connect()) {
+      client.admin().getClusterStatus(); // Reports an unreachable cluster within the short timeout.
+    }
+    TlsCredentials credentials = options.loadCredentials();
+    return runJob(
+        runtime ->
+            factory
+                .apply(
+                    new ClusterCalls(
+                        runtime.getEventLoop(),
+                        runtime.createNetwork(credentials),
+                        options.listBootstrapServers()))
+                .start(
+                    options.getTimeout(DEFAULT_TIMEOUT),
+                    new ProgressPrinter(output.getErrorWriter())));
+  }
+
+  private static BackupSummary runJob(
+      Function<NettyRuntime, CompletableFuture<BackupSummary>> starter) throws IOException {
+    try (NettyRuntime runtime = NettyRuntime.create("backup", NettyRuntime::halt)) {
+      return runtime.call(() -> starter.apply(runtime)).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
+      throw e;
+    }
+  }
+
+  private static void printTransfer(Output output, String verb, BackupSummary summary) {
+    output.printResult(
+        String.format(
+            Locale.ROOT,
+            "%s %s: copied %,d of %,d bytes",
+            verb,
+            String.join(", ", summary.tables()),
+            summary.copiedBytes(),
+            summary.totalBytes()),
+        Output.createObject(
+            "tables",
+            summary.tables(),
+            "total_bytes",
+            summary.totalBytes(),
+            "copied_bytes",
+            summary.copiedBytes()));
+  }
+
+  /** Prints the progress and the current rate every few seconds. */
+  private static final class ProgressPrinter implements ProgressListener {
+    private static final long INTERVAL_NANOS = SECONDS.toNanos(2);
+
+    private final PrintWriter writer;
+    private long reportNanos;
+    private long reportedBytes = -1;
+
+    ProgressPrinter(PrintWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void onProgress(long completedBytes, long totalBytes) {
+      long nowNanos = System.nanoTime();
+      if (reportedBytes >= 0) {
+        if (nowNanos - reportNanos < INTERVAL_NANOS) {
+          return;
+        }
+        writer.printf(
+            Locale.ROOT,
+            "%,.0f of %,.0f MB (%,.0f MB/s)%n",
+            completedBytes / 1e6,
+            totalBytes / 1e6,
+            Math.max(0, completedBytes - reportedBytes) * 1e3 / (nowNanos - reportNanos));
+      }
+      reportNanos = nowNanos;
+      reportedBytes = completedBytes;
+    }
+  }
+}

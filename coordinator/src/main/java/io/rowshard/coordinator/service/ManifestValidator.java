@@ -1,0 +1,113 @@
+package io.rowshard.coordinator.service;
+
+import static com.google.common.base.Throwables.getRootCause;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.MessageLite;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.cluster.Topology;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks that a manifest fits its record, and that metadata may reference its new files. */
+final class ManifestValidator {
+  /** Reserves space in a stored record for a range's bounds. */
+  private static final int MAX_MANIFEST_BYTES =
+      MetadataStore.MAX_VALUE_BYTES - 3 * Limits.MAX_ROW_KEY_BYTES;
+
+  private final Metadata metadata;
+
+  ManifestValidator(Metadata metadata) {
+    this.metadata = metadata;
+  }
+
+  /** Omits the runs that the range already has, which an earlier commit has validated. */
+  static List<FileInfo> listNewFiles(RangeRecord range, RangeManifest manifest)
+      throws RpcException {
+    try {
+      Manifests.validateEncoding(manifest);
+    } catch (UncheckedIOException e) {
+      throw createViolation(
+          "the manifest of range %d is malformed: %s", range.getRangeId(), getRootCause(e));
+    }
+    List<FileInfo> files =
+        new ArrayList<>(Manifests.subtractRunFiles(manifest, range.getManifest()));
+    files.addAll(manifest.getPinnedFilesList());
+    return files;
+  }
+
+  void validateManifest(MessageLite manifest, List<FileInfo> files) throws RpcException {
+    if (manifest.getSerializedSize() > MAX_MANIFEST_BYTES) {
+      throw createViolation(
+          "a manifest has %d bytes, above the limit of %d",
+          manifest.getSerializedSize(), MAX_MANIFEST_BYTES);
+    }
+    for (FileInfo file : files) {
+      if (!Replicas.isCoded(file)) {
+        validateFileId(file.getFileId());
+      } else if (!Replicas.hasAllShards(file)) {
+        throw createViolation(
+            "coded file %d needs %d shards and a positive cell_bytes",
+            file.getFileId(), Limits.SHARD_COUNT);
+      }
+      for (int index = 0; index < file.getShardIdsCount(); index++) {
+        validateFileId(file.getShardIds(index));
+      }
+      for (int index = 0; index < file.getServerIdsCount(); index++) {
+        if (metadata.getServer(file.getServerIds(index)) == null) {
+          throw createViolation(
+              "file %d has a replica on the unknown server_id=%d",
+              file.getFileId(), file.getServerIds(index));
+        }
+      }
+      if (Replicas.isCoded(file)) {
+        validateShardHolders(file);
+      }
+    }
+  }
+
+  /**
+   * A decommission does not wait for shards that no manifest lists yet, so the operator may have
+   * removed their holders. A replicated file normally has a replica on its owner instead.
+   */
+  private void validateShardHolders(FileInfo file) throws RpcException {
+    long retainedCount = Replicas.listReplicas(file).stream().filter(this::isRetained).count();
+    if (retainedCount < Limits.DATA_SHARD_COUNT) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "the new file %d has only %d shards on servers that are not decommissioned"
+              .formatted(file.getFileId(), retainedCount));
+    }
+  }
+
+  private boolean isRetained(ReplicaId shard) {
+    return !Topology.isLeaving(requireNonNull(metadata.getServer(shard.getServerId())).info)
+        || metadata.getFiles().isReferenced(shard.getFileId());
+  }
+
+  private void validateFileId(long fileId) throws RpcException {
+    if (metadata.isGarbage(fileId)) {
+      throw createViolation(
+          "file %d of log %d is garbage, and may have been deleted",
+          fileId, FileIds.getLogId(fileId));
+    }
+  }
+
+  @FormatMethod
+  static RpcException createViolation(String format, Object... arguments) {
+    return new RpcException(Code.INVALID_ARGUMENT, String.format(format, arguments));
+  }
+}

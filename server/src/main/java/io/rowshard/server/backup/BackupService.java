@@ -1,0 +1,162 @@
+package io.rowshard.server.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.RunParts;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.DownloadRunsRequest;
+import io.rowshard.protocol.proto.DownloadRunsResponse;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.UploadPartRequest;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.EventLoop.Pool;
+import io.rowshard.segment.RunFiles;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies runs between the cluster and a backup, as an administrator's job directs. The holders' I/O
+ * schedulers pace the reads and writes like those of merges.
+ */
+public final class BackupService {
+  /** Bounds the heap for parts. One job uses half of these transfers. */
+  private static final int MAX_TRANSFER_COUNT = 8;
+
+  /** Small enough for a holder's scheduler to interleave with other work. */
+  private static final int READ_BYTES = 512 << 10;
+
+  private static final long POLL_WAIT_NANOS = SECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final RunFiles files;
+  private final Map<Long, RunDownload> downloadsByToken = new LinkedHashMap<>();
+  private int transferCount;
+
+  public BackupService(EventLoop loop, RunFiles files) {
+    this.loop = loop;
+    this.files = files;
+  }
+
+  public void handleUpload(UploadPartRequest request, Responder<Empty> responder) {
+    RunParts run = new RunParts(request.getClusterId(), request.getPartBytes(), request.getFile());
+    int partIndex = request.getPartIndex();
+    try {
+      validatePart(run, partIndex);
+      beginTransfer();
+    } catch (RpcException e) {
+      responder.fail(e);
+      return;
+    }
+    byte[] part = new byte[run.getLength(partIndex) + BackupRepository.TRAILER_BYTES];
+    CompletableFuture<Empty> upload =
+        readContent(run, partIndex, part)
+            .thenCompose(
+                unused ->
+                    loop.submit(
+                        Pool.BACKUP,
+                        () -> {
+                          try (BackupRepository repository =
+                              BackupRepository.open(request.getLocation())) {
+                            repository.writePart(run, partIndex, part);
+                            return Empty.getDefaultInstance();
+                          }
+                        }));
+    endTransferAfter(upload);
+    loop.observe(upload, responder::respond, responder::fail);
+  }
+
+  private static void validatePart(RunParts run, int partIndex) throws RpcException {
+    RunParts.validateLayout(run.clusterId(), run.partBytes());
+    FileInfo file = run.file();
+    boolean hasHolders =
+        Replicas.isCoded(file) ? Replicas.hasAllShards(file) : file.getServerIdsCount() > 0;
+    if (!hasHolders || partIndex < 0 || run.getOffset(partIndex) >= file.getLength()) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "file %d lacks holders or has no part_index=%d".formatted(file.getFileId(), partIndex));
+    }
+  }
+
+  private CompletableFuture<Void> readContent(RunParts run, int partIndex, byte[] target) {
+    int length = run.getLength(partIndex);
+    CompletableFuture<Void> reads = completedFuture(null);
+    for (int start = 0; start < length; start += READ_BYTES) {
+      int offset = start;
+      reads =
+          reads
+              .thenCompose(
+                  unused ->
+                      files.read(
+                          run.file(),
+                          run.getOffset(partIndex) + offset,
+                          Math.min(READ_BYTES, length - offset),
+                          RunFiles.Priority.BACKGROUND))
+              .thenAccept(
+                  content -> content.readBytes(target, offset, content.readableBytes()).release());
+    }
+    return reads;
+  }
+
+  public void handleDownload(
+      DownloadRunsRequest request, Responder<DownloadRunsResponse> responder) {
+    RunDownload download;
+    try {
+      download = getOrStartDownload(request);
+    } catch (RpcException e) {
+      responder.fail(e);
+      return;
+    }
+    download.renewLease(() -> downloadsByToken.remove(request.getToken()));
+    CompletableFuture<List<FileInfo>> poll = download.getResult().copy();
+    loop.schedule(POLL_WAIT_NANOS, () -> poll.complete(List.of()));
+    loop.observe(
+        poll,
+        newFiles ->
+            responder.respond(
+                DownloadRunsResponse.newBuilder()
+                    .setCopiedBytes(download.getCopiedBytes())
+                    .addAllFiles(newFiles)
+                    .build()),
+        responder::fail);
+  }
+
+  private RunDownload getOrStartDownload(DownloadRunsRequest request) throws RpcException {
+    RunDownload download = downloadsByToken.get(request.getToken());
+    if (download == null) {
+      RunParts.validateLayout(request.getClusterId(), request.getPartBytes());
+      if (request.getFilesList().stream().anyMatch(file -> file.getLength() <= 0)) {
+        throw new RpcException(Code.INVALID_ARGUMENT, "a run must have a positive length");
+      }
+      beginTransfer();
+      download = new RunDownload(loop, files, request);
+      downloadsByToken.put(request.getToken(), download);
+      endTransferAfter(download.getResult());
+      download.start();
+    }
+    return download;
+  }
+
+  private void beginTransfer() throws RpcException {
+    if (transferCount == MAX_TRANSFER_COUNT) {
+      throw new RpcException(
+          Code.UNAVAILABLE, transferCount + " transfers of backups and restores are running");
+    }
+    transferCount++;
+  }
+
+  private void endTransferAfter(CompletableFuture<?> transfer) {
+    loop.observe(transfer, unused -> transferCount--, failure -> transferCount--);
+  }
+
+  public void close() {
+    downloadsByToken.values().forEach(RunDownload::close);
+  }
+}

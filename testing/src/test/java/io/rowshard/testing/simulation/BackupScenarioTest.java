@@ -1,0 +1,345 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.rowshard.backup.BackupJob;
+import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.BackupSummary;
+import io.rowshard.backup.ClusterCalls;
+import io.rowshard.backup.RestoreJob;
+import io.rowshard.backup.TransferJob;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.client.TableOptions;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.Address;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
+@ForEachSeed
+class BackupScenarioTest {
+  private static final String TABLE = "billing";
+  private static final int ROW_COUNT = 24;
+  private static final int PAYLOAD_BYTES = 10_000;
+  private static final int PART_BYTES = 5_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final TableOptions OPTIONS =
+      new TableOptions(Duration.ofDays(9), Duration.ofDays(3));
+
+  @TempDir Path directory;
+  private final Random random;
+  private Scenario scenario;
+
+  BackupScenarioTest(long seed) {
+    random = new Random(seed);
+  }
+
+  @Test
+  void jobsSurviveCrashesOfServersAndCoordinators() throws IOException {
+    createSource(5, 6);
+    awaitWithFaults(createBackupJob("first"));
+    startCluster(4);
+    awaitWithFaults(createRestoreJob("first", ""));
+    verifyTable(TABLE);
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
+  }
+
+  @Test
+  void codedRunsAreRestoredAsReplicasOrShards() throws IOException {
+    createSource(10, 1);
+    FileInfo file = scenario.cluster.getMetadata().listCodedFiles().get(0);
+    scenario.cluster.findNode(scenario.cluster.getMetadata().getHost(file.getServerIds(1))).kill();
+    awaitJob(createBackupJob("first"));
+    for (int serverCount : List.of(3, 11)) {
+      startCluster(serverCount);
+      awaitJob(createRestoreJob("first", ""));
+      assertThat(scenario.cluster.getMetadata().listCodedFiles().isEmpty())
+          .isEqualTo(serverCount == 3);
+      verifyTable(TABLE);
+    }
+  }
+
+  @Test
+  void secondBackupCopiesOnlyNewRuns() throws IOException {
+    createSource(5, 3);
+    BackupSummary first = awaitJob(createBackupJob("first"));
+    assertThat(first.copiedBytes()).isEqualTo(first.totalBytes());
+    scenario.save(new Put(TABLE, getRowKey(0)).add("note", toBytes("new")));
+    createSnapshot("second");
+    BackupSummary second = awaitJob(createBackupJob("second"));
+    assertThat(second.totalBytes()).isGreaterThan(ROW_COUNT * PAYLOAD_BYTES);
+    assertThat(second.copiedBytes()).isPositive().isLessThan(PAYLOAD_BYTES);
+    awaitJob(createRestoreJob("second", "2"));
+    verifyTable(TABLE + "2");
+    assertThat(readRow(TABLE + "2", 0).getValue("note")).isEqualTo(toBytes("new"));
+  }
+
+  @Test
+  void interruptedJobsResume() throws IOException {
+    createSource(3, ROW_COUNT);
+    interruptJob(
+        cluster -> new BackupJob(cluster, getLocation(), openRepository(), "first", PART_BYTES),
+        "backup");
+    assertThatThrownBy(() -> createRestoreJob("first", ""))
+        .hasMessageContaining("no complete backup");
+    BackupSummary backup = awaitJob(createBackupJob("first"));
+    assertThat(backup.copiedBytes()).isPositive().isLessThan(backup.totalBytes());
+
+    startCluster(3);
+    BackupManifest manifest = openRepository().readManifest("first");
+    interruptJob(cluster -> new RestoreJob(cluster, getLocation(), manifest), "restore");
+    restartCoordinators();
+    assertThat(scenario.simulation.await(scenario.getAdmin().listTables())).hasSize(1);
+    BackupSummary restore = awaitJob(createRestoreJob("first", ""));
+    assertThat(restore.copiedBytes()).isPositive().isLessThan(restore.totalBytes());
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void restoreCopiesAgainWhatBecameGarbageBeforeItsImport() throws IOException {
+    createSource(3, 1);
+    awaitJob(createBackupJob("first"));
+    startCluster(4);
+    SimulatedProcess process = scenario.simulation.addMachine("restore").startProcess();
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    RestoreJob job =
+        new RestoreJob(connect(process), getLocation(), openRepository().readManifest("first"));
+    scenario.network.setFrameFilter(
+        (source, target, frame) -> {
+          if (source == process.getMachine()
+              && Scenario.getMethodId(frame) == Methods.DOWNLOAD_RUNS.id()
+              && !hasPaused.getAndSet(true)) {
+            scenario.simulation.schedule(Duration.ZERO, process::pause);
+            scenario.simulation.schedule(Duration.ofSeconds(60), process::resume);
+          }
+          return Verdict.DELIVER;
+        });
+    BackupSummary summary =
+        scenario.simulation.await(job.start(TIMEOUT, (completed, total) -> {}), TIMEOUT);
+    assertThat(summary.copiedBytes()).isEqualTo(2 * summary.totalBytes());
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void rangesShareRunsAfterASplitAndGetNewIds() throws IOException {
+    createSource(3, 1);
+    scenario.simulation.await(scenario.getAdmin().splitRange(TABLE, getRowKey(ROW_COUNT / 2)));
+    createSnapshot("split");
+    BackupSummary backup = awaitJob(createBackupJob("split"));
+    List<RangeRecord> ranges = openRepository().readManifest("split").getRangesList();
+    assertThat(Manifests.listRunFiles(ranges.get(0).getManifest()))
+        .containsAnyElementsOf(Manifests.listRunFiles(ranges.get(1).getManifest()));
+    startCluster(4);
+    List<RangeRecord> otherRanges = List.copyOf(scenario.cluster.getMetadata().getRanges());
+    assertThat(awaitJob(createRestoreJob("split", "")).copiedBytes())
+        .isEqualTo(backup.totalBytes());
+    assertThat(scenario.cluster.getMetadata().getRanges())
+        .filteredOn(range -> range.getTableId() != otherRanges.get(0).getTableId())
+        .hasSize(2)
+        .allMatch(range -> range.getRangeId() > ranges.get(1).getRangeId());
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void namesInUseAreRefused() throws IOException {
+    createSource(3, 1);
+    awaitJob(createBackupJob("first"));
+    assertThatThrownBy(() -> awaitJob(createRestoreJob("first", "")))
+        .hasMessageContaining("table 'billing' already exists");
+    scenario.simulation.await(scenario.getAdmin().deleteSnapshot("first"));
+    assertThatThrownBy(() -> awaitJob(createBackupJob("first")))
+        .hasMessageContaining("snapshot 'first' does not exist");
+    createSnapshot("first");
+    assertThatThrownBy(() -> awaitJob(createBackupJob("first")))
+        .hasMessageContaining("first.manifest belongs to another snapshot");
+  }
+
+  /** The example holds the rows 0 to 2 in two ranges, with payloads of 100 bytes. */
+  @Test
+  void storedExampleIsRestored() throws Exception {
+    directory = Path.of(getClass().getResource("/backup-v1").toURI());
+    startCluster(3);
+    awaitJob(createRestoreJob("first", ""));
+    verifyTable(TABLE, 3, 100);
+  }
+
+  private void startCluster(int serverCount) {
+    scenario =
+        new Scenario(
+            random.nextLong(),
+            Collections.nCopies(serverCount, ""),
+            server ->
+                server
+                    .garbageScanIntervalNanos(SECONDS.toNanos(5))
+                    .segment(
+                        SegmentConfig.builder()
+                            .segmentBytes(128 << 10)
+                            .runChunkBytes(16 << 10)
+                            .cellBytes(4000)
+                            .build())
+                    .storage(StorageConfig.builder(1 << 20).maxFileBytes(256 << 10).build()));
+  }
+
+  private void createSource(int serverCount, int rangeCount) {
+    startCluster(serverCount);
+    List<byte[]> splitKeys =
+        IntStream.range(1, rangeCount)
+            .mapToObj(index -> getRowKey(index * ROW_COUNT / rangeCount))
+            .toList();
+    scenario.simulation.await(scenario.getAdmin().createTable(TABLE, splitKeys, OPTIONS));
+    for (int index = 0; index < ROW_COUNT; index++) {
+      scenario.save(
+          new Put(TABLE, getRowKey(index)).add("payload", createPayload(index, PAYLOAD_BYTES)));
+      scenario.save(createEvent(TABLE, index));
+    }
+    scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
+    if (serverCount > Limits.SHARD_COUNT) {
+      scenario.simulation.runUntil(
+          () -> !scenario.cluster.getMetadata().listCodedFiles().isEmpty());
+    }
+    createSnapshot("first");
+  }
+
+  private void createSnapshot(String name) {
+    scenario.simulation.await(scenario.getAdmin().createSnapshot(name, List.of(TABLE)));
+  }
+
+  private void verifyTable(String table) {
+    verifyTable(table, ROW_COUNT, PAYLOAD_BYTES);
+  }
+
+  private void verifyTable(String table, int rowCount, int payloadBytes) {
+    scenario.simulation.runFor(Duration.ofSeconds(40)); // Leases end, and garbage is collected.
+    assertThat(scenario.simulation.await(scenario.getAdmin().listTables()))
+        .anyMatch(each -> each.name().equals(table) && each.options().equals(OPTIONS));
+    for (int index = 0; index < rowCount; index++) {
+      assertThat(scenario.save(createEvent(table, index)).isDuplicate()).isTrue();
+      Row row = readRow(table, index);
+      assertThat(row.getLong("count")).isOne();
+      assertThat(row.getValue("payload")).isEqualTo(createPayload(index, payloadBytes));
+    }
+  }
+
+  private Row readRow(String table, int index) {
+    return scenario.simulation.await(scenario.observer.get(table, getRowKey(index))).orElseThrow();
+  }
+
+  private BackupSummary awaitJob(TransferJob job) {
+    return scenario.simulation.await(job.start(TIMEOUT, (completed, total) -> {}));
+  }
+
+  /**
+   * Cuts the power of a server as the job starts, and that of all coordinators at its first
+   * progress.
+   */
+  private void awaitWithFaults(TransferJob job) {
+    List<Node> servers = scenario.cluster.getServers();
+    Node victim = servers.get(random.nextInt(servers.size()));
+    Queue<Runnable> faults =
+        new ArrayDeque<>(List.of(victim.getMachine()::cutPower, this::restartCoordinators));
+    scenario.simulation.await(
+        job.start(
+            TIMEOUT,
+            (completed, total) -> {
+              if (!faults.isEmpty()) {
+                scenario.simulation.schedule(Duration.ofMillis(random.nextInt(8)), faults.remove());
+              }
+            }),
+        TIMEOUT);
+    assertThat(faults).isEmpty();
+  }
+
+  /** Kills the process of a job that has copied over half. */
+  private void interruptJob(Function<ClusterCalls, TransferJob> factory, String host) {
+    SimulatedProcess process = scenario.simulation.addMachine(host).startProcess();
+    CompletableFuture<BackupSummary> result =
+        factory
+            .apply(connect(process))
+            .start(
+                TIMEOUT,
+                (completed, total) -> {
+                  if (completed > total * 0.55) {
+                    scenario.simulation.schedule(Duration.ZERO, process::kill);
+                  }
+                });
+    scenario.simulation.runUntil(() -> !process.isAlive());
+    assertThat(result).isNotDone();
+  }
+
+  private void restartCoordinators() {
+    scenario.cluster.getCoordinators().forEach(node -> node.getMachine().cutPower());
+    scenario.cluster.getCoordinators().forEach(Node::start);
+  }
+
+  private BackupJob createBackupJob(String snapshot) {
+    return new BackupJob(
+        connect(scenario.observerProcess), getLocation(), openRepository(), snapshot, PART_BYTES);
+  }
+
+  private RestoreJob createRestoreJob(String snapshot, String suffix) throws IOException {
+    return new RestoreJob(
+        connect(scenario.observerProcess),
+        getLocation(),
+        RestoreJob.selectTables(openRepository().readManifest(snapshot), List.of(), suffix));
+  }
+
+  private ClusterCalls connect(SimulatedProcess process) {
+    return new ClusterCalls(
+        process,
+        process.getNetwork(),
+        scenario.cluster.getServers().stream()
+            .map(SimulatedCluster::getClientAddress)
+            .map(Address::parse)
+            .toList());
+  }
+
+  private BackupLocation getLocation() {
+    return BackupLocation.newBuilder().setDirectory(directory.toString()).build();
+  }
+
+  private BackupRepository openRepository() {
+    return assertDoesNotThrow(() -> BackupRepository.open(getLocation()));
+  }
+
+  private static byte[] getRowKey(int index) {
+    return toBytes("row%02d".formatted(index));
+  }
+
+  private static Increment createEvent(String table, int index) {
+    return new Increment(table, getRowKey(index)).add("count", 1).idempotencyKey(toBytes("event"));
+  }
+
+  private static byte[] createPayload(int index, int length) {
+    byte[] payload = new byte[length];
+    new Random(index).nextBytes(payload);
+    return payload;
+  }
+}
