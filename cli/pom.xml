@@ -64,6 +64,17 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- For the S3 server that BackupCommandTest starts. These hide the developer's own values. -->
+          <environmentVariables>
+            <AWS_ACCESS_KEY_ID>test-access-key</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>test-secret-key</AWS_SECRET_ACCESS_KEY>
+          </environmentVariables>
+          <excludedEnvironmentVariables>AWS_SESSION_TOKEN,AWS_ENDPOINT_URL,AWS_REGION</excludedEnvironmentVariables>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,5 +1,6 @@
 package io.rowshard.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.protocol.proto.BackupLocation;
@@ -22,7 +23,9 @@ import java.util.function.Function;
  * event loop.
  */
 public abstract sealed class TransferJob permits BackupJob, RestoreJob {
-  private static final int TASKS_PER_SERVER = 4;
+  /** A server refuses more, which bounds its heap for parts. */
+  public static final int MAX_TRANSFERS_PER_SERVER = 8;
+
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   final ClusterCalls cluster;
@@ -30,6 +33,7 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
   final BackupLocation location;
   private final CompletableFuture<BackupSummary> result = new CompletableFuture<>();
   private ProgressListener listener = (completed, total) -> {};
+  private int transfersPerServer;
   private long totalBytes;
   private long completedBytes;
   private long copiedBytes;
@@ -43,7 +47,14 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
   }
 
   /** Starts the job. It fails once its retries have made no progress for {@code timeout}. */
-  public final CompletableFuture<BackupSummary> start(Duration timeout, ProgressListener listener) {
+  public final CompletableFuture<BackupSummary> start(
+      int transfersPerServer, Duration timeout, ProgressListener listener) {
+    checkArgument(
+        transfersPerServer >= 1 && transfersPerServer <= MAX_TRANSFERS_PER_SERVER,
+        "transfers per server must be from 1 to %s, but is %s",
+        MAX_TRANSFERS_PER_SERVER,
+        transfersPerServer);
+    this.transfersPerServer = transfersPerServer;
     this.listener = listener;
     lastProgressNanos = loop.getMonotonicNanos();
     runPasses(timeout.toNanos());
@@ -107,7 +118,7 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
       Function<ServerInfo, Queue<T>> queues,
       BiFunction<ServerInfo, T, CompletableFuture<?>> executor) {
     List<CompletableFuture<Void>> workers = new ArrayList<>();
-    for (int index = 0; index < TASKS_PER_SERVER; index++) {
+    for (int index = 0; index < transfersPerServer; index++) {
       for (ServerInfo server : servers) {
         CompletableFuture<Void> worker = new CompletableFuture<>();
         workers.add(worker);

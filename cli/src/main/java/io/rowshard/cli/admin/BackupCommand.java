@@ -42,16 +42,28 @@ public final class BackupCommand {
   /** How long a job retries without progress. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final String TRANSFERS_DESCRIPTION =
+      "From 1 to 8. More are faster, and delay writes more. Default: ${DEFAULT-VALUE}.";
+
   @Command(
       name = "create",
       description = "Copies the files of a snapshot that LOCATION lacks. Run it again to resume.")
   void createBackup(
-      @Mixin BackupArguments backup, @Mixin ClientOptions options, @Mixin Output output)
+      @Mixin BackupArguments backup,
+      @Option(
+              names = "--transfers-per-server",
+              paramLabel = "N",
+              defaultValue = "4",
+              description = TRANSFERS_DESCRIPTION)
+          int transferCount,
+      @Mixin ClientOptions options,
+      @Mixin Output output)
       throws IOException {
     BackupLocation location = backup.parseLocation();
     try (BackupRepository repository = BackupRepository.open(location)) {
       BackupSummary summary =
           runTransfer(
+              transferCount,
               options,
               output,
               cluster ->
@@ -78,6 +90,12 @@ public final class BackupCommand {
               defaultValue = "",
               description = "Appends this to each table's name.")
           String suffix,
+      @Option(
+              names = "--transfers-per-server",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = TRANSFERS_DESCRIPTION)
+          int transferCount,
       @Mixin ClientOptions options,
       @Mixin Output output)
       throws IOException {
@@ -91,7 +109,11 @@ public final class BackupCommand {
       printTransfer(
           output,
           "restored",
-          runTransfer(options, output, cluster -> new RestoreJob(cluster, location, manifest)));
+          runTransfer(
+              transferCount,
+              options,
+              output,
+              cluster -> new RestoreJob(cluster, location, manifest)));
     }
   }
 
@@ -123,7 +145,10 @@ public final class BackupCommand {
   }
 
   private static BackupSummary runTransfer(
-      ClientOptions options, Output output, Function<ClusterCalls, TransferJob> factory)
+      int transferCount,
+      ClientOptions options,
+      Output output,
+      Function<ClusterCalls, TransferJob> factory)
       throws IOException {
     try (RowshardClient client = options.connect()) {
       client.admin().getClusterStatus(); // Reports an unreachable cluster within the short timeout.
@@ -138,6 +163,7 @@ public final class BackupCommand {
                         runtime.createNetwork(credentials),
                         options.listBootstrapServers()))
                 .start(
+                    transferCount,
                     options.getTimeout(DEFAULT_TIMEOUT),
                     new ProgressPrinter(output.getErrorWriter())));
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.RunParts;
+import io.rowshard.backup.TransferJob;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.DownloadRunsRequest;
 import io.rowshard.protocol.proto.DownloadRunsResponse;
@@ -27,9 +28,6 @@ import java.util.concurrent.CompletableFuture;
  * schedulers pace the reads and writes like those of merges.
  */
 public final class BackupService {
-  /** Bounds the heap for parts. One job uses half of these transfers. */
-  private static final int MAX_TRANSFER_COUNT = 8;
-
   /** Small enough for a holder's scheduler to interleave with other work. */
   private static final int READ_BYTES = 512 << 10;
 
@@ -145,7 +143,7 @@ public final class BackupService {
   }
 
   private void beginTransfer() throws RpcException {
-    if (transferCount == MAX_TRANSFER_COUNT) {
+    if (transferCount == TransferJob.MAX_TRANSFERS_PER_SERVER) {
       throw new RpcException(
           Code.UNAVAILABLE, transferCount + " transfers of backups and restores are running");
     }

@@ -50,6 +50,7 @@ class BackupScenarioTest {
   private static final int ROW_COUNT = 24;
   private static final int PAYLOAD_BYTES = 10_000;
   private static final int PART_BYTES = 5_000;
+  private static final int TRANSFERS_PER_SERVER = 4;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final TableOptions OPTIONS =
       new TableOptions(Duration.ofDays(9), Duration.ofDays(3));
@@ -143,7 +144,8 @@ class BackupScenarioTest {
           return Verdict.DELIVER;
         });
     BackupSummary summary =
-        scenario.simulation.await(job.start(TIMEOUT, (completed, total) -> {}), TIMEOUT);
+        scenario.simulation.await(
+            job.start(TRANSFERS_PER_SERVER, TIMEOUT, (completed, total) -> {}), TIMEOUT);
     assertThat(summary.copiedBytes()).isEqualTo(2 * summary.totalBytes());
     verifyTable(TABLE);
   }
@@ -253,7 +255,8 @@ class BackupScenarioTest {
   }
 
   private BackupSummary awaitJob(TransferJob job) {
-    return scenario.simulation.await(job.start(TIMEOUT, (completed, total) -> {}));
+    return scenario.simulation.await(
+        job.start(TRANSFERS_PER_SERVER, TIMEOUT, (completed, total) -> {}));
   }
 
   /**
@@ -267,6 +270,7 @@ class BackupScenarioTest {
         new ArrayDeque<>(List.of(victim.getMachine()::cutPower, this::restartCoordinators));
     scenario.simulation.await(
         job.start(
+            TRANSFERS_PER_SERVER,
             TIMEOUT,
             (completed, total) -> {
               if (!faults.isEmpty()) {
@@ -284,6 +288,7 @@ class BackupScenarioTest {
         factory
             .apply(connect(process))
             .start(
+                TRANSFERS_PER_SERVER,
                 TIMEOUT,
                 (completed, total) -> {
                   if (completed > total * 0.55) {
