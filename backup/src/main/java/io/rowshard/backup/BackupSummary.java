@@ -1,7 +1,9 @@
 package io.rowshard.backup;
 
 import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.TableInfo;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -9,10 +11,14 @@ import java.util.List;
  *
  * @param copiedBytes the part of {@code totalBytes} that this job has transferred
  */
-public record BackupSummary(List<String> tables, long totalBytes, long copiedBytes) {
+public record BackupSummary(
+    List<String> tables, Instant snapshotTime, long totalBytes, long copiedBytes) {
   static BackupSummary summarizeManifest(BackupManifest manifest, long copiedBytes) {
+    TableInfo table = manifest.getTables(0);
+    ExpiryPause pause = table.getExpiryPauses(table.getExpiryPausesCount() - 1);
     return new BackupSummary(
         manifest.getTablesList().stream().map(TableInfo::getName).toList(),
+        Instant.ofEpochMilli(pause.getStartMillis()),
         RunParts.sumLengths(RunParts.listRuns(manifest, manifest.getRangesList())),
         copiedBytes);
   }

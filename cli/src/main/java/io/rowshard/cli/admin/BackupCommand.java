@@ -137,10 +137,17 @@ public final class BackupCommand {
       output.printResult(
           String.format(
               Locale.ROOT,
-              "verified %s: %,d bytes",
+              "verified %s: %,d bytes, as of %s",
               String.join(", ", summary.tables()),
-              summary.totalBytes()),
-          Output.createObject("tables", summary.tables(), "total_bytes", summary.totalBytes()));
+              summary.totalBytes(),
+              summary.snapshotTime()),
+          Output.createObject(
+              "tables",
+              summary.tables(),
+              "time",
+              summary.snapshotTime().toString(),
+              "total_bytes",
+              summary.totalBytes()));
     }
   }
 
@@ -182,14 +189,17 @@ public final class BackupCommand {
     output.printResult(
         String.format(
             Locale.ROOT,
-            "%s %s: copied %,d of %,d bytes",
+            "%s %s: copied %,d of %,d bytes, as of %s",
             verb,
             String.join(", ", summary.tables()),
             summary.copiedBytes(),
-            summary.totalBytes()),
+            summary.totalBytes(),
+            summary.snapshotTime()),
         Output.createObject(
             "tables",
             summary.tables(),
+            "time",
+            summary.snapshotTime().toString(),
             "total_bytes",
             summary.totalBytes(),
             "copied_bytes",

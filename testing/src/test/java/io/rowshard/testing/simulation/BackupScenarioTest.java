@@ -92,6 +92,8 @@ class BackupScenarioTest {
   void secondBackupCopiesOnlyNewRuns() throws IOException {
     createSource(5, 3);
     BackupSummary first = awaitJob(createBackupJob("first"));
+    assertThat(first.snapshotTime())
+        .isEqualTo(scenario.simulation.await(scenario.getAdmin().listSnapshots()).get(0).time());
     assertThat(first.copiedBytes()).isEqualTo(first.totalBytes());
     scenario.save(new Put(TABLE, getRowKey(0)).add("note", toBytes("new")));
     createSnapshot("second");
