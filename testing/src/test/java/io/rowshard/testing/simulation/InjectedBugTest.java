@@ -38,12 +38,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** The simulation reports the expected violation for each bug, on a seed that passes without it. */
+@Order(1) // The longest class starts first, and the others fill the threads that it leaves idle.
+@Execution(CONCURRENT)
 final class InjectedBugTest {
   private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
   private static final int MAX_SEED_COUNT = 1_000;
@@ -57,7 +60,6 @@ final class InjectedBugTest {
   }
 
   @ParameterizedTest
-  @Execution(CONCURRENT)
   @MethodSource("listBugsOfRandomSeeds")
   void simulationCatchesBug(InjectedBug bug) {
     SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
@@ -82,7 +84,6 @@ final class InjectedBugTest {
   }
 
   @ParameterizedTest
-  @Execution(CONCURRENT)
   @MethodSource("listBugsOfScenarios")
   void scenarioCatchesBug(InjectedBug bug) throws NoSuchMethodException {
     ScenarioTest scenario = requireNonNull(findExposingScenario(bug));
