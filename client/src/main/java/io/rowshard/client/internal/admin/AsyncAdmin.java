@@ -72,7 +72,7 @@ public final class AsyncAdmin {
     this.context = context;
     this.cluster = cluster;
     this.operations = operations;
-    this.serverCalls = new ServerCalls(cluster);
+    this.serverCalls = new ServerCalls(context.tuning(), cluster);
   }
 
   public CompletableFuture<Void> createTable(String table, List<byte[]> splitKeys) {
@@ -419,7 +419,7 @@ public final class AsyncAdmin {
         operation ->
             operation.await(
                 serverCalls.callAnyServer(
-                    Methods.ADMIN, request, operation.getRequestTimeoutNanos()),
+                    Methods.ADMIN, request, /* waitNanos= */ 0, operation.getRequestTimeoutNanos()),
                 response -> operation.complete(response.getStatus())));
   }
 
@@ -618,9 +618,12 @@ public final class AsyncAdmin {
 
   private CompletableFuture<AdminResponse> callCoordinator(
       Operation<?> operation, AdminRequest.Builder request) {
-    long timeoutNanos = ServerCalls.COMMAND_WAIT_NANOS + operation.getRequestTimeoutNanos();
     return serverCalls
-        .callAnyServer(Methods.ADMIN, request.build(), timeoutNanos)
+        .callAnyServer(
+            Methods.ADMIN,
+            request.build(),
+            ServerCalls.COMMAND_WAIT_NANOS,
+            operation.getRequestTimeoutNanos())
         .thenApply(
             response -> {
               cluster.get().locator().requireVersion(response.getMapVersion());

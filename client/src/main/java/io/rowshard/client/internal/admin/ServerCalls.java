@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.NodeMetrics;
+import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.ServerChannels;
@@ -37,24 +38,39 @@ final class ServerCalls {
 
   private static final int FLUSH_WAIT_MILLIS = 2_000;
 
+  private final ClientTuning tuning;
   private final Supplier<Cluster> cluster;
 
-  ServerCalls(Supplier<Cluster> cluster) {
+  ServerCalls(ClientTuning tuning, Supplier<Cluster> cluster) {
+    this.tuning = tuning;
     this.cluster = cluster;
   }
 
   /** Calls a random responsive server. */
-  <Q, R> CompletableFuture<R> callAnyServer(Method<Q, R> method, Q request, long timeoutNanos) {
+  <Q, R> CompletableFuture<R> callAnyServer(
+      Method<Q, R> method, Q request, long waitNanos, long timeoutNanos) {
     ServerChannels channels = cluster.get().channels();
     RpcChannel channel = channels.chooseChannel(null);
-    return channel
-        .call(method, request, timeoutNanos)
+    return callServer(channel, method, request, waitNanos, timeoutNanos)
         .whenComplete(
             (response, failure) -> {
               if (failure != null && !channel.isOpen()) {
                 channels.avoidServer(channel.getAddress());
               }
             });
+  }
+
+  /**
+   * Sends a request that the server may hold for {@code waitNanos}, provided that it answers
+   * keep-alives. Only a new connection may be silent for a {@code timeoutNanos} that retries have
+   * raised, because a power loss leaves any number of idle ones half-open.
+   */
+  private <Q, R> CompletableFuture<R> callServer(
+      RpcChannel channel, Method<Q, R> method, Q request, long waitNanos, long timeoutNanos) {
+    long silenceNanos =
+        channel.isOpen() ? Math.min(timeoutNanos, tuning.requestTimeoutNanos()) : timeoutNanos;
+    return channel.callWhileResponsive(
+        method, request, silenceNanos / 2, silenceNanos / 2, waitNanos + timeoutNanos);
   }
 
   /** Asks the owners of the ranges not yet in {@code flushedRangeIds} to flush them. */
@@ -71,17 +87,17 @@ final class ServerCalls {
             .addRangeIds(rangeIds[index]);
       }
     }
-    long timeoutNanos =
-        MILLISECONDS.toNanos(FLUSH_WAIT_MILLIS) + operation.getRequestTimeoutNanos();
+    long timeoutNanos = operation.getRequestTimeoutNanos();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     requests.forEach(
         (owner, request) ->
             calls.add(
-                cluster
-                    .get()
-                    .channels()
-                    .getChannel(owner)
-                    .call(Methods.FLUSH_RANGES, request.build(), timeoutNanos)
+                callServer(
+                        cluster.get().channels().getChannel(owner),
+                        Methods.FLUSH_RANGES,
+                        request.build(),
+                        MILLISECONDS.toNanos(FLUSH_WAIT_MILLIS),
+                        timeoutNanos)
                     .thenAccept(
                         response -> flushedRangeIds.addAll(response.getFlushedRangeIdsList()))));
     operation.await(
@@ -138,7 +154,7 @@ final class ServerCalls {
         CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
         unused ->
             operation.await(
-                callAnyServer(Methods.GET_METRICS, request, COMMAND_WAIT_NANOS + timeoutNanos),
+                callAnyServer(Methods.GET_METRICS, request, COMMAND_WAIT_NANOS, timeoutNanos),
                 response -> {
                   addNodes.accept(response);
                   operation.complete(List.copyOf(nodes.values()));
