@@ -1,0 +1,33 @@
+package io.rowshard.server.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class PrioritySemaphoreTest {
+  @Test
+  void waitersOfEqualPriorityAcquireInArrivalOrder() {
+    Simulation simulation = new Simulation(1);
+    PrioritySemaphore<String> semaphore =
+        new PrioritySemaphore<>(
+            simulation.addMachine("server").startProcess(),
+            1,
+            Comparator.comparingInt(String::length));
+    List<String> holders = new ArrayList<>();
+    List<String> callers = List.of("first", "bb", "cc", "aa", "z");
+    callers.forEach(caller -> semaphore.acquirePermit(caller, () -> holders.add(caller)));
+
+    for (int index = 0; index < callers.size(); index++) {
+      assertThat(holders).hasSize(index + 1);
+      semaphore.remove(holders.get(index));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(holders).containsExactly("first", "z", "bb", "cc", "aa");
+  }
+}
