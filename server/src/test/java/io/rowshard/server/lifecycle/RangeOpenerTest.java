@@ -81,6 +81,7 @@ final class RangeOpenerTest {
   private boolean isRunDamaged;
   private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
   private int fenceCount;
+  private int logOpenCount;
   private final RangeOpener opener =
       new RangeOpener(
           loop,
@@ -112,6 +113,7 @@ final class RangeOpenerTest {
   }
 
   private CompletableFuture<FencedLog> openLog(LogInfo log, long flushedLsn) {
+    logOpenCount++;
     return log.getLogId() == BLOCKED_LOG_ID
         ? new CompletableFuture<>()
         : CompletableFuture.completedFuture(this::readRecords);
@@ -292,6 +294,21 @@ final class RangeOpenerTest {
     assertThat(store.replayCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
     completeReplayAndFlush();
     assertThat(recoveredRanges).hasSameSizeAs(ranges);
+  }
+
+  @Test
+  void logsOfAChainOpenConcurrently() {
+    RangeRecord.Builder record = createRange(1).getRecord().toBuilder();
+    record.addPendingLogsBuilder();
+    opener.recover(
+        List.of(new Range(record.build(), new ClusterMap())),
+        List.of(
+            LogInfo.newBuilder().setLogId(BLOCKED_LOG_ID).build(), LogInfo.getDefaultInstance()),
+        RECORD_BYTES);
+    runTasks();
+
+    assertThat(logOpenCount).isEqualTo(2);
+    assertThat(reads).isEmpty();
   }
 
   @Test
