@@ -51,6 +51,14 @@
               <include>com.google.guava</include>
             </includes>
           </artifactSet>
+          <filters combine.children="append">
+            <filter>
+              <artifact>io.rowshard:rowshard-hbase</artifact>
+              <excludes>
+                <exclude>org/apache/hadoop/hbase/client/AsyncRegistry.class</exclude>
+              </excludes>
+            </filter>
+          </filters>
           <relocations>
             <relocation>
               <pattern>com.google.common</pattern>

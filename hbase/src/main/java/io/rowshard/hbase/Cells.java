@@ -1,15 +1,12 @@
 package io.rowshard.hbase;
 
-import static java.util.Objects.requireNonNull;
-
+import io.rowshard.client.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -28,38 +25,59 @@ final class Cells {
     return column;
   }
 
-  /** Returns a result's cell for the column of {@code cell}. */
-  static Cell createResultCell(Cell cell, byte @Nullable [] value) {
-    return new RowshardCell(
-        CellUtil.cloneRow(cell), CellUtil.cloneFamily(cell), CellUtil.cloneQualifier(cell), value);
+  static byte[] toColumn(byte[] family, byte @Nullable [] qualifier) {
+    return qualifier == null
+        ? getFamilyStart(family)
+        : Bytes.add(family, new byte[] {SEPARATOR}, qualifier);
   }
 
-  /**
-   * Returns the selected cells of {@code row}. An empty {@code selection} selects every family, and
-   * a family without qualifiers selects all its cells.
-   */
-  static Result toResult(
-      io.rowshard.client.Row row, Map<byte[], @Nullable NavigableSet<byte[]>> selection) {
-    List<Cell> cells = new ArrayList<>();
-    for (byte[] column : row.getColumns()) {
-      int separatorIndex = Bytes.indexOf(column, SEPARATOR);
-      if (separatorIndex <= 0) {
-        throw Unsupported.create(
-            "reading column="
-                + Bytes.toStringBinary(column)
-                + ", which is not family:qualifier, as an HBase cell");
-      }
-      byte[] family = Arrays.copyOf(column, separatorIndex);
-      byte[] qualifier = Arrays.copyOfRange(column, separatorIndex + 1, column.length);
-      NavigableSet<byte[]> qualifiers = selection.get(family);
-      if (selection.isEmpty()
-          || (selection.containsKey(family)
-              && (qualifiers == null || qualifiers.isEmpty() || qualifiers.contains(qualifier)))) {
-        cells.add(
-            new RowshardCell(
-                row.getKey(), family, qualifier, requireNonNull(row.getValue(column))));
-      }
+  /** Returns the first column of {@code family}. */
+  static byte[] getFamilyStart(byte[] family) {
+    return Bytes.add(family, new byte[] {SEPARATOR});
+  }
+
+  /** Returns the exclusive end of the columns of {@code family}. */
+  static byte[] getFamilyEnd(byte[] family) {
+    return Bytes.add(family, new byte[] {SEPARATOR + 1});
+  }
+
+  /** Returns the cells of {@code row} in HBase's order, in a mutable list. */
+  static List<Cell> toCells(Row row) {
+    List<byte[]> columns = row.getColumns();
+    List<byte[]> values = row.getValues();
+    List<Cell> cells = new ArrayList<>(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      cells.add(
+          createCell(
+              row.getKey(), columns.get(index), row.getTimestamps()[index], values.get(index)));
     }
-    return new RowshardResult(cells);
+    // Rowshard orders "a1:" before "a:"; HBase orders family a first.
+    cells.sort(CellComparator.getInstance());
+    return cells;
+  }
+
+  private static Cell createCell(byte[] rowKey, byte[] column, long timestampMillis, byte[] value) {
+    int separatorIndex = Bytes.indexOf(column, SEPARATOR);
+    if (separatorIndex <= 0) {
+      throw Unsupported.create(
+          "reading column="
+              + Bytes.toStringBinary(column)
+              + ", which is not family:qualifier, as an HBase cell");
+    }
+    return new KeyValue(
+        rowKey,
+        0,
+        rowKey.length,
+        column,
+        0,
+        separatorIndex,
+        column,
+        separatorIndex + 1,
+        column.length - separatorIndex - 1,
+        timestampMillis,
+        KeyValue.Type.Put,
+        value,
+        0,
+        value.length);
   }
 }

@@ -41,11 +41,26 @@ final class Failures {
     try {
       return future.get();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnsupportedOperationException unsupported) {
+        throw unsupported;
+      }
       throw toIoException(requireNonNullElse(e.getCause(), e));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted; the operation may still take effect");
     }
+  }
+
+  /** Like {@link #toIoException}, but keeps the exceptions that report a misuse of this library. */
+  static Throwable convertFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException
+            ? requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    return cause instanceof UnsupportedOperationException
+            || cause instanceof IllegalArgumentException
+        ? cause
+        : toIoException(cause);
   }
 
   static IOException toIoException(Throwable failure) {

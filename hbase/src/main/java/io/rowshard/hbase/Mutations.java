@@ -1,17 +1,19 @@
 package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
 
 import io.rowshard.client.WriteResult;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.RawCell;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.Delete;
@@ -19,58 +21,158 @@ import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
-import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /** Converts HBase mutations to Rowshard's, and Rowshard's results to HBase's. */
 final class Mutations {
+  /** The cells of one Rowshard delete share this. */
+  private record DeleteTimestamp(long millis, boolean isExact) {}
+
   private Mutations() {}
 
-  /** Validates {@code mutation} and converts it. Nothing is written. */
-  static io.rowshard.client.Mutation convert(Mutation mutation, TableCall call, int maxCellBytes)
-      throws IOException {
+  /**
+   * Validates {@code mutations}, which change one row atomically, and converts them. Nothing is
+   * written.
+   *
+   * @param needsResult whether the caller will use {@link #toResult}
+   */
+  static io.rowshard.client.Mutation convert(
+      List<? extends Mutation> mutations, boolean needsResult, TableCall call) throws IOException {
+    checkArgument(!mutations.isEmpty(), "the RowMutations has no mutations");
+    String table = call.getTableName().getNameAsString();
+    List<io.rowshard.client.Mutation> steps = new ArrayList<>();
+    for (Mutation mutation : mutations) {
+      List<Cell> cells = getCells(mutation);
+      rejectUnsupported(mutation, cells);
+      Schema schema = call.checkAccess(mutation.getFamilyCellMap().keySet());
+      if (mutation instanceof Delete delete) {
+        steps.addAll(convertDelete(table, delete, cells, schema));
+      } else if (mutation instanceof Put) {
+        steps.add(convertPut(table, mutation.getRow(), cells, call.getMaxCellBytes()));
+      } else {
+        steps.add(convertReadModifyWrite(table, mutation, cells));
+      }
+    }
+    rejectOverlappingOperands(mutations);
+    boolean returnsCells = needsResult && mutations.stream().anyMatch(Mutations::returnsCells);
+    if (steps.size() > 1) {
+      var combined = new io.rowshard.client.RowMutations(table, steps.get(0).getRowKey());
+      steps.forEach(combined::add);
+      return returnsCells ? combined.returnCells() : combined;
+    }
+    if (returnsCells && steps.get(0) instanceof io.rowshard.client.Increment increment) {
+      return increment.returnCells();
+    }
+    return returnsCells && steps.get(0) instanceof io.rowshard.client.Append append
+        ? append.returnCells()
+        : steps.get(0);
+  }
+
+  /** Returns the new cells of an applied write of {@code mutations}. */
+  static Result toResult(List<? extends Mutation> mutations, WriteResult result) {
+    byte[][] columns =
+        mutations.stream()
+            .filter(Mutations::returnsCells)
+            .flatMap(mutation -> getCells(mutation).stream())
+            .map(Cells::toColumn)
+            .sorted(Bytes.BYTES_COMPARATOR)
+            .toArray(byte[][]::new);
+    byte[][] values = new byte[columns.length][];
+    long[] timestampsMillis = new long[columns.length];
+    for (int index = 0; index < columns.length; index++) {
+      values[index] = result.getValue(columns[index]);
+      timestampsMillis[index] = result.getTimestamp(columns[index]);
+    }
+    byte[] rowKey = mutations.get(0).getRow();
+    return Result.create(
+        Cells.toCells(new io.rowshard.client.Row(rowKey, columns, values, timestampsMillis)));
+  }
+
+  private static boolean returnsCells(Mutation mutation) {
+    return (mutation instanceof Increment increment && increment.isReturnResults())
+        || (mutation instanceof Append append && append.isReturnResults());
+  }
+
+  private static boolean isReadModifyWrite(Mutation mutation) {
+    return mutation instanceof Increment || mutation instanceof Append;
+  }
+
+  private static void rejectUnsupported(Mutation mutation, List<Cell> cells) {
     Unsupported.rejectAttributes(mutation);
-    Unsupported.rejectIf(
-        mutation.getTimestamp() != HConstants.LATEST_TIMESTAMP, "explicit timestamps");
-    List<Cell> cells = getCells(mutation);
+    Unsupported.rejectIf(mutation.getTTL() != Long.MAX_VALUE, "cell time to live");
     for (Cell cell : cells) {
-      Unsupported.rejectIf(
-          cell.getTimestamp() != HConstants.LATEST_TIMESTAMP, "explicit timestamps");
       Unsupported.rejectIf(
           cell instanceof RawCell rawCell && rawCell.getTags().hasNext(), "cell tags");
       Unsupported.rejectIf(
           (cell.getType() == Cell.Type.Put) == (mutation instanceof Delete),
           "a cell whose type differs from that of its mutation");
     }
-    call.checkAccess(mutation.getFamilyCellMap().keySet());
-    if (mutation instanceof Delete delete) {
-      return convertDelete(delete, cells, call);
+  }
+
+  /**
+   * HBase applies each operand to the value before the write, and Rowshard to the previous step.
+   */
+  private static void rejectOverlappingOperands(List<? extends Mutation> mutations) {
+    if (mutations.stream().noneMatch(Mutations::isReadModifyWrite)) {
+      return;
     }
-    String table = call.getTableName().getNameAsString();
-    if (mutation instanceof Put) {
-      checkArgument(!cells.isEmpty(), "the put has no columns");
-      var put = new io.rowshard.client.Put(table, mutation.getRow());
-      for (Cell cell : cells) {
-        checkArgument(
-            maxCellBytes <= 0 || cell.getSerializedSize() <= maxCellBytes,
-            "a cell of %s bytes exceeds %s=%s",
-            cell.getSerializedSize(),
-            ConnectionSettings.MAX_CELL_BYTES_KEY,
-            maxCellBytes);
-        put.add(Cells.toColumn(cell), CellUtil.cloneValue(cell));
+    String feature = "an increment or append of a column that the same write changes again";
+    Set<Bytes> columns = new HashSet<>();
+    Set<Bytes> families = new HashSet<>();
+    for (Mutation mutation : mutations) {
+      if (isReadModifyWrite(mutation)) {
+        mutation.getFamilyCellMap().keySet().forEach(family -> families.add(new Bytes(family)));
+        for (Cell cell : getCells(mutation)) {
+          Unsupported.rejectIf(!columns.add(new Bytes(Cells.toColumn(cell))), feature);
+        }
       }
-      return put;
     }
+    for (Mutation mutation : mutations) {
+      if (!isReadModifyWrite(mutation)) {
+        Unsupported.rejectIf(mutation.isEmpty(), feature);
+        for (Cell cell : getCells(mutation)) {
+          Unsupported.rejectIf(
+              isFamilyDelete(cell)
+                  ? families.contains(new Bytes(CellUtil.cloneFamily(cell)))
+                  : columns.contains(new Bytes(Cells.toColumn(cell))),
+              feature);
+        }
+      }
+    }
+  }
+
+  private static io.rowshard.client.Put convertPut(
+      String table, byte[] rowKey, List<Cell> cells, int maxCellBytes) {
+    checkArgument(!cells.isEmpty(), "the put has no columns");
+    var put = new io.rowshard.client.Put(table, rowKey);
+    for (Cell cell : cells) {
+      checkArgument(
+          maxCellBytes <= 0 || cell.getSerializedSize() <= maxCellBytes,
+          "a cell of %s bytes exceeds %s=%s",
+          cell.getSerializedSize(),
+          ConnectionSettings.MAX_CELL_BYTES_KEY,
+          maxCellBytes);
+      if (cell.getTimestamp() == LATEST_TIMESTAMP) {
+        put.add(Cells.toColumn(cell), CellUtil.cloneValue(cell));
+      } else {
+        put.add(Cells.toColumn(cell), cell.getTimestamp(), CellUtil.cloneValue(cell));
+      }
+    }
+    return put;
+  }
+
+  private static io.rowshard.client.Mutation convertReadModifyWrite(
+      String table, Mutation mutation, List<Cell> cells) throws IOException {
     if (cells.isEmpty()) {
       throw new DoNotRetryIOException(
           "the " + mutation.getClass().getSimpleName() + " has no columns");
     }
-    // HBase applies each operand to the old value, so all but one are lost.
     Unsupported.rejectIf(
-        cells.stream().map(Cells::toColumn).map(Bytes::new).distinct().count() < cells.size(),
-        "the same column twice in one increment or append");
+        cells.stream().anyMatch(cell -> cell.getTimestamp() != LATEST_TIMESTAMP),
+        "a timestamp in an increment or append");
     if (mutation instanceof Increment source) {
-      Unsupported.rejectTimeRange(source.getTimeRange());
+      rejectTimeRange(source.getTimeRange());
       var increment = new io.rowshard.client.Increment(table, mutation.getRow());
       for (Cell cell : cells) {
         if (cell.getValueLength() != Long.BYTES) {
@@ -82,7 +184,7 @@ final class Mutations {
       return increment;
     }
     if (mutation instanceof Append source) {
-      Unsupported.rejectTimeRange(source.getTimeRange());
+      rejectTimeRange(source.getTimeRange());
       var append = new io.rowshard.client.Append(table, mutation.getRow());
       cells.forEach(cell -> append.add(Cells.toColumn(cell), CellUtil.cloneValue(cell)));
       return append;
@@ -90,40 +192,56 @@ final class Mutations {
     throw Unsupported.create(mutation.getClass().getSimpleName());
   }
 
-  static Result toResult(Mutation mutation, WriteResult result) {
-    List<Cell> cells = new ArrayList<>();
-    if (mutation instanceof Increment increment && increment.isReturnResults()) {
-      for (Cell cell : getCells(increment)) {
-        cells.add(
-            Cells.createResultCell(cell, Bytes.toBytes(result.getLong(Cells.toColumn(cell)))));
-      }
-    } else if (mutation instanceof Append append && append.isReturnResults()) {
-      getCells(append).forEach(cell -> cells.add(Cells.createResultCell(cell, null)));
-    }
-    return new RowshardResult(cells);
+  private static void rejectTimeRange(TimeRange range) {
+    Unsupported.rejectIf(!range.isAllTime(), "a time range in an increment or append");
   }
 
-  private static io.rowshard.client.Delete convertDelete(
-      Delete source, List<Cell> cells, TableCall call) throws IOException {
-    var delete =
-        new io.rowshard.client.Delete(call.getTableName().getNameAsString(), source.getRow());
-    Set<byte[]> deletedFamilies = new TreeSet<>(Bytes.BYTES_COMPARATOR);
+  private static List<io.rowshard.client.Delete> convertDelete(
+      String table, Delete source, List<Cell> cells, Schema schema) {
+    if (cells.isEmpty()) {
+      return List.of(
+          createDelete(table, source.getRow(), new DeleteTimestamp(source.getTimestamp(), false)));
+    }
+    Map<DeleteTimestamp, io.rowshard.client.Delete> deletes = new LinkedHashMap<>();
     for (Cell cell : cells) {
-      Unsupported.rejectIf(cell.getType() == Cell.Type.DeleteFamilyVersion, "cell versions");
-      if (cell.getType() == Cell.Type.DeleteFamily) {
-        deletedFamilies.add(CellUtil.cloneFamily(cell));
+      byte[] family = CellUtil.cloneFamily(cell);
+      boolean isExact =
+          cell.getType() == Cell.Type.Delete || cell.getType() == Cell.Type.DeleteFamilyVersion;
+      if (isExact) {
+        Versions.rejectIfAllowed(family, schema, "a delete of one version");
+      }
+      Unsupported.rejectIf(
+          cell.getType() == Cell.Type.DeleteFamilyVersion
+              && cell.getTimestamp() == LATEST_TIMESTAMP,
+          "Delete.addFamilyVersion without a timestamp");
+      io.rowshard.client.Delete delete =
+          deletes.computeIfAbsent(
+              new DeleteTimestamp(
+                  cell.getTimestamp(), isExact && cell.getTimestamp() != LATEST_TIMESTAMP),
+              timestamp -> createDelete(table, source.getRow(), timestamp));
+      if (isFamilyDelete(cell)) {
+        delete.addRange(Cells.getFamilyStart(family), Cells.getFamilyEnd(family));
+      } else {
+        delete.add(Cells.toColumn(cell));
       }
     }
-    if (deletedFamilies.isEmpty()) {
-      cells.forEach(cell -> delete.add(Cells.toColumn(cell)));
-    } else {
-      // This deletes the whole row, so it must not rely on a cached list of families.
-      TableDescriptor descriptor = call.getCurrentSchema().requireDescriptor();
-      Unsupported.rejectIf(
-          !deletedFamilies.containsAll(descriptor.getColumnFamilyNames()),
-          "deleting some of a row's families");
+    return List.copyOf(deletes.values());
+  }
+
+  private static io.rowshard.client.Delete createDelete(
+      String table, byte[] rowKey, DeleteTimestamp timestamp) {
+    var delete = new io.rowshard.client.Delete(table, rowKey);
+    if (timestamp.millis() == LATEST_TIMESTAMP) {
+      return delete;
     }
-    return delete;
+    return timestamp.isExact()
+        ? delete.exactTimestamp(timestamp.millis())
+        : delete.maxTimestamp(timestamp.millis());
+  }
+
+  private static boolean isFamilyDelete(Cell cell) {
+    return cell.getType() == Cell.Type.DeleteFamily
+        || cell.getType() == Cell.Type.DeleteFamilyVersion;
   }
 
   private static List<Cell> getCells(Mutation mutation) {

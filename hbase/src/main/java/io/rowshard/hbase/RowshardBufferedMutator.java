@@ -2,7 +2,6 @@ package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -24,10 +23,8 @@ final class RowshardBufferedMutator implements BufferedMutator {
   private static final String FLUSH_TIMEOUT_KEY =
       "hbase.client.write.buffer.periodicflush.timeout.ms";
 
-  private final BufferedMutatorParams parameters;
-  private final ConnectionSettings settings;
-  private final RowshardClient client;
-  private final Schemas schemas;
+  private final TableContext context;
+  private final int lingerMillis;
   private final Consumer<RowshardBufferedMutator> closeListener;
   private final MutatorFailures failures;
 
@@ -38,21 +35,17 @@ final class RowshardBufferedMutator implements BufferedMutator {
 
   RowshardBufferedMutator(
       BufferedMutatorParams parameters,
-      ConnectionSettings settings,
-      RowshardClient client,
-      Schemas schemas,
+      TableContext context,
+      int lingerMillis,
       Consumer<RowshardBufferedMutator> closeListener) {
-    this.parameters = parameters;
-    this.settings = settings;
-    this.client = client;
-    this.schemas = schemas;
+    this.context = context.withMaxCellBytes(parameters.getMaxKeyValueSize());
+    this.lingerMillis = lingerMillis;
     this.closeListener = closeListener;
     failures = new MutatorFailures(parameters.getListener());
     Unsupported.rejectIf(
-        parameters.getOperationTimeout() > 0 || parameters.getRpcTimeout() > 0,
-        "a timeout for one mutator");
-    Unsupported.rejectIf(parameters.getMaxKeyValueSize() > 0, "a cell size limit for one mutator");
-    Unsupported.rejectIf(hasRequestAttributes(parameters), "request attributes");
+        parameters.getOperationTimeout() > 0
+            && parameters.getOperationTimeout() < context.timeoutMillis(),
+        "a timeout for one mutator that is shorter than the connection's");
     long flushTimeoutMillis = parameters.getWriteBufferPeriodicFlushTimeoutMs();
     setWriteBufferPeriodicFlush(
         flushTimeoutMillis >= 0
@@ -61,22 +54,14 @@ final class RowshardBufferedMutator implements BufferedMutator {
         0);
   }
 
-  private static boolean hasRequestAttributes(BufferedMutatorParams parameters) {
-    try {
-      return !parameters.getRequestAttributes().isEmpty();
-    } catch (NoSuchMethodError e) {
-      return false; // HBase has them since 2.6.
-    }
-  }
-
   @Override
   public TableName getName() {
-    return parameters.getTableName();
+    return context.name();
   }
 
   @Override
   public Configuration getConfiguration() {
-    return settings.configuration();
+    return context.configuration();
   }
 
   @Override
@@ -87,7 +72,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void mutate(List<? extends Mutation> mutations) throws IOException {
     checkState(!closed, "the mutator of table=%s is closed", getName());
-    TableCall call = new TableCall(getName(), schemas, settings.operationTimeoutMillis());
+    TableCall call = context.startCall();
     // An unsupported mutation throws before any mutation is buffered.
     var prepared = mutations.stream().map(mutation -> prepareWrite(mutation, call)).toList();
     prepared.forEach(Runnable::run);
@@ -102,7 +87,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   public void flush() throws IOException {
     CompletableFuture<?>[] earlierWrites = pendingWrites.toArray(CompletableFuture<?>[]::new);
     // This only ends the linger. Its result also covers other mutators' writes, so it is not used.
-    var unused = client.flushAsync();
+    var unused = context.client().flushAsync();
     Failures.await(CompletableFuture.allOf(earlierWrites));
     failures.reportFailures(this);
   }
@@ -124,25 +109,25 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void setWriteBufferPeriodicFlush(long timeoutMillis, long timerTickMillis) {
     Unsupported.rejectIf(
-        timeoutMillis > 0 && timeoutMillis < settings.lingerMillis(),
+        timeoutMillis > 0 && timeoutMillis < lingerMillis,
         "a flush timeout of "
             + timeoutMillis
             + " ms with "
             + RowshardConnection.LINGER_KEY
             + "="
-            + settings.lingerMillis());
+            + lingerMillis);
   }
 
   @Override
   public long getWriteBufferPeriodicFlushTimeoutMs() {
-    return settings.lingerMillis();
+    return lingerMillis;
   }
 
   /** Validates {@code mutation}, and returns a task that buffers it or records its failure. */
   private Runnable prepareWrite(Mutation mutation, TableCall call) {
     try {
-      var converted = Mutations.convert(mutation, call, settings.maxCellBytes());
-      return () -> trackWrite(mutation, client.write(converted));
+      var converted = Mutations.convert(List.of(mutation), /* needsResult= */ false, call);
+      return () -> trackWrite(mutation, context.client().write(converted));
     } catch (IOException e) {
       return () -> failures.addFailure(mutation, e, Thread.currentThread());
     }

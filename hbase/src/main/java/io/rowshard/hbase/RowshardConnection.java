@@ -24,6 +24,7 @@ import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableBuilder;
 import org.apache.hadoop.hbase.security.User;
+import org.apache.hadoop.hbase.util.VersionInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,11 @@ public final class RowshardConnection implements Connection {
   /** Optional: the longest wait of a row in a {@link BufferedMutator}, in milliseconds. */
   public static final String LINGER_KEY = "rowshard.mutator.linger.ms";
 
-  /**
-   * Not a class literal: that class cannot be loaded with HBase 2.4, whose interface is not public.
-   */
-  private static final String REGISTRY_CLASS_NAME = "io.rowshard.hbase.RowshardRegistry";
+  /** Not a class literal, because each release of HBase can load only one of the two. */
+  private static final String REGISTRY_CLASS_NAME =
+      VersionInfo.getVersion().startsWith("2.2.")
+          ? "io.rowshard.hbase.RowshardAsyncRegistry"
+          : "io.rowshard.hbase.RowshardRegistry";
 
   private final ConnectionSettings settings;
   private final ClientResources resources;
@@ -61,7 +63,6 @@ public final class RowshardConnection implements Connection {
       @Nullable User user,
       @Nullable Map<String, byte[]> attributes)
       throws IOException {
-    Unsupported.rejectIf(attributes != null && !attributes.isEmpty(), "connection attributes");
     // This also protects an application that sets only hbase.client.connection.impl.
     configuration.set(HConstants.CLIENT_CONNECTION_REGISTRY_IMPL_CONF_KEY, REGISTRY_CLASS_NAME);
     settings = ConnectionSettings.from(configuration);
@@ -95,36 +96,38 @@ public final class RowshardConnection implements Connection {
   @Override
   public TableBuilder getTableBuilder(TableName name, @Nullable ExecutorService pool) {
     return new TableBuilder() {
+      private int timeoutMillis;
+
       @Override
       public TableBuilder setOperationTimeout(int timeoutMillis) {
-        throw Unsupported.create(
-            "a timeout for one table; set " + HConstants.HBASE_CLIENT_OPERATION_TIMEOUT);
+        this.timeoutMillis = timeoutMillis;
+        return this;
       }
 
       @Override
       public TableBuilder setRpcTimeout(int timeoutMillis) {
-        return setOperationTimeout(timeoutMillis);
+        return this;
       }
 
       @Override
       public TableBuilder setReadRpcTimeout(int timeoutMillis) {
-        return setOperationTimeout(timeoutMillis);
+        return this;
       }
 
       @Override
       public TableBuilder setWriteRpcTimeout(int timeoutMillis) {
-        return setOperationTimeout(timeoutMillis);
+        return this;
       }
 
       @Override
       public TableBuilder setRequestAttribute(String key, byte[] value) {
-        throw Unsupported.create("request attributes");
+        return this;
       }
 
       @Override
       public Table build() {
         return PartialImplementation.create(
-            Table.class, new RowshardTable(name, settings, directClient, schemas));
+            Table.class, new RowshardTable(createDirectContext(name).withTimeout(timeoutMillis)));
       }
     };
   }
@@ -138,7 +141,10 @@ public final class RowshardConnection implements Connection {
   public BufferedMutator getBufferedMutator(BufferedMutatorParams parameters) {
     var mutator =
         new RowshardBufferedMutator(
-            parameters, settings, bufferedClient, schemas, openMutators::remove);
+            parameters,
+            createBufferedContext(parameters.getTableName()),
+            settings.lingerMillis(),
+            openMutators::remove);
     openMutators.add(mutator);
     return mutator;
   }
@@ -150,7 +156,7 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public RegionLocator getRegionLocator(TableName name) {
-    throw Unsupported.create("RegionLocator");
+    return createDirectContext(name).createRegionLocator();
   }
 
   /** Does nothing, because servers keep the client's range map current. */
@@ -159,7 +165,7 @@ public final class RowshardConnection implements Connection {
 
   @Override
   public String getClusterId() {
-    throw Unsupported.create("Connection.getClusterId");
+    return directClient.admin().getClusterStatus().getClusterId();
   }
 
   /** Also closes the open mutators, so that none of their failures remains unreported. */
@@ -185,6 +191,24 @@ public final class RowshardConnection implements Connection {
   @Override
   public boolean isAborted() {
     return aborted;
+  }
+
+  TableContext createDirectContext(TableName name) {
+    return createContext(name, directClient);
+  }
+
+  TableContext createBufferedContext(TableName name) {
+    return createContext(name, bufferedClient);
+  }
+
+  private TableContext createContext(TableName name, RowshardClient client) {
+    return new TableContext(
+        name,
+        getConfiguration(),
+        client,
+        schemas,
+        settings.operationTimeoutMillis(),
+        settings.maxCellBytes());
   }
 
   private void closeClients() {

@@ -2,27 +2,33 @@ package io.rowshard.hbase;
 
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.RegionLocations;
 import org.apache.hadoop.hbase.ServerName;
-import org.apache.hadoop.hbase.client.ConnectionRegistry;
+import org.apache.hadoop.hbase.client.PublicConnectionRegistry;
 import org.apache.hadoop.hbase.security.User;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The value of {@code hbase.client.registry.impl}. {@code ConnectionFactory.createAsyncConnection}
  * ignores {@code hbase.client.connection.impl} and finds its cluster through the registry. This one
- * fails every lookup, so that no part of an application keeps using an HBase cluster.
+ * selects {@link RowshardAsyncConnection} and locates no server, so that no part of an application
+ * keeps using an HBase cluster.
  */
-public final class RowshardRegistry implements ConnectionRegistry {
+public final class RowshardRegistry implements PublicConnectionRegistry {
   /** Called by {@code ConnectionFactory}. */
-  public RowshardRegistry(Configuration configuration, @Nullable User user) {}
+  public RowshardRegistry(Configuration configuration, @Nullable User user) {
+    this(configuration);
+  }
 
   /** Called by {@code ConnectionFactory} of older HBase releases. */
-  public RowshardRegistry(Configuration configuration) {}
+  public RowshardRegistry(Configuration configuration) {
+    RowshardAsyncConnection.selectImplementation(configuration);
+  }
 
   @Override
   public CompletableFuture<String> getClusterId() {
-    return rejectLookup();
+    return CompletableFuture.completedFuture(HConstants.CLUSTER_ID_DEFAULT);
   }
 
   @Override
@@ -46,7 +52,7 @@ public final class RowshardRegistry implements ConnectionRegistry {
   private static <T> CompletableFuture<T> rejectLookup() {
     return CompletableFuture.failedFuture(
         Unsupported.create(
-            "AsyncConnection; call createConnection with hbase.client.connection.impl="
+            "HBase's own connection; set hbase.client.connection.impl="
                 + RowshardConnection.class.getName()));
   }
 }

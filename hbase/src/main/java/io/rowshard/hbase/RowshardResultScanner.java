@@ -1,15 +1,18 @@
 package io.rowshard.hbase;
 
-import io.rowshard.client.RowKeys;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import io.rowshard.client.ReadOptions;
+import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
-import org.apache.hadoop.hbase.TableName;
+import java.util.List;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
@@ -17,37 +20,51 @@ import org.apache.hadoop.hbase.client.metrics.ScanMetrics;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** An HBase scanner. Columns are selected in the client. Not thread-safe. */
+/** An HBase scanner. It ignores later changes of its {@link Scan}. Not thread-safe. */
 final class RowshardResultScanner implements ResultScanner {
   private final RowshardClient client;
   private final String table;
-  private final Map<byte[], @Nullable NavigableSet<byte[]>> selection;
-  private final byte[] endKey;
-  private byte[] nextKey;
-  private long remainingCount;
+  private final ReadPlan plan;
+  private final ReadOptions options;
+  private final Iterator<Range<Bytes>> keyRanges;
+  private final int batchSize;
+  private final @Nullable ScanMetrics metrics;
+  private long remainingRowCount;
   private @Nullable RowScanner scanner;
-  private Iterator<io.rowshard.client.Row> rows = Collections.emptyIterator();
+  private Iterator<Row> rows = Collections.emptyIterator();
 
-  /** Rows that the current scanner may still return. */
-  private long requestedCount;
+  /** The rest of the current row. */
+  private Iterator<List<Cell>> batches = Collections.emptyIterator();
 
-  RowshardResultScanner(RowshardClient client, TableName name, Scan scan) {
+  RowshardResultScanner(RowshardClient client, Schema schema, Scan scan) throws IOException {
     this.client = client;
-    table = name.getNameAsString();
-    selection = scan.getFamilyMap();
-    nextKey = scan.includeStartRow() ? scan.getStartRow() : getSuccessor(scan.getStartRow());
-    endKey = scan.includeStopRow() ? getSuccessor(scan.getStopRow()) : scan.getStopRow();
-    remainingCount = scan.getLimit() > 0 ? scan.getLimit() : Long.MAX_VALUE;
+    table = schema.name().getNameAsString();
+    plan = new ReadPlan(scan, /* isExistenceCheck= */ false, schema);
+    ReadOptions ascending = plan.getSelection().toOptions();
+    options = scan.isReversed() ? ascending.withReversed() : ascending;
+    RangeSet<Bytes> keys = plan.getRows().subRangeSet(getBounds(scan));
+    keyRanges = (scan.isReversed() ? keys.asDescendingSetOfRanges() : keys.asRanges()).iterator();
+    batchSize = scan.getBatch() > 0 ? scan.getBatch() : Integer.MAX_VALUE;
+    metrics = scan.isScanMetricsEnabled() ? new ScanMetrics() : null;
+    remainingRowCount = scan.getLimit() > 0 ? scan.getLimit() : Long.MAX_VALUE;
   }
 
   @Override
   public @Nullable Result next() throws IOException {
-    return Failures.call(this::findNextResult).orElse(null);
+    try {
+      while (!batches.hasNext() && remainingRowCount > 0 && !plan.isFinished() && hasNextRow()) {
+        acceptRow(plan.evaluateRow(rows.next()));
+      }
+    } catch (RowshardException e) {
+      throw Failures.toIoException(e);
+    }
+    return batches.hasNext() ? Result.create(batches.next(), null, false, batches.hasNext()) : null;
   }
 
   @Override
   public void close() {
-    remainingCount = 0;
+    remainingRowCount = 0;
+    batches = Collections.emptyIterator();
     if (scanner != null) {
       scanner.close();
     }
@@ -61,34 +78,41 @@ final class RowshardResultScanner implements ResultScanner {
 
   @Override
   public @Nullable ScanMetrics getScanMetrics() {
-    return null; // As in HBase when they are not enabled.
+    return metrics;
   }
 
-  private Optional<Result> findNextResult() {
-    while (remainingCount > 0 && (endKey.length == 0 || Bytes.compareTo(nextKey, endKey) < 0)) {
-      // Rows without a selected cell do not count, so one request for the limit may not reach it.
-      if (requestedCount == 0) {
-        requestedCount = remainingCount;
-        scanner = client.scan(table, nextKey, endKey, requestedCount);
-        rows = scanner.iterator();
-      }
-      if (!rows.hasNext()) {
-        break;
-      }
-      io.rowshard.client.Row row = rows.next();
-      requestedCount--;
-      nextKey = getSuccessor(row.getKey());
-      Result result = Cells.toResult(row, selection);
-      if (!result.isEmpty()) {
-        remainingCount--;
-        return Optional.of(result);
-      }
+  private boolean hasNextRow() {
+    while (!rows.hasNext() && keyRanges.hasNext()) {
+      Range<Bytes> range = keyRanges.next();
+      scanner =
+          client.scan(
+              table,
+              KeyRanges.getStart(range),
+              KeyRanges.getEnd(range),
+              options.withRowLimit(plan.getRowLimit(remainingRowCount)));
+      rows = scanner.iterator();
     }
-    return Optional.empty();
+    return rows.hasNext();
   }
 
-  /** Returns the lowest key above {@code key}. The empty key is unbounded, and stays so. */
-  private static byte[] getSuccessor(byte[] key) {
-    return key.length == 0 ? key : RowKeys.getSuccessor(key);
+  private void acceptRow(List<Cell> cells) {
+    if (!cells.isEmpty()) {
+      remainingRowCount--;
+      batches = Lists.partition(cells, Math.min(batchSize, cells.size())).iterator();
+    }
+    if (metrics != null) {
+      metrics.countOfRowsScanned.incrementAndGet();
+      metrics.countOfRowsFiltered.addAndGet(cells.isEmpty() ? 1 : 0);
+      metrics.countOfBytesInResults.addAndGet(
+          cells.stream().mapToLong(cell -> cell.getSerializedSize() + Integer.BYTES).sum());
+    }
+  }
+
+  private static Range<Bytes> getBounds(Scan scan) {
+    return scan.isReversed()
+        ? KeyRanges.createRange(
+            scan.getStopRow(), scan.includeStopRow(), scan.getStartRow(), scan.includeStartRow())
+        : KeyRanges.createRange(
+            scan.getStartRow(), scan.includeStartRow(), scan.getStopRow(), scan.includeStopRow());
   }
 }

@@ -2,70 +2,75 @@ package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.CompareOperator;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Append;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
-import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Row;
+import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.coprocessor.Batch;
+import org.apache.hadoop.hbase.filter.CompareFilter;
+import org.apache.hadoop.hbase.filter.Filter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** An HBase table, called through {@link PartialImplementation}. Thread-safe. */
+@SuppressWarnings("deprecation") // Programs still call the deprecated forms of checkAndMutate.
 final class RowshardTable implements Table {
-  private final TableName name;
-  private final ConnectionSettings settings;
-  private final RowshardClient client;
-  private final Schemas schemas;
+  private final TableContext context;
 
-  RowshardTable(
-      TableName name, ConnectionSettings settings, RowshardClient client, Schemas schemas) {
-    this.name = name;
-    this.settings = settings;
-    this.client = client;
-    this.schemas = schemas;
+  RowshardTable(TableContext context) {
+    this.context = context;
   }
 
   @Override
   public TableName getName() {
-    return name;
+    return context.name();
   }
 
   @Override
   public Configuration getConfiguration() {
-    return settings.configuration();
+    return context.configuration();
   }
 
   @Override
   public TableDescriptor getDescriptor() throws IOException {
-    return schemas.loadDescriptor(name);
+    return context.schemas().loadDescriptor(getName());
   }
 
   @Override
   public RegionLocator getRegionLocator() {
-    throw Unsupported.create("RegionLocator");
+    return context.createRegionLocator();
+  }
+
+  @Override
+  public long getOperationTimeout(TimeUnit unit) {
+    return unit.convert(context.timeoutMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override
   public Result get(Get get) throws IOException {
-    return executeAction(get);
+    return executeAction(get).result();
   }
 
   @Override
@@ -78,7 +83,7 @@ final class RowshardTable implements Table {
 
   @Override
   public boolean exists(Get get) throws IOException {
-    return executeAction(new Get(get).setCheckExistenceOnly(true)).getExists();
+    return executeAction(new Get(get).setCheckExistenceOnly(true)).result().getExists();
   }
 
   @Override
@@ -94,10 +99,7 @@ final class RowshardTable implements Table {
 
   @Override
   public ResultScanner getScanner(Scan scan) throws IOException {
-    Unsupported.rejectOptions(scan);
-    startCall().checkAccess(scan.getFamilyMap().keySet());
-    Scan copy = new Scan(scan); // The caller may change its Scan while the scanner is open.
-    return Failures.call(() -> new RowshardResultScanner(client, name, copy));
+    return context.openScanner(scan);
   }
 
   @Override
@@ -142,7 +144,7 @@ final class RowshardTable implements Table {
 
   @Override
   public Result increment(Increment increment) throws IOException {
-    return executeAction(increment);
+    return executeAction(increment).result();
   }
 
   @Override
@@ -161,24 +163,93 @@ final class RowshardTable implements Table {
 
   @Override
   public Result append(Append append) throws IOException {
-    return executeAction(append);
+    return executeAction(append).result();
+  }
+
+  @Override
+  public Result mutateRow(RowMutations mutations) throws IOException {
+    return executeAction(mutations).result();
+  }
+
+  @Override
+  public CheckAndMutateResult checkAndMutate(CheckAndMutate action) throws IOException {
+    return executeAction(action).toConditionalResult();
+  }
+
+  @Override
+  public List<CheckAndMutateResult> checkAndMutate(List<CheckAndMutate> actions)
+      throws IOException {
+    return Stream.of(executeAll(actions)).map(result -> (CheckAndMutateResult) result).toList();
+  }
+
+  @Override
+  public CheckAndMutateBuilder checkAndMutate(byte[] row, byte[] family) {
+    return ConditionBuilder.create(
+        CheckAndMutateBuilder.class, row, family, write -> executeAction(write).isApplied());
+  }
+
+  @Override
+  public CheckAndMutateWithFilterBuilder checkAndMutate(byte[] row, Filter filter) {
+    return ConditionBuilder.create(
+        CheckAndMutateWithFilterBuilder.class,
+        row,
+        filter,
+        write -> executeAction(write).isApplied());
+  }
+
+  @Override
+  public boolean checkAndMutate(
+      byte[] row,
+      byte[] family,
+      byte[] qualifier,
+      CompareOperator operator,
+      byte @Nullable [] value,
+      RowMutations mutations)
+      throws IOException {
+    var check = new ConditionalWrite.ColumnCheck(family, qualifier, operator, value);
+    return executeAction(ConditionalWrite.create(row, check, null, mutations)).isApplied();
+  }
+
+  @Override
+  public boolean checkAndMutate(
+      byte[] row,
+      byte[] family,
+      byte[] qualifier,
+      CompareFilter.CompareOp operator,
+      byte @Nullable [] value,
+      RowMutations mutations)
+      throws IOException {
+    return checkAndMutate(
+        row, family, qualifier, CompareOperator.valueOf(operator.name()), value, mutations);
   }
 
   @Override
   public void batch(List<? extends Row> actions, Object @Nullable [] results) throws IOException {
+    batchCallback(actions, results, null);
+  }
+
+  /** The callback runs in the calling thread, and gets an empty region name. */
+  @Override
+  @SuppressWarnings("unchecked") // As in HBase, the caller knows the type of its results.
+  public <R> void batchCallback(
+      List<? extends Row> actions,
+      Object @Nullable [] results,
+      Batch.@Nullable Callback<R> callback)
+      throws IOException {
     checkArgument(
         results == null || results.length == actions.size(),
         "results must have one element for each of the %s actions",
         actions.size());
-    TableCall call = startCall();
-    // An unsupported action throws before any action has started.
-    var prepared = actions.stream().map(action -> prepareOrFail(action, call)).toList();
-    List<CompletableFuture<Result>> futures = prepared.stream().map(call::startAction).toList();
+    TableCall call = context.startCall();
+    var futures = ActionBatch.startActions(actions, context.client(), call);
     BatchFailures failures = new BatchFailures();
     for (int index = 0; index < futures.size(); index++) {
       Object result;
       try {
-        result = call.awaitAction(futures.get(index));
+        result = call.awaitAction(futures.get(index)).toBatchResult(actions.get(index));
+        if (callback != null) {
+          callback.update(HConstants.EMPTY_BYTE_ARRAY, actions.get(index).getRow(), (R) result);
+        }
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -197,54 +268,15 @@ final class RowshardTable implements Table {
   @Override
   public void close() {}
 
-  private TableCall startCall() {
-    return new TableCall(name, schemas, settings.operationTimeoutMillis());
-  }
-
-  private Result executeAction(Row action) throws IOException {
-    TableCall call = startCall();
-    return call.awaitAction(call.startAction(prepareAction(action, call)));
+  private Outcome executeAction(Row action) throws IOException {
+    TableCall call = context.startCall();
+    return call.awaitAction(
+        ActionBatch.startActions(List.of(action), context.client(), call).get(0));
   }
 
   private Object[] executeAll(List<? extends Row> actions) throws IOException {
     Object[] results = new Object[actions.size()];
     batch(actions, results);
     return results;
-  }
-
-  private Supplier<CompletableFuture<Result>> prepareOrFail(Row action, TableCall call) {
-    try {
-      return prepareAction(action, call);
-    } catch (IOException e) {
-      return () -> CompletableFuture.failedFuture(e);
-    }
-  }
-
-  /** Validates {@code action}, and returns a function that sends it. */
-  private Supplier<CompletableFuture<Result>> prepareAction(Row action, TableCall call)
-      throws IOException {
-    if (action instanceof Get get) {
-      Unsupported.rejectOptions(get);
-      call.checkAccess(get.familySet());
-      return () -> readRow(get);
-    }
-    if (action instanceof Mutation mutation) {
-      var converted = Mutations.convert(mutation, call, settings.maxCellBytes());
-      return () ->
-          client.write(converted).thenApply(result -> Mutations.toResult(mutation, result));
-    }
-    throw Unsupported.create(action.getClass().getSimpleName());
-  }
-
-  private CompletableFuture<Result> readRow(Get get) {
-    return client
-        .getAsync(name.getNameAsString(), get.getRow())
-        .thenApply(
-            row ->
-                row.map(cells -> Cells.toResult(cells, get.getFamilyMap()))
-                    .orElseGet(() -> new RowshardResult(List.of())))
-        .thenApply(
-            result ->
-                get.isCheckExistenceOnly() ? Result.create(List.of(), !result.isEmpty()) : result);
   }
 }

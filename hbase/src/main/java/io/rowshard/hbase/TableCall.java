@@ -25,11 +25,13 @@ final class TableCall {
   private final TableName name;
   private final Schemas schemas;
   private final int timeoutMillis;
+  private final int maxCellBytes;
   private final long deadlineNanos;
   private @Nullable CompletableFuture<Schema> cachedSchema;
   private @Nullable CompletableFuture<Schema> currentSchema;
 
-  TableCall(TableName name, Schemas schemas, int timeoutMillis) {
+  TableCall(TableName name, Schemas schemas, int timeoutMillis, int maxCellBytes) {
+    this.maxCellBytes = maxCellBytes;
     this.name = name;
     this.schemas = schemas;
     this.timeoutMillis = timeoutMillis;
@@ -40,8 +42,14 @@ final class TableCall {
     return name;
   }
 
-  /** Throws unless the schema permits access to {@code families}. A refusal is never stale. */
-  void checkAccess(Collection<byte[]> families) throws IOException {
+  int getMaxCellBytes() {
+    return maxCellBytes;
+  }
+
+  /**
+   * Returns a schema that permits access to {@code families}, or throws. A refusal is never stale.
+   */
+  Schema checkAccess(Collection<byte[]> families) throws IOException {
     if (cachedSchema == null) {
       cachedSchema = schemas.getCachedSchema(name);
     }
@@ -49,12 +57,14 @@ final class TableCall {
     try {
       schema.checkAccess(families);
     } catch (IOException e) {
-      getCurrentSchema().checkAccess(families);
+      schema = getCurrentSchema();
+      schema.checkAccess(families);
     }
+    return schema;
   }
 
   /** Returns a schema that was read during this call. */
-  Schema getCurrentSchema() throws IOException {
+  private Schema getCurrentSchema() throws IOException {
     if (currentSchema == null) {
       try {
         currentSchema = CompletableFuture.completedFuture(schemas.loadSchema(name));
@@ -72,14 +82,20 @@ final class TableCall {
   }
 
   <T> T awaitAction(CompletableFuture<T> action) throws IOException {
-    try {
-      return Failures.await(
-          action.orTimeout(getRemainingNanos() + OUTCOME_GRACE_NANOS, NANOSECONDS));
-    } catch (DoNotRetryIOException e) {
-      throw e.getCause() instanceof TimeoutException
-          ? new DoNotRetryIOException(describeTimeout("may still take effect"), e.getCause())
-          : e;
-    }
+    return Failures.await(applyDeadline(action));
+  }
+
+  /** Returns a future that completes by the deadline, and fails with HBase's exceptions. */
+  <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> action) {
+    return action
+        .orTimeout(getRemainingNanos() + OUTCOME_GRACE_NANOS, NANOSECONDS)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof TimeoutException
+                        ? new DoNotRetryIOException(
+                            describeTimeout("may still take effect"), failure)
+                        : Failures.convertFailure(failure)));
   }
 
   private long getRemainingNanos() {

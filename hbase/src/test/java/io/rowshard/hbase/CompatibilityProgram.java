@@ -316,7 +316,7 @@ final class CompatibilityProgram {
           + "/"
           + format(CellUtil.cloneQualifier(cell))
           + "="
-          + formatValue(cell);
+          + format(CellUtil.cloneValue(cell));
     } else if (value instanceof RetriesExhaustedWithDetailsException batch) {
       return "failed rows "
           + format(
@@ -336,14 +336,6 @@ final class CompatibilityProgram {
       return formatted.toString();
     }
     return String.valueOf(value);
-  }
-
-  private static String formatValue(Cell cell) {
-    try {
-      return format(CellUtil.cloneValue(cell));
-    } catch (UnsupportedOperationException e) {
-      return "unsupported";
-    }
   }
 
   private static Put createPut(String row, String value) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 
 import com.google.common.io.Resources;
 import io.rowshard.cli.LocalCluster;
@@ -23,9 +24,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
@@ -35,6 +38,7 @@ import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.Tag;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.AdvancedScanResultConsumer;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
@@ -54,14 +58,19 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.filter.BinaryComparator;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.apache.hadoop.hbase.filter.ValueFilter;
+import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
+import org.apache.hadoop.hbase.security.visibility.Authorizations;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RowshardConnectionTest {
@@ -99,18 +108,23 @@ final class RowshardConnectionTest {
 
   @Test
   void reproducesTheTranscriptOfHBase() throws Exception {
-    // Only the values in the results of three appends differ.
-    List<String> expected =
-        RealHBaseTest.readExpectedTranscript().stream()
-            .map(
-                line ->
-                    line.replace("append absent: l[a/x=ab]", "append absent: l[a/x=unsupported]")
-                        .replace(
-                            "append: l[a/x=abcd, a1/y:\\x00=x]",
-                            "append: l[a/x=unsupported, a1/y:\\x00=unsupported]")
-                        .replace("Exception, b3[a/x=s]", "Exception, b3[a/x=unsupported]"))
-            .toList();
-    assertThat(new CompatibilityProgram(connection).run()).containsExactlyElementsOf(expected);
+    assertThat(new CompatibilityProgram(connection).run())
+        .containsExactlyElementsOf(RealHBaseTest.readExpectedTranscript());
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = RealHBaseTest.ADDRESS_PROPERTY, matches = ".+")
+  void randomOperationsGiveTheResultsOfHBase() throws IOException {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set(
+        HConstants.ZOOKEEPER_QUORUM, System.getProperty(RealHBaseTest.ADDRESS_PROPERTY));
+    try (Connection hbase = ConnectionFactory.createConnection(configuration)) {
+      for (int seed = 1; seed <= 4; seed++) {
+        assertIterableEquals(
+            new RandomProgram(seed).runSteps(hbase, 1_500),
+            new RandomProgram(seed).runSteps(connection, 1_500));
+      }
+    }
   }
 
   @Test
@@ -122,9 +136,8 @@ final class RowshardConnectionTest {
     Put validPut = new Put(KEY).addColumn(FAMILY, KEY, KEY);
     List<ThrowingCallable> calls =
         List.of(
-            () -> table.put(new Put(KEY).addColumn(FAMILY, KEY, 5L, KEY)),
             () -> table.put(new Put(validPut).setTTL(1_000)),
-            () -> table.put(List.of(validPut, new Put(KEY, 5L).addColumn(FAMILY, KEY, KEY))),
+            () -> table.put(List.of(validPut, new Put(validPut).setTTL(1_000))),
             () -> table.put(new Put(KEY).add(createCell(KeyValue.Type.DeleteColumn, KEY))),
             () ->
                 table.put(
@@ -144,26 +157,25 @@ final class RowshardConnectionTest {
             () ->
                 table.append(
                     new Append(KEY).addColumn(FAMILY, KEY, KEY).addColumn(FAMILY, KEY, KEY)),
-            () -> mutator.mutate(List.of(validPut, new Delete(KEY, 5L))),
-            connection::getClusterId,
-            () -> table.get(new Get(KEY)).getMetrics(),
-            () -> table.delete(new Delete(KEY, 5L)),
-            () -> table.delete(new Delete(KEY).addFamily(FAMILY)),
-            () -> table.increment(new Increment(KEY).addColumn(FAMILY, KEY, 1).setTimeRange(1, 2)),
-            () -> table.get(new Get(KEY).readVersions(2)),
-            () -> table.get(new Get(KEY).setTimestamp(5)),
-            () -> table.get(new Get(KEY).setFilter(new KeyOnlyFilter())),
-            () -> table.get(new Get(KEY).setMaxResultsPerColumnFamily(1)),
-            () -> table.getScanner(new Scan().setReversed(true)),
+            () -> mutator.mutate(List.of(validPut, new Put(validPut).setTTL(1_000))),
+            () -> table.get((Get) new Get(KEY).setQueryMetricsEnabled(true)),
+            () -> table.get(new Get(KEY).setAuthorizations(new Authorizations("secret"))),
+            () -> table.get(new Get(KEY).setReplicaId(1)),
+            () -> table.increment(createIncrement().setTimeRange(1, 2)),
+            () -> table.increment(new Increment(KEY).setTimestamp(5).addColumn(FAMILY, KEY, 1)),
             () -> table.getScanner(new Scan().setRaw(true)),
-            () -> table.getScanner(new Scan().setBatch(1)),
+            () -> table.mutateRow(RowMutations.of(List.of(validPut, createIncrement()))),
+            () -> table.mutateRow(RowMutations.of(List.of(new Delete(KEY), createIncrement()))),
             () ->
                 table.checkAndMutate(
-                    CheckAndMutate.newBuilder(KEY).ifNotExists(FAMILY, KEY).build(validPut)),
-            () -> table.mutateRow(RowMutations.of(List.of(validPut))),
-            () -> table.batch(List.of(validPut, RowMutations.of(List.of(validPut))), new Object[2]),
+                    CheckAndMutate.newBuilder(KEY)
+                        .ifNotExists(FAMILY, KEY)
+                        .timeRange(TimeRange.at(5))
+                        .build(validPut)),
+            () ->
+                table.checkAndMutate(
+                    CheckAndMutate.newBuilder(KEY).ifMatches(new KeyOnlyFilter()).build(validPut)),
             () -> table.coprocessorService(KEY),
-            () -> connection.getRegionLocator(TABLE),
             () -> admin.snapshot("snapshot", TABLE),
             () ->
                 admin.createTable(
@@ -180,10 +192,8 @@ final class RowshardConnectionTest {
           .isInstanceOf(UnsupportedOperationException.class)
           .hasMessageStartingWith("Rowshard does not support ");
     }
-    assertUnsupported(() -> table.mutateRow(RowMutations.of(List.of(validPut))), "Table.mutateRow");
+    assertUnsupported(() -> table.coprocessorService(KEY), "Table.coprocessorService");
     assertUnsupported(() -> table.put(new Put(validPut).setTTL(1)), "cell time to live");
-    assertUnsupported(
-        () -> table.getScanner(new Scan().setScanMetricsEnabled(true)), "scan metrics");
     mutator.close();
     assertThat(table.exists(new Get(KEY))).isFalse();
   }
@@ -215,41 +225,42 @@ final class RowshardConnectionTest {
   }
 
   @Test
-  void refusesTimestampsAndKeepsTheOtherAccessors() throws IOException {
-    Table table = connection.getTable(createTable("timestamps"));
-    byte[] value = Bytes.toBytes(7L);
-    Result incremented =
-        table.increment(new Increment(KEY).addColumn(FAMILY, KEY, 7).addColumn(FAMILY, null, 1));
+  void refusesOnlyOperationsThatNeedOlderVersions() throws IOException {
+    TableName name = TableName.valueOf("versions");
+    connection
+        .getAdmin()
+        .createTable(
+            describeTable(name)
+                .modifyColumnFamily(
+                    ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setMaxVersions(3).build())
+                .build());
+    Table table = connection.getTable(name);
+    table.put(new Put(KEY).addColumn(FAMILY, KEY, 10, KEY));
+    var valueFilter = new ValueFilter(CompareOperator.EQUAL, new BinaryComparator(KEY));
 
-    for (Result result :
-        List.of(incremented, table.get(new Get(KEY)), table.getScanner(FAMILY).next())) {
-      Cell cell = result.getColumnLatestCell(FAMILY, KEY);
-      assertUnsupported(cell::getTimestamp, "cell timestamps");
-      assertUnsupported(result::getMap, "cell timestamps");
-      assertUnsupported(() -> new KeyValue(cell), "cell timestamps");
-      assertThat(result.getValue(FAMILY, KEY)).isEqualTo(value);
-      assertThat(result.getValue(FAMILY, null)).isEqualTo(Bytes.toBytes(1L));
-      assertThat(result.getValueAsByteBuffer(FAMILY, KEY).getLong()).isEqualTo(7);
-      assertThat(result.containsColumn(FAMILY, FAMILY)).isFalse();
-      assertThat(result.containsNonEmptyColumn(FAMILY, KEY)).isTrue();
-      assertThat(result.getColumnCells(FAMILY, KEY)).containsExactly(cell);
-      assertThat(result.getFamilyMap(FAMILY).get(KEY)).isEqualTo(value);
-      assertThat(result.getFamilyMap(KEY)).isEmpty();
-      assertThat(result.getNoVersionMap().get(FAMILY).get(KEY)).isEqualTo(value);
-      assertThat(result).hasToString("keyvalues={key/f:, key/f:key}");
-      assertThat(cell.getSerializedSize())
-          .isEqualTo(createCell(KeyValue.Type.Put, value).getSerializedSize());
-    }
+    assertUnsupported(() -> table.get(new Get(KEY).readVersions(2)), "several versions");
+    assertUnsupported(() -> table.get(new Get(KEY).setTimeRange(0, 10)), "time range");
+    assertUnsupported(() -> table.getScanner(new Scan().setTimeRange(0, 10)).next(), "time range");
+    assertUnsupported(() -> table.get(new Get(KEY).setFilter(valueFilter)), "ValueFilter");
+    assertUnsupported(() -> table.delete(new Delete(KEY).addColumn(FAMILY, KEY)), "one version");
+
+    assertThat(table.get(new Get(KEY).setTimeRange(0, 11)).value()).isEqualTo(KEY);
+    assertThat(table.exists(new Get(KEY).setTimeRange(11, 12))).isFalse();
+    assertThat(table.exists(new Get(KEY).addFamily(Bytes.toBytes("other")).readAllVersions()))
+        .isFalse();
+    table.delete(new Delete(KEY).addColumns(FAMILY, KEY));
+    assertThat(table.exists(new Get(KEY))).isFalse();
   }
 
   @Test
-  void savesAnAppendAndRefusesItsResult() throws IOException {
-    Table table = connection.getTable(createTable("appends"));
-    Result result = table.append(new Append(KEY).addColumn(FAMILY, KEY, KEY));
+  void deleteDoesNotHideALaterPutWithAnOlderTimestamp() throws IOException {
+    Table table = connection.getTable(createTable("late"));
+    table.delete(new Delete(KEY));
+    table.put(new Put(KEY).addColumn(FAMILY, KEY, 5, KEY));
 
-    assertUnsupported(
-        () -> result.getValue(FAMILY, KEY), "result of an append; the append is saved");
-    assertThat(table.get(new Get(KEY)).value()).isEqualTo(KEY);
+    assertThat(table.get(new Get(KEY)).rawCells())
+        .extracting(Cell::getTimestamp)
+        .containsExactly(5L);
   }
 
   @Test
@@ -326,7 +337,8 @@ final class RowshardConnectionTest {
   }
 
   @Test
-  void refusesAnAsyncConnectionWithoutContactingHBase() throws IOException {
+  void asyncConnectionWorksWithoutContactingHBase() throws IOException {
+    TableName name = createTable("async");
     try (ServerSocketChannel zooKeeper = ServerSocketChannel.open()) {
       zooKeeper
           .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -339,9 +351,36 @@ final class RowshardConnectionTest {
       for (Configuration configuration : List.of(documented, withoutRegistry)) {
         configuration.set(
             HConstants.ZOOKEEPER_QUORUM, "127.0.0.1:" + zooKeeper.socket().getLocalPort());
-        assertThatThrownBy(
-                () -> ConnectionFactory.createAsyncConnection(configuration).getNow(null))
-            .hasMessageContaining("Rowshard does not support AsyncConnection");
+        try (var async = ConnectionFactory.createAsyncConnection(configuration).join()) {
+          var table = async.getTable(name);
+          table.delete(new Delete(KEY)).join();
+          assertThat(
+                  table
+                      .checkAndMutate(
+                          CheckAndMutate.newBuilder(KEY)
+                              .ifNotExists(FAMILY, KEY)
+                              .build(createPut(FAMILY)))
+                      .join()
+                      .isSuccess())
+              .isTrue();
+          async.getBufferedMutator(name).mutate(new Put(FAMILY).addColumn(FAMILY, KEY, KEY)).join();
+          assertThat(table.scanAll(new Scan()).join())
+              .extracting(result -> result.getRow())
+              .containsExactly(FAMILY, KEY);
+          assertThat(table.existsAll(List.of(new Get(KEY), new Get(new byte[1]))).join())
+              .containsExactly(true, false);
+          assertThat(table.increment(createIncrement()).handle((result, failure) -> failure).join())
+              .isInstanceOf(DoNotRetryIOException.class);
+          assertThatThrownBy(table.scanAll(new Scan().addFamily(KEY))::join)
+              .hasCauseInstanceOf(NoSuchColumnFamilyException.class);
+          assertThat(table.getRegionLocator().getAllRegionLocations().join()).hasSize(1);
+          var consumer = new SuspendingConsumer();
+          table.scan(new Scan().setReversed(true), consumer);
+          var resumer = consumer.resumer.join();
+          assertThat(consumer.rowKeys).containsExactly(KEY);
+          resumer.resume();
+          assertThat(consumer.completion.join()).containsExactly(KEY, FAMILY);
+        }
       }
       assertThat(zooKeeper.accept()).isNull();
     }
@@ -554,5 +593,31 @@ final class RowshardConnectionTest {
     return TableDescriptorBuilder.newBuilder(name)
         .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
         .setColumnFamily(ColumnFamilyDescriptorBuilder.of("other"));
+  }
+
+  /** Suspends its scan after the first result. */
+  private static final class SuspendingConsumer implements AdvancedScanResultConsumer {
+    final List<byte[]> rowKeys = new CopyOnWriteArrayList<>();
+    final CompletableFuture<ScanResumer> resumer = new CompletableFuture<>();
+    final CompletableFuture<List<byte[]>> completion = new CompletableFuture<>();
+
+    @Override
+    public void onNext(Result[] results, ScanController controller) {
+      rowKeys.add(results[0].getRow());
+      if (!resumer.isDone()) {
+        resumer.complete(controller.suspend());
+      }
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      resumer.completeExceptionally(failure);
+      completion.completeExceptionally(failure);
+    }
+
+    @Override
+    public void onComplete() {
+      completion.complete(rowKeys);
+    }
   }
 }

@@ -1,0 +1,62 @@
+package io.rowshard.hbase;
+
+import io.rowshard.client.Condition;
+import io.rowshard.client.Row;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.filter.Filter;
+import org.apache.hadoop.hbase.filter.FilterList;
+import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * The filter of a {@code checkAndMutate}. The client evaluates it on the row that it has read, and
+ * the server tests that the filter's column is unchanged. A {@link Condition} covers one column, so
+ * the filter must too.
+ */
+final class FilterCondition {
+  private final Scan scan;
+  private final byte[] column;
+
+  FilterCondition(Filter filter, TableCall call) throws IOException {
+    List<SingleColumnValueFilter> tests =
+        Filters.flattenTree(filter)
+            .filter(node -> !(node instanceof FilterList))
+            .map(FilterCondition::requireColumnTest)
+            .toList();
+    List<Bytes> columns =
+        tests.stream()
+            .map(test -> new Bytes(Cells.toColumn(test.getFamily(), test.getQualifier())))
+            .distinct()
+            .toList();
+    Unsupported.rejectIf(
+        columns.size() != 1, "checkAndMutate with a filter of " + columns.size() + " columns");
+    column = columns.get(0).get();
+    scan = new Scan().setFilter(Filters.copyFilter(filter));
+    Versions.checkRead(scan, List.of(tests.get(0).getFamily()), call.checkAccess(List.of()));
+  }
+
+  /** Returns a condition that implies the filter, or nothing if the filter rejects {@code row}. */
+  Optional<Condition> evaluateRow(Optional<Row> row) throws IOException {
+    if (row.isEmpty() || new RowEvaluator(scan).evaluateRow(Cells.toCells(row.get())).isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] value = row.get().getValue(column);
+    if (value == null) {
+      throw Unsupported.create(
+          "checkAndMutate with a filter that accepts a row because it lacks column="
+              + Bytes.toStringBinary(column)
+              + "; call setFilterIfMissing(true), or use ifNotExists");
+    }
+    return Optional.of(Condition.isEqual(column, value));
+  }
+
+  private static SingleColumnValueFilter requireColumnTest(Filter filter) {
+    Unsupported.rejectIf(
+        filter.getClass() != SingleColumnValueFilter.class,
+        "checkAndMutate with a " + filter.getClass().getSimpleName());
+    return (SingleColumnValueFilter) filter;
+  }
+}

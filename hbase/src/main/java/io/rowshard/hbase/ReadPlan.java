@@ -1,0 +1,186 @@
+package io.rowshard.hbase;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import io.rowshard.client.ReadOptions;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowKeys;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.TimeRange;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one get or scan between the servers and this client. It keeps no reference to the {@link
+ * Scan}. Not thread-safe.
+ */
+final class ReadPlan {
+  /**
+   * What servers select of each row. Gets with equal selections share requests.
+   *
+   * @param columns null for all columns
+   */
+  record Selection(
+      @Nullable List<Range<Bytes>> columns,
+      boolean isKeysOnly,
+      long startMillis,
+      long endMillis,
+      int columnLimit) {
+    ReadOptions toOptions() {
+      ReadOptions options = ReadOptions.DEFAULT.withColumnLimit(columnLimit);
+      if (startMillis > 0 || endMillis != Long.MAX_VALUE) {
+        options = options.withTimeRange(startMillis, endMillis);
+      }
+      if (columns != null) {
+        List<byte[]> singleColumns = new ArrayList<>();
+        for (Range<Bytes> range : columns) {
+          byte[] start = KeyRanges.getStart(range);
+          if (Arrays.equals(RowKeys.getSuccessor(start), KeyRanges.getEnd(range))) {
+            singleColumns.add(start);
+          } else {
+            options = options.withColumnRange(start, KeyRanges.getEnd(range));
+          }
+        }
+        options = options.withColumns(singleColumns);
+      }
+      return isKeysOnly ? options.withKeysOnly() : options;
+    }
+  }
+
+  private final Schema schema;
+  private final FilterPushdown pushdown;
+  private final RowEvaluator evaluator;
+  private final TimeRange timeRange;
+  private final Map<byte[], TimeRange> timeRangesByFamily = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+  private final boolean isTimeRangeOnServer;
+  private final boolean acceptsEveryRow;
+  private final Selection selection;
+
+  ReadPlan(Scan scan, boolean isExistenceCheck, Schema schema) throws IOException {
+    this.schema = schema;
+    Collection<byte[]> families = findFamilies(scan, schema.descriptor());
+    Unsupported.rejectOptions(scan);
+    Versions.checkRead(scan, families, schema);
+    pushdown = FilterPushdown.analyzeFilter(scan.getFilter());
+    evaluator = new RowEvaluator(scan);
+    timeRange = scan.getTimeRange();
+    timeRangesByFamily.putAll(scan.getColumnFamilyTimeRange());
+    isTimeRangeOnServer =
+        timeRangesByFamily.isEmpty()
+            && (timeRange.getMax() == Long.MAX_VALUE
+                || families.stream().noneMatch(family -> Versions.areAllowed(family, schema)));
+
+    boolean filtersQualifiers = !pushdown.qualifiers().equals(KeyRanges.ALL);
+    boolean selectsColumns = scan.hasFamilies() || (filtersQualifiers && !families.isEmpty());
+    boolean isSelectionExact =
+        isTimeRangeOnServer
+            && (selectsColumns || !filtersQualifiers)
+            && scan.getRowOffsetPerColumnFamily() <= 0;
+    acceptsEveryRow = isSelectionExact && pushdown.acceptsEveryRow();
+    int columnLimit = Integer.MAX_VALUE;
+    if (isExistenceCheck && acceptsEveryRow) {
+      columnLimit = 1;
+    } else if (isSelectionExact && scan.getMaxResultsPerColumnFamily() < 0) {
+      columnLimit = haveColumnOrder(families) ? pushdown.columnLimit() : columnLimit;
+    } else if (acceptsEveryRow && families.size() == 1) {
+      columnLimit = Math.max(1, scan.getMaxResultsPerColumnFamily());
+    }
+    selection =
+        new Selection(
+            selectsColumns ? selectColumns(scan, families) : null,
+            pushdown.isKeysOnly() || (isExistenceCheck && pushdown.acceptsEveryRow()),
+            isTimeRangeOnServer ? timeRange.getMin() : 0,
+            isTimeRangeOnServer ? timeRange.getMax() : Long.MAX_VALUE,
+            columnLimit);
+  }
+
+  Selection getSelection() {
+    return selection;
+  }
+
+  /** Returns the row keys that the filter can accept. */
+  ImmutableRangeSet<Bytes> getRows() {
+    return pushdown.rows();
+  }
+
+  /** Returns how many rows servers must send for {@code resultCount} results. */
+  long getRowLimit(long resultCount) {
+    return acceptsEveryRow ? Math.min(resultCount, pushdown.rowLimit()) : Long.MAX_VALUE;
+  }
+
+  /** Returns whether all further rows would be rejected. */
+  boolean isFinished() {
+    return evaluator.isFinished();
+  }
+
+  /** Returns the cells of the next {@code row} that belong to the result. */
+  List<Cell> evaluateRow(Row row) throws IOException {
+    List<Cell> cells = Cells.toCells(row);
+    if (!isTimeRangeOnServer) {
+      cells.removeIf(cell -> !isInTimeRange(cell));
+    }
+    return evaluator.evaluateRow(cells);
+  }
+
+  private boolean isInTimeRange(Cell cell) {
+    byte[] family = CellUtil.cloneFamily(cell);
+    TimeRange range = timeRangesByFamily.getOrDefault(family, timeRange);
+    if (cell.getTimestamp() >= range.getMax()) {
+      Versions.rejectIfAllowed(family, schema, "a time range that ends before a cell's timestamp");
+    }
+    return range.withinTimeRange(cell.getTimestamp());
+  }
+
+  private List<Range<Bytes>> selectColumns(Scan scan, Collection<byte[]> families) {
+    List<Range<Bytes>> columns = new ArrayList<>();
+    for (byte[] family : families) {
+      NavigableSet<byte[]> qualifiers = scan.getFamilyMap().get(family);
+      if (qualifiers != null && !qualifiers.isEmpty()) {
+        qualifiers.stream()
+            .filter(qualifier -> pushdown.qualifiers().contains(new Bytes(qualifier)))
+            .map(qualifier -> KeyRanges.createSingleton(Cells.toColumn(family, qualifier)))
+            .forEach(columns::add);
+        continue;
+      }
+      for (Range<Bytes> range : pushdown.qualifiers().asRanges()) {
+        byte[] start = Cells.toColumn(family, KeyRanges.getStart(range));
+        byte[] end =
+            range.hasUpperBound()
+                ? Cells.toColumn(family, KeyRanges.getEnd(range))
+                : Cells.getFamilyEnd(family);
+        columns.add(KeyRanges.createRange(start, true, end, false));
+      }
+    }
+    return columns;
+  }
+
+  /** Returns the families that {@code scan} reads in HBase's order, or none if they are unknown. */
+  private static Collection<byte[]> findFamilies(Scan scan, @Nullable TableDescriptor descriptor) {
+    if (scan.hasFamilies()) {
+      return scan.getFamilyMap().keySet();
+    }
+    return descriptor == null
+        ? Set.of()
+        : descriptor.getColumnFamilyNames().stream().sorted(Bytes.BYTES_COMPARATOR).toList();
+  }
+
+  /** Returns whether Rowshard is known to order the columns of {@code families} as HBase does. */
+  private static boolean haveColumnOrder(Collection<byte[]> families) {
+    return !families.isEmpty()
+        && Comparators.isInOrder(
+            families.stream().map(Cells::getFamilyStart).toList(), Bytes.BYTES_COMPARATOR);
+  }
+}

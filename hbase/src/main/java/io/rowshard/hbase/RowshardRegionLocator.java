@@ -1,0 +1,84 @@
+package io.rowshard.hbase;
+
+import com.google.common.net.HostAndPort;
+import io.rowshard.client.Admin;
+import io.rowshard.client.RangeLocation;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.HRegionLocation;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionInfoBuilder;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a table's ranges as regions. An unassigned one has no server name. Thread-safe. */
+final class RowshardRegionLocator implements RegionLocator {
+  private final TableName name;
+  private final Admin admin;
+  private volatile @Nullable NavigableMap<byte[], HRegionLocation> locationsByStartKey;
+
+  RowshardRegionLocator(TableName name, Admin admin) {
+    this.name = name;
+    this.admin = admin;
+  }
+
+  @Override
+  public TableName getName() {
+    return name;
+  }
+
+  @Override
+  public HRegionLocation getRegionLocation(byte[] row, int replicaId, boolean reload)
+      throws IOException {
+    Unsupported.rejectIf(replicaId > 0, "region replicas");
+    NavigableMap<byte[], HRegionLocation> cached = locationsByStartKey;
+    return (reload || cached == null ? loadLocations() : cached).floorEntry(row).getValue();
+  }
+
+  @Override
+  public List<HRegionLocation> getRegionLocations(byte[] row, boolean reload) throws IOException {
+    return List.of(getRegionLocation(row, reload));
+  }
+
+  @Override
+  public List<HRegionLocation> getAllRegionLocations() throws IOException {
+    return List.copyOf(loadLocations().values());
+  }
+
+  @Override
+  public void clearRegionLocationCache() {
+    locationsByStartKey = null;
+  }
+
+  @Override
+  public void close() {}
+
+  private NavigableMap<byte[], HRegionLocation> loadLocations() throws IOException {
+    NavigableMap<byte[], HRegionLocation> locations = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    for (RangeLocation range : Failures.call(() -> admin.listRanges(name.getNameAsString()))) {
+      RegionInfo region =
+          RegionInfoBuilder.newBuilder(name)
+              .setStartKey(range.startKey())
+              .setEndKey(range.endKey())
+              .setRegionId(0) // The default is the current time, which would change its name.
+              .build();
+      locations.put(
+          range.startKey(), new HRegionLocation(region, toServerName(range.serverAddress())));
+    }
+    locationsByStartKey = locations;
+    return locations;
+  }
+
+  private static @Nullable ServerName toServerName(@Nullable String address) {
+    if (address == null) {
+      return null;
+    }
+    HostAndPort server = HostAndPort.fromString(address);
+    return ServerName.valueOf(server.getHost(), server.getPort(), 0);
+  }
+}

@@ -1,0 +1,45 @@
+package io.rowshard.hbase;
+
+import io.rowshard.client.RowshardClient;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+
+/** What a blocking or asynchronous table or mutator needs for its calls. */
+record TableContext(
+    TableName name,
+    Configuration configuration,
+    RowshardClient client,
+    Schemas schemas,
+    int timeoutMillis,
+    int maxCellBytes) {
+  /** The client's own timeout still applies, so this can only shorten it. Zero or less is unset. */
+  TableContext withTimeout(long millis) {
+    return millis <= 0 || millis >= timeoutMillis
+        ? this
+        : new TableContext(name, configuration, client, schemas, (int) millis, maxCellBytes);
+  }
+
+  /** Zero or less is unset. */
+  TableContext withMaxCellBytes(int bytes) {
+    return bytes <= 0
+        ? this
+        : new TableContext(name, configuration, client, schemas, timeoutMillis, bytes);
+  }
+
+  TableCall startCall() {
+    return new TableCall(name, schemas, timeoutMillis, maxCellBytes);
+  }
+
+  ResultScanner openScanner(Scan scan) throws IOException {
+    Unsupported.rejectQueryMetrics(scan);
+    return new RowshardResultScanner(
+        client, startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
+  }
+
+  RowshardRegionLocator createRegionLocator() {
+    return new RowshardRegionLocator(name, client.admin());
+  }
+}
