@@ -151,6 +151,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses more than 65% of its file descriptors"
 
+      - alert: RowshardAuthorityExpiring
+        expr: min by (job) (rowshard_authority_expiry_seconds) - time() < 90 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate authority expires within 90 days"
       - alert: RowshardCertificateExpiring
         expr: rowshard_certificate_expiry_seconds - time() < 30 * 24 * 3600
         labels: {severity: warning}

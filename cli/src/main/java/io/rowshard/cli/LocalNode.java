@@ -37,6 +37,7 @@ public final class LocalNode {
   private final NodeConfig config;
   private final List<String> arguments;
   private volatile @Nullable Process child;
+  private volatile @Nullable Path launcher;
 
   LocalNode(Path clusterDirectory, int index, NodeConfig config, List<String> arguments) {
     this.clusterDirectory = clusterDirectory;
@@ -137,6 +138,14 @@ public final class LocalNode {
     return start(Map.of(), List.of());
   }
 
+  /**
+   * Starts later processes through {@code launcher}, the {@code bin/rowshard} of another
+   * installation. Only this object finds such a process.
+   */
+  public void setLauncher(Path launcher) {
+    this.launcher = launcher;
+  }
+
   /** Like {@link #start()}, with further environment variables and command-line flags. */
   public boolean start(Map<String, String> environment, List<String> flags) throws IOException {
     Files.createDirectories(getLogFile().getParent());
@@ -173,13 +182,20 @@ public final class LocalNode {
         .filter(Files::isExecutable)
         .findFirst()
         .ifPresent(setsid -> command.add(setsid.toString()));
+    Path script = launcher;
+    command.addAll(script == null ? createJavaCommand() : List.of(script.toString()));
+    command.addAll(arguments);
+    return command;
+  }
+
+  private List<String> createJavaCommand() {
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarker());
     command.add("-XX:ErrorFile=" + getLogFile().resolveSibling(this + "-crash-%p.log"));
     command.addAll(config.getJavaOptions());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add(RowshardCommand.class.getName());
-    command.addAll(arguments);
     return command;
   }
 

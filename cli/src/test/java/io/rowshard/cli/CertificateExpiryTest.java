@@ -13,11 +13,13 @@ import io.rowshard.node.http.StatusReport;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.PeerIdentity.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +33,7 @@ final class CertificateExpiryTest {
   @TempDir private Path directory;
 
   @Test
-  void expiredNodesAreReportedAndLoseTheirRanges() throws IOException {
+  void expiredNodesAreReportedAndLoseTheirRangesUntilRenewed() throws IOException {
     try (LocalCluster cluster =
         TestPorts.buildCluster(LocalCluster.builder(directory).serverCount(3).enableTls())) {
       cluster.start();
@@ -40,10 +42,13 @@ final class CertificateExpiryTest {
               .filter(node -> !node.isActive())
               .findAny()
               .orElseThrow();
-      coordinator.kill();
+
       Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
-      coordinator.start();
+      List<String> flags = List.of("--tls-dir=" + directory.resolve("tls/expiring"));
+      coordinator.kill();
+      coordinator.start(Map.of(), flags);
       LocalNode server = cluster.addServer();
+      server.start(Map.of(), flags);
       assertThat(cluster.startNode(server)).isTrue();
       String address = server.getAddress().toString();
 
@@ -78,26 +83,33 @@ final class CertificateExpiryTest {
             .hasMessageContaining(address + " failed: the peer's certificate has expired");
       }
 
-      server.kill();
       issueNodeCertificate(Duration.ofDays(1));
-      assertThat(cluster.startNode(server)).isTrue();
       try (RowshardClient client = connect(address, TIMEOUT)) {
         assertThat(
                 Polling.waitUntil(
                     TIMEOUT,
                     () ->
                         listProblems(client).stream()
-                            .noneMatch(problem -> problem.contains("certificate of " + address))))
+                            .noneMatch(problem -> problem.contains("certificate of "))))
             .as("the renewal is reported")
             .isTrue();
+
+        // The next quorum needs new ZooKeeper connections of the renewed coordinator.
+        List<LocalNode> others =
+            cluster.getCoordinators().stream().filter(node -> !node.equals(coordinator)).toList();
+        for (LocalNode other : others) {
+          other.kill();
+        }
+        others.get(0).start();
+        client.admin().moveRange("t", ROW_KEY, address);
       }
     }
   }
 
-  /** Replaces the identity of the nodes that start from now on, and returns its expiry. */
+  /** Replaces the identity of the two expiring nodes, and returns its expiry. */
   private Instant issueNodeCertificate(Duration validity) throws IOException {
     Instant expiry = Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS);
-    Path nodeDirectory = directory.resolve("tls/node");
+    Path nodeDirectory = Files.createDirectories(directory.resolve("tls/expiring"));
     MoreFiles.deleteRecursively(nodeDirectory);
     CertificateAuthority.open(directory.resolve("tls/authority"))
         .issueCertificate(

@@ -33,6 +33,7 @@ import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -78,7 +79,8 @@ final class SecuredClusterTest {
     tlsDirectory = directory.resolve("tls");
     CertificateAuthority authority = CertificateAuthority.open(tlsDirectory.resolve("authority"));
     CertificateAuthority foreign =
-        CertificateAuthority.create(directory.resolve("other"), Duration.ofDays(1));
+        CertificateAuthority.create(directory.resolve("other"), Duration.ofDays(2));
+    issueIdentity(authority, Role.MONITOR, "monitor", Duration.ofDays(1));
     issueIdentity(authority, Role.CLIENT, "client", Duration.ofDays(1));
     issueIdentity(authority, Role.NODE, "expired", Duration.ofHours(-1));
     issueIdentity(foreign, Role.NODE, "foreign", Duration.ofDays(1));
@@ -125,7 +127,51 @@ final class SecuredClusterTest {
   }
 
   @Test
-  void monitoringNeedsRoleAdmin() throws Exception {
+  void monitorReadsOnlyMetrics() throws Exception {
+    assertThat(createProbe("monitor").requestMetrics(httpPorts.get(0))).isEqualTo("HTTP/1.1 200");
+    assertCallsDenied(
+        "monitor",
+        clientPort,
+        List.of(
+            Methods.ADMIN,
+            Methods.GET_MAP,
+            Methods.GET,
+            Methods.SCAN,
+            Methods.WRITE,
+            Methods.FLUSH_RANGES));
+  }
+
+  @Test
+  void logNamesTheCallerOfAChangeButNoRowKey() throws IOException {
+    try (RowshardClient admin = connect("admin")) {
+      admin.admin().createTable("audited", List.of(ROW_KEY));
+    }
+    Path log = cluster.findActiveCoordinator().orElseThrow().getLogFile();
+    String expected = "caller=\"admin\" create_table { name: \"audited\"";
+    Polling.waitUntil(Duration.ofSeconds(10), () -> Files.readString(log).contains(expected));
+    assertThat(Files.readString(log)).contains(expected).doesNotContain("split_keys");
+  }
+
+  @Test
+  void keyOfAnotherCertificateIsRefused() {
+    assertThatThrownBy(
+            () ->
+                TlsCredentials.load(
+                    tlsDirectory.resolve("node/ca.crt"),
+                    tlsDirectory.resolve("node/tls.crt"),
+                    tlsDirectory.resolve("admin/tls.key")))
+        .hasMessageContaining("is not the key of certificate");
+  }
+
+  @Test
+  void certificateCannotOutlastItsAuthority() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.open(tlsDirectory.resolve("authority"));
+    assertThatThrownBy(() -> issueIdentity(authority, Role.CLIENT, "late", Duration.ofDays(4000)))
+        .hasMessageContaining("after its authority");
+  }
+
+  @Test
+  void adminReadsMetricsButClientDoesNot() throws Exception {
     for (int port : httpPorts) {
       assertThat(createProbe("client").requestMetrics(port)).isEmpty();
       assertThat(createProbe("admin").requestMetrics(port)).isEqualTo("HTTP/1.1 200");
@@ -133,7 +179,7 @@ final class SecuredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"client", "admin"})
+  @ValueSource(strings = {"monitor", "client", "admin"})
   void logsFilesAndMetadataNeedRoleNode(String identity) throws Exception {
     for (int port : zooKeeperPorts) {
       assertThat(createProbe(identity).isRefused(port)).as("port %d", port).isTrue();

@@ -292,6 +292,20 @@ class AdminTest {
   }
 
   @Test
+  void stoppedDecommissionedServerCannotBeUndrained() {
+    String address = cluster.servers.get(0).getAddress();
+    cluster.runCommand(AdminRequests.setServerState(address, ServerInfo.State.DECOMMISSIONED));
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(20);
+    for (ServerInfo.State state : List.of(ServerInfo.State.ACTIVE, ServerInfo.State.DRAINING)) {
+      assertThatThrownBy(() -> cluster.runCommand(AdminRequests.setServerState(address, state)))
+          .hasStackTraceContaining("is decommissioned");
+    }
+    assertThat(cluster.readServer(0).getState())
+        .isIn(ServerInfo.State.DECOMMISSIONING, ServerInfo.State.DECOMMISSIONED);
+  }
+
+  @Test
   void lastThreeMachinesCannotLeave() {
     for (int index = 0; index < 2; index++) {
       cluster.runCommand(

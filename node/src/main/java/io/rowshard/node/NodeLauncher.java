@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.rowshard.coordinator.zookeeper.CoordinatorProcess;
@@ -21,11 +22,14 @@ import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.server.StorageServer;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +59,9 @@ public final class NodeLauncher {
   /** Runs the node until the process ends. */
   public static void runNode(NodeRole role, NodeConfig config)
       throws IOException, InterruptedException {
+    // In a container, the JVM reports the container's limit as the total.
+    config.checkMemoryFits(
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     TlsCredentials credentials = loadVerifiedCredentials(config);
     // Also for a coordinator, the open disk locks the directory against a second process.
     try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {
@@ -72,7 +79,12 @@ public final class NodeLauncher {
                     log.close();
                   }));
       ClassArchive.maintainArchive(role);
-      new CountDownLatch(1).await();
+      while (true) {
+        Thread.sleep(TlsCredentials.RELOAD_INTERVAL.toMillis());
+        if (credentials != null) {
+          credentials.reloadFiles();
+        }
+      }
     }
   }
 
@@ -100,8 +112,23 @@ public final class NodeLauncher {
         config.getPorts(),
         config.getDataDirectory(),
         PID);
+    logMissingLibraries();
     if (credentials == null) {
       LOG.warn("TLS is off: anyone who reaches these ports can read and change all data");
+    }
+  }
+
+  private void logMissingLibraries() {
+    List<String> names =
+        new ArrayList<>(NettyRuntime.listMissingNativeLibraries(credentials != null));
+    if (role == NodeRole.SERVER && !LZ4Factory.fastestInstance().toString().endsWith("JNI")) {
+      names.add("LZ4");
+    }
+    if (!names.isEmpty()) {
+      LOG.warn(
+          "Using slower Java code instead of the native libraries {}; they need Linux on x86-64, and java.io.tmpdir={} must be writable and not mounted noexec",
+          names,
+          System.getProperty("java.io.tmpdir"));
     }
   }
 

@@ -68,6 +68,10 @@ final class ProcessMetrics {
           "rowshard.certificate.expiry.seconds",
           "End of the node certificate's validity, in Unix time",
           () -> credentials.getExpiry().getEpochSecond());
+      registerGauge(
+          "rowshard.authority.expiry.seconds",
+          "End of the certificate authority's validity, in Unix time",
+          () -> credentials.getAuthorityExpiry().getEpochSecond());
     }
     File directory = config.getDataDirectory().toFile();
     registerSampledGauge(

@@ -169,7 +169,7 @@ public final class Methods {
       new Method<>(
           7,
           "GetMetrics",
-          Role.ADMIN,
+          Role.MONITOR,
           Codec.of(GetMetricsRequest.parser()),
           Codec.of(GetMetricsResponse.parser()));
 

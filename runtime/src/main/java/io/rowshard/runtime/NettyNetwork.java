@@ -68,6 +68,18 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(Address address, Connection.Handler handler) {
+    if (credentials != null && credentials.tryClaimReload()) {
+      // A client has no thread that polls the files. If this attempt fails, the next has the new
+      // ones.
+      eventLoop.observe(
+          eventLoop.submitLookup(
+              () -> {
+                credentials.reloadFiles();
+                return credentials;
+              }),
+          unused -> {},
+          failure -> LOG.warn("Cannot reload the TLS files", failure));
+    }
     // Responses are bounded by the requests in flight, so each connection has its own budget.
     FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
     NettyConnection connection =

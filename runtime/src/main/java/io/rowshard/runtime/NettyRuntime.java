@@ -4,8 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -104,5 +108,17 @@ public final class NettyRuntime implements AutoCloseable {
   @Override
   public void close() {
     eventLoop.close();
+  }
+
+  /** Returns the names of the optional native libraries that failed to load. */
+  public static List<String> listMissingNativeLibraries(boolean usesTls) {
+    List<String> names = new ArrayList<>();
+    if (!Epoll.isAvailable()) {
+      names.add("epoll");
+    }
+    if (usesTls && !OpenSsl.isAvailable()) {
+      names.add("BoringSSL");
+    }
+    return names;
   }
 }

@@ -9,9 +9,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
@@ -51,9 +54,34 @@ public final class PemFiles {
     String algorithm = certificate.getPublicKey().getAlgorithm();
     try {
       byte[] encoded = Base64.getMimeDecoder().decode(matcher.group(1));
-      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+      PrivateKey key =
+          KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+      if (!isKeyPair(key, certificate.getPublicKey())) {
+        throw new IOException(
+            file
+                + " is not the key of certificate '"
+                + certificate.getSubjectX500Principal()
+                + "'");
+      }
+      return key;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " holds no valid " + algorithm + " key", e);
     }
+  }
+
+  private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    if (privateKey instanceof RSAKey first && publicKey instanceof RSAKey second) {
+      return first.getModulus().equals(second.getModulus());
+    }
+    String algorithm = privateKey.getAlgorithm();
+    Signature signature =
+        Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : algorithm);
+    signature.initSign(privateKey);
+    signature.update(publicKey.getEncoded());
+    byte[] signed = signature.sign();
+    signature.initVerify(publicKey);
+    signature.update(publicKey.getEncoded());
+    return signature.verify(signed);
   }
 }

@@ -4,19 +4,23 @@ import io.rowshard.runtime.PeerIdentity.Role;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts a certificate that the cluster's authority signed for a sufficient role. Host names are
  * not compared: every node has the same rights, and only a node's certificate may serve.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
-  private final X509TrustManager chainValidator;
-  private final Role minimumCallerRole;
+  private final Supplier<X509TrustManager> chainValidator;
 
-  RoleTrustManager(X509TrustManager chainValidator, Role minimumCallerRole) {
+  /** Null if each request is authorized instead. */
+  private final @Nullable Role minimumCallerRole;
+
+  RoleTrustManager(Supplier<X509TrustManager> chainValidator, @Nullable Role minimumCallerRole) {
     this.chainValidator = chainValidator;
     this.minimumCallerRole = minimumCallerRole;
   }
@@ -24,7 +28,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.checkClientTrusted(chain, authType);
+    chainValidator.get().checkClientTrusted(chain, authType);
     checkRole(chain[0], minimumCallerRole);
   }
 
@@ -43,7 +47,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.checkServerTrusted(chain, authType);
+    chainValidator.get().checkServerTrusted(chain, authType);
     checkRole(chain[0], Role.NODE);
   }
 
@@ -61,13 +65,13 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return chainValidator.getAcceptedIssuers();
+    return chainValidator.get().getAcceptedIssuers();
   }
 
-  private static void checkRole(X509Certificate certificate, Role required)
+  private static void checkRole(X509Certificate certificate, @Nullable Role required)
       throws CertificateException {
     PeerIdentity identity = TlsCredentials.parseIdentity(certificate);
-    if (!identity.role().includes(required)) {
+    if (required != null && !identity.role().includes(required)) {
       throw new CertificateException(
           "role %s is required, but certificate '%s' has role %s"
               .formatted(required, identity.name(), identity.role()));

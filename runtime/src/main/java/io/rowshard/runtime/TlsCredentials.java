@@ -1,38 +1,27 @@
 package io.rowshard.runtime;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.rowshard.runtime.PeerIdentity.Role;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
-import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One identity for mutual TLS 1.3, and the authorities that it trusts. A certificate's subject has
@@ -44,40 +33,21 @@ public final class TlsCredentials {
   public static final String KEY_FILE = "tls.key";
   public static final String PROTOCOL = "TLSv1.3";
 
-  private final List<X509Certificate> chain;
-  private final PrivateKey key;
-  private final PeerIdentity identity;
-  private final KeyManagerFactory keyManagers;
-  private final X509TrustManager chainValidator;
-  private final Supplier<SslContext> clientContext = Suppliers.memoize(this::createClientContext);
-  private final Supplier<SslContext> serverContext = Suppliers.memoize(this::createServerContext);
+  public static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
+  private static final Logger LOG = LoggerFactory.getLogger(TlsCredentials.class);
 
-  private TlsCredentials(
-      List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key)
-      throws GeneralSecurityException, IOException {
-    this.chain = chain;
-    this.key = key;
-    identity = parseIdentity(chain.get(0));
-
-    KeyStore keys = createKeyStore();
-    keys.setKeyEntry("identity", key, new char[0], chain.toArray(X509Certificate[]::new));
-    keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    keyManagers.init(keys, new char[0]);
-
-    KeyStore anchors = createKeyStore();
-    for (X509Certificate authority : authorities) {
-      anchors.setCertificateEntry("authority-" + anchors.size(), authority);
-    }
-    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-    trustManagers.init(anchors);
-    chainValidator = (X509TrustManager) trustManagers.getTrustManagers()[0];
+  private interface Loader {
+    TlsMaterial loadMaterial() throws IOException;
   }
 
-  /** An in-memory store. Unlike PKCS #12, this type runs no slow password derivation. */
-  private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
+  private final Loader loader;
+  private final AtomicLong lastReloadNanos = new AtomicLong(System.nanoTime());
+  private volatile TlsMaterial material;
+  private String lastReloadFailure = "";
+
+  private TlsCredentials(Loader loader) throws IOException {
+    this.loader = loader;
+    material = loader.loadMaterial();
   }
 
   /** Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} of a directory. */
@@ -91,83 +61,78 @@ public final class TlsCredentials {
   /** Reads three PEM files; the key is unencrypted PKCS #8. */
   public static TlsCredentials load(Path authorityFile, Path certificateFile, Path keyFile)
       throws IOException {
-    for (Path file : List.of(authorityFile, certificateFile, keyFile)) {
-      if (!Files.isReadable(file)) {
-        throw new IOException("TLS file " + file + " is missing or not readable");
-      }
-    }
-    List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    return new TlsCredentials(() -> TlsMaterial.load(authorityFile, certificateFile, keyFile));
+  }
+
+  /**
+   * Reads the files again, for later connections. Files that are invalid, partly replaced or for a
+   * lesser role are logged and ignored.
+   */
+  public synchronized void reloadFiles() {
     try {
-      return new TlsCredentials(
-          PemFiles.readCertificates(authorityFile),
-          chain,
-          PemFiles.readPrivateKey(keyFile, chain.get(0)));
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot use " + certificateFile + ": " + e.getMessage(), e);
+      TlsMaterial loaded = loader.loadMaterial();
+      if (!loaded.hasSameCertificates(material)) {
+        loaded.verify(getIdentity().role());
+        material = loaded;
+        LOG.info("Reloaded the TLS files: name={} expiry={}", getIdentity().name(), getExpiry());
+      }
+      lastReloadFailure = "";
+    } catch (IOException | CertificateException e) {
+      if (!e.toString().equals(lastReloadFailure)) {
+        lastReloadFailure = e.toString();
+        LOG.warn("Keeping the previous TLS files: {}", e.getMessage());
+      }
     }
   }
 
+  /** Returns true at most once in each {@link #RELOAD_INTERVAL}. */
+  boolean tryClaimReload() {
+    long lastNanos = lastReloadNanos.get();
+    long nowNanos = System.nanoTime();
+    return nowNanos - lastNanos >= RELOAD_INTERVAL.toNanos()
+        && lastReloadNanos.compareAndSet(lastNanos, nowNanos);
+  }
+
   public PeerIdentity getIdentity() {
-    return identity;
+    return material.getIdentity();
   }
 
   /** Returns the earliest expiry in the chain, which may be that of an intermediate certificate. */
   public Instant getExpiry() {
-    return Collections.min(
-        Lists.transform(chain, certificate -> certificate.getNotAfter().toInstant()));
+    return material.getExpiry();
+  }
+
+  /** Returns the expiry of the authority that signed the chain. */
+  public Instant getAuthorityExpiry() {
+    return material.getAuthorityExpiry();
   }
 
   /** Checks that a peer which trusts the same authorities would accept this identity now. */
   public void verify(Role requiredRole) throws CertificateException {
-    getTrustManager(requiredRole)
-        .checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
+    material.verify(requiredRole);
   }
 
+  /** Returns a manager of the current key, which no reload changes. */
   public X509KeyManager getKeyManager() {
-    return (X509KeyManager) keyManagers.getKeyManagers()[0];
+    return material.getKeyManager();
   }
 
   /** Accepts callers with at least {@code minimumCallerRole}, and only nodes as servers. */
   public X509ExtendedTrustManager getTrustManager(Role minimumCallerRole) {
-    return new RoleTrustManager(chainValidator, minimumCallerRole);
+    return new RoleTrustManager(() -> material.getChainValidator(), minimumCallerRole);
   }
 
-  /** Returns a JDK context that trusts as {@link #getTrustManager} does. */
+  /** Returns a JDK context that trusts as {@link #getTrustManager} does, and follows reloads. */
   public SSLContext createSslContext(Role minimumCallerRole) {
-    try {
-      SSLContext context = SSLContext.getInstance(PROTOCOL);
-      TrustManager[] trustManagers = {getTrustManager(minimumCallerRole)};
-      context.init(keyManagers.getKeyManagers(), trustManagers, null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
-    }
+    return ReloadingContextSpi.createContext(() -> material, minimumCallerRole);
   }
 
   SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return clientContext.get().newHandler(allocator);
+    return material.createClientHandler(allocator);
   }
 
   SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return serverContext.get().newHandler(allocator);
-  }
-
-  private SslContext createClientContext() {
-    return buildContext(
-        SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
-  }
-
-  private SslContext createServerContext() {
-    return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
-  }
-
-  /** Netty uses BoringSSL where its library loads, and the JDK's implementation elsewhere. */
-  private SslContext buildContext(SslContextBuilder builder) {
-    try {
-      return builder.protocols(PROTOCOL).trustManager(getTrustManager(Role.CLIENT)).build();
-    } catch (SSLException e) {
-      throw new IllegalStateException("cannot use certificate '" + identity.name() + "'", e);
-    }
+    return material.createServerHandler(allocator);
   }
 
   public static PeerIdentity getPeerIdentity(SSLSession session) throws SSLException {
@@ -188,7 +153,8 @@ public final class TlsCredentials {
       return new PeerIdentity(role, getOnlyValue(attributes, "CN"));
     } catch (InvalidNameException | IllegalArgumentException e) {
       throw new CertificateException(
-          "subject '" + subject + "' needs one CN, and one OU of client, admin or node", e);
+          "subject '" + subject + "' needs one CN, and one OU of monitor, client, admin or node",
+          e);
     }
   }
 

@@ -75,7 +75,7 @@ final class AdminService {
   void forwardCommand(AdminRequest request, Responder<AdminResponse> responder) {
     coordinator.call(
         Methods.ADMIN,
-        request,
+        request.toBuilder().setCallerName(responder.getCaller().name()).build(),
         ADMIN_TIMEOUT_NANOS,
         responder::respond,
         failure -> {

@@ -11,6 +11,7 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.write.WriteCall;
 import io.rowshard.storage.StorageEngine;
+import java.util.function.LongSupplier;
 
 /**
  * The parts of a server that live as long as its process. Only the classes that construct others
@@ -26,7 +27,7 @@ public record ServerContext(
     StorageEngine engine,
     CoordinatorClient coordinator,
     IdentityFile identity,
-    long certificateExpiryMillis,
+    LongSupplier certificateExpiryMillis,
     Admission admission,
     ServerMetrics metrics,
     LoadMonitor loadMonitor) {

@@ -88,7 +88,7 @@ public final class StorageServer {
             StorageEngines.create(config.storage(), loop, clock, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             identity,
-            network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
+            () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
             new Admission(loop, budget, config.timeSliceNanos()),
             new ServerMetrics(registry),
             new LoadMonitor(registry, map, incarnation));

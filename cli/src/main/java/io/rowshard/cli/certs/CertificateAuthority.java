@@ -24,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
@@ -98,6 +99,12 @@ public final class CertificateAuthority {
         identity.name().matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"),
         "name '%s' must be 1 to 64 letters, digits or ._@- and start with a letter or digit",
         identity.name());
+    Instant authorityExpiry = certificate.getNotAfter().toInstant();
+    checkArgument(
+        !expiry.truncatedTo(ChronoUnit.SECONDS).isAfter(authorityExpiry),
+        "the certificate would expire at %s, after its authority at %s; lower --days or replace the authority",
+        expiry,
+        authorityExpiry);
     KeyPair keys = generateKeys();
     X500Principal subject =
         new X500Principal(

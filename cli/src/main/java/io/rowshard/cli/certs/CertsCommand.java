@@ -59,7 +59,7 @@ public final class CertsCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "One of client, admin and node.")
+              description = "One of monitor, client, admin and node.")
           Role role,
       @Option(
               names = "--name",

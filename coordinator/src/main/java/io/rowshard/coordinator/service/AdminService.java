@@ -62,6 +62,7 @@ public final class AdminService {
   private final ReplicaService replicas;
   private final MetadataStore.Term term;
   private final TableCommands tables;
+
   private final SnapshotService snapshots;
   private final BackupCommands backups;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
@@ -121,6 +122,7 @@ public final class AdminService {
       respond(responder, table == null ? response : response.setTable(table.getInfo()));
       return;
     }
+    AuditLog.recordCommand(request, responder.getCaller());
     try {
       PendingCommand command =
           new PendingCommand(
@@ -360,6 +362,13 @@ public final class AdminService {
     }
     // Only the coordinator declares a decommission complete.
     boolean decommission = isDecommission(requestedState);
+    if (!decommission && isDecommission(server.info.getState()) && !server.isResponsive()) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          "server "
+              + server
+              + " is decommissioned and does not run; to use it again, start it first");
+    }
     ServerInfo.State state = decommission ? ServerInfo.State.DECOMMISSIONING : requestedState;
     if (server.info.getState() != state
         && !(decommission && isDecommission(server.info.getState()))) {

@@ -142,6 +142,16 @@ public final class NodeConfig {
     }
   }
 
+  /** Fails at the start, because the kernel would otherwise kill the node under load. */
+  public void checkMemoryFits(long limitBytes) {
+    long memoryBytes = values.get(Settings.MEMORY);
+    if (memoryBytes > limitBytes) {
+      throw new ConfigException(
+          "memory=%dMiB exceeds the %dMiB of this machine or container"
+              .formatted(memoryBytes >> 20, limitBytes >> 20));
+    }
+  }
+
   public Path getDataDirectory() {
     return values.get(Settings.DATA_DIR);
   }

@@ -1,6 +1,7 @@
 package io.rowshard.node.http;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -10,6 +11,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.rowshard.node.NodeState;
@@ -28,7 +30,8 @@ import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@code /metrics}, {@code /health} and {@code /ready}. With TLS, callers need role admin.
+ * Serves {@code /metrics}, {@code /health} and {@code /ready}. With TLS, callers need role monitor,
+ * and role admin for the status page, which shows row keys.
  */
 public final class MonitoringEndpoint {
   private static final int LOOP_TIMEOUT_SECONDS = 5;
@@ -60,7 +63,7 @@ public final class MonitoringEndpoint {
       throw new BindException("cannot listen on " + address + ": " + e.getMessage());
     }
     server.createContext("/", this::handleExchange);
-    server.createContext(StatusPage.PATH, statusPage);
+    server.createContext(StatusPage.PATH, exchange -> serveStatusPage(statusPage, exchange));
     server.setExecutor(
         Executors.newFixedThreadPool(
             THREAD_COUNT,
@@ -71,7 +74,7 @@ public final class MonitoringEndpoint {
   private static HttpsServer createHttpsServer(TlsCredentials credentials) throws IOException {
     HttpsServer server = HttpsServer.create();
     server.setHttpsConfigurator(
-        new HttpsConfigurator(credentials.createSslContext(Role.ADMIN)) {
+        new HttpsConfigurator(credentials.createSslContext(Role.MONITOR)) {
           @Override
           public void configure(HttpsParameters connection) {
             SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
@@ -96,11 +99,27 @@ public final class MonitoringEndpoint {
                       TimeUnit.SECONDS)
                   .join()
               : new Response(HTTP_BAD_METHOD, "use GET\n");
-      byte[] body = method.equals("HEAD") ? new byte[0] : response.body().getBytes(UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
-      exchange.getResponseBody().write(body);
+      sendResponse(exchange, response);
     }
+  }
+
+  private static void serveStatusPage(StatusPage page, HttpExchange exchange) throws IOException {
+    if (exchange instanceof HttpsExchange secure
+        && !TlsCredentials.getPeerIdentity(secure.getSSLSession()).role().includes(Role.ADMIN)) {
+      try (exchange) {
+        sendResponse(exchange, new Response(HTTP_FORBIDDEN, "the status page needs role admin\n"));
+      }
+    } else {
+      page.handle(exchange);
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+    byte[] body =
+        exchange.getRequestMethod().equals("HEAD") ? new byte[0] : response.body().getBytes(UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+    exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
   }
 
   private Response createResponse(String path) {

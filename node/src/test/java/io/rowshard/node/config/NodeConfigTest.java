@@ -30,6 +30,14 @@ final class NodeConfigTest {
   @TempDir Path directory;
 
   @Test
+  void memoryMustFitTheLimit() {
+    NodeConfig config = resolve(SERVER, Map.of(), Map.of("memory", "2GiB"));
+    config.checkMemoryFits(2L << 30);
+    assertThatThrownBy(() -> config.checkMemoryFits(1L << 30))
+        .hasMessageContaining("memory=2048MiB exceeds the 1024MiB");
+  }
+
+  @Test
   void flagOverridesPrefixedKeyWhichOverridesPlainKey() {
     Map<String, String> file = Map.of("memory", "1GiB", "server.memory", "2GiB");
     assertThat(resolve(COORDINATOR, file, Map.of()).getJavaOptions()).contains("-Xmx768m");

@@ -122,6 +122,15 @@ public final class ClusterNetwork implements Network {
     return network.getAllocator();
   }
 
+  /** Sends the handshake again if the certificate has been renewed since it was sent. */
+  void announceRenewal() {
+    long expiryMillis = network.getCertificateExpiryMillis().orElse(0);
+    if (expiryMillis != handshake.getCertificateExpiryMillis()) {
+      handshake = handshake.toBuilder().setCertificateExpiryMillis(expiryMillis).build();
+      connections.forEach(VerifiedConnection::sendHandshake);
+    }
+  }
+
   Handshake getHandshake() {
     return handshake;
   }

@@ -75,6 +75,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   @Override
   public void onFrame(ByteBuf frame) {
+    network.announceRenewal();
     if (Frames.trySkipHandshakeHeader(frame)) {
       try {
         handleHandshake(CODEC.decode(frame));

@@ -18,6 +18,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.StorageEngine;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports one log's health and load to the active coordinator, and applies its responses. */
@@ -30,7 +31,7 @@ public final class Heartbeater {
   private final StorageEngine engine;
   private final HeartbeatSender sender;
   private final IdentityFile identity;
-  private final long certificateExpiryMillis;
+  private final LongSupplier certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final int logId;
   private final ReplicatedLog log;
@@ -53,7 +54,7 @@ public final class Heartbeater {
       StorageEngine engine,
       HeartbeatSender sender,
       IdentityFile identity,
-      long certificateExpiryMillis,
+      LongSupplier certificateExpiryMillis,
       ServerMetrics metrics,
       int logId,
       ReplicatedLog log,
@@ -152,7 +153,8 @@ public final class Heartbeater {
   private long getStallNanos() {
     long expiredNanos =
         MILLISECONDS.toNanos(
-            LongMath.saturatedSubtract(loop.getWallClockMillis(), certificateExpiryMillis));
+            LongMath.saturatedSubtract(
+                loop.getWallClockMillis(), certificateExpiryMillis.getAsLong()));
     return Longs.max(log.getStallNanos(), identity.getStallNanos(), expiredNanos);
   }
 

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
       FaultsCommand.class,
       HistoryCommand.class,
       SnapshotsCommand.class,
-      StressCommand.class
+      StressCommand.class,
+      UpgradeCommand.class
     })
 public final class CheckCommand {
   @Option(

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  * share.
  */
 final class FaultRun implements AutoCloseable {
-  private static final int SERVER_COUNT = 5;
+  static final int SERVER_COUNT = 5;
   private static final int CLIENT_COUNT = 4;
   private static final int RANGES_PER_TABLE = 15;
   private static final int PROGRESS_WRITE_COUNT = 500;
@@ -41,14 +42,22 @@ final class FaultRun implements AutoCloseable {
       Map.of("server.max-log-size", "1MiB", "server.split-size", "256KiB");
 
   /** {@code settings} are keys and values of the nodes' configuration file. */
-  record Options(int basePort, long seed, int requestsPerSecond, Map<String, String> settings) {}
+  record Options(int basePort, long seed, int requestsPerSecond, Map<String, String> settings) {
+    /** Returns {@code settings}, on top of small sizes if {@code seed} is even. */
+    Map<String, String> resolveSettings() {
+      Map<String, String> resolved = new HashMap<>(seed % 2 == 0 ? SMALL_SIZES : Map.of());
+      resolved.putAll(settings);
+      return resolved;
+    }
+  }
 
   private final TestCluster cluster;
   private final Random random;
   private final RowshardClient client;
   private final RecordedLoad load;
 
-  private FaultRun(TestCluster cluster, long seed, int requestsPerSecond) {
+  FaultRun(TestCluster cluster, Options options, List<RecordedLoad.Profile> profiles) {
+    long seed = options.seed();
     this.cluster = cluster;
     this.random = new Random(Long.rotateLeft(seed * 0x9E3779B97F4A7C15L, 32));
     String bootstrapServers = cluster.getBootstrapServers();
@@ -66,9 +75,10 @@ final class FaultRun implements AutoCloseable {
     load =
         new RecordedLoad(
             () -> ClientConfig.builder().bootstrapServers(bootstrapServers),
+            profiles,
             new Workload(WORKLOAD, seed),
             CLIENT_COUNT,
-            requestsPerSecond);
+            options.requestsPerSecond());
   }
 
   /**
@@ -78,32 +88,31 @@ final class FaultRun implements AutoCloseable {
    * @throws AssertionError if a promise was broken, a process failed or the cluster did not recover
    */
   static CheckReport runScenario(FaultScenario scenario, Path directory, Options options) {
-    Map<String, String> settings = new HashMap<>(options.seed() % 2 == 0 ? SMALL_SIZES : Map.of());
-    settings.putAll(options.settings());
     try (TestCluster cluster =
             TestCluster.start(
                 directory,
                 options.basePort(),
                 scenario.isIdle() ? Limits.REPLICA_COUNT : SERVER_COUNT,
                 scenario.getRouting(),
-                settings);
-        FaultRun run = new FaultRun(cluster, options.seed(), options.requestsPerSecond())) {
-      return run.execute(scenario);
+                options.resolveSettings());
+        FaultRun run = new FaultRun(cluster, options, RecordedLoad.MIXED_TIMEOUTS)) {
+      return run.execute(scenario::injectFaults, scenario.isIdle());
     }
   }
 
-  private CheckReport execute(FaultScenario scenario) {
+  /** Runs {@code faults} under the load, or after it if {@code isIdle}, and checks the history. */
+  CheckReport execute(Consumer<FaultRun> faults, boolean isIdle) {
     CheckReport report;
     try {
       // The faults find data in runs as well as in the log.
       waitForWrites();
       flushTables();
       waitForWrites();
-      if (scenario.isIdle()) {
+      if (isIdle) {
         report = load.finishAndCheck();
-        scenario.injectFaults(this);
+        faults.accept(this);
       } else {
-        scenario.injectFaults(this);
+        faults.accept(this);
         waitUntilAvailable();
         report = load.finishAndCheck();
       }

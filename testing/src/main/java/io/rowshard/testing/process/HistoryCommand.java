@@ -60,6 +60,7 @@ final class HistoryCommand implements Callable<Integer> {
     try (RecordedLoad load =
         new RecordedLoad(
             connection::configureClient,
+            RecordedLoad.MIXED_TIMEOUTS,
             new Workload(config, seed),
             clientCount,
             requestsPerSecond)) {

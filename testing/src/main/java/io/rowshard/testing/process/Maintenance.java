@@ -17,20 +17,26 @@ final class Maintenance {
   static void restartEveryNode(FaultRun run) {
     TestCluster cluster = run.getCluster();
     for (LocalNode server : cluster.getServers()) {
-      String address = cluster.getAddress(server);
-      run.getAdmin().drainServer(address);
-      run.waitUntilRangesMoveOff(server);
-      cluster.stop(server);
-      cluster.start(server);
-      run.getAdmin().undrainServer(address);
-      run.getAdmin().waitUntilReplicated();
-      run.waitForWrites();
+      restartServer(run, server);
     }
     for (LocalNode coordinator : cluster.getCoordinators()) {
       cluster.stop(coordinator);
       cluster.start(coordinator);
       run.flushTables();
     }
+  }
+
+  /** Follows the documented procedure. */
+  static void restartServer(FaultRun run, LocalNode server) {
+    TestCluster cluster = run.getCluster();
+    String address = cluster.getAddress(server);
+    run.getAdmin().drainServer(address);
+    run.waitUntilRangesMoveOff(server);
+    cluster.stop(server);
+    cluster.start(server);
+    run.getAdmin().undrainServer(address);
+    run.getAdmin().waitUntilReplicated();
+    run.waitForWrites();
   }
 
   /** Three of the original servers leave permanently, so no file keeps all its first replicas. */

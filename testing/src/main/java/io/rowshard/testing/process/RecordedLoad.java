@@ -1,5 +1,8 @@
 package io.rowshard.testing.process;
 
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableList;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
@@ -16,24 +19,42 @@ import java.util.function.Supplier;
 /**
  * Runs a workload on several clients, each with a thread of its own, and records the history.
  *
- * <p>The clients differ in linger, buffer and delivery timeout, so that one fault produces retries
- * in some and {@code UNKNOWN} outcomes in others. One more client is closed and replaced every few
- * seconds with writes in flight.
+ * <p>The clients take their settings from the profiles in turn, and the first makes the final
+ * reads. One more client is closed and replaced every few seconds with writes in flight.
  */
 final class RecordedLoad implements AutoCloseable {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
 
-  private record Profile(Duration linger, Duration deliveryTimeout, long bufferBytes) {}
+  /** With {@code abortsRequests}, a restart fails the client's pending requests. */
+  record Profile(
+      Duration linger, Duration deliveryTimeout, long bufferBytes, boolean abortsRequests) {
+    Profile(Duration linger, Duration deliveryTimeout, long bufferBytes) {
+      this(linger, deliveryTimeout, bufferBytes, /* abortsRequests= */ true);
+    }
+  }
 
-  /** The first profile has the default timeout, and makes the final reads. */
-  private static final List<Profile> PROFILES =
-      List.of(
+  /** One fault produces retries in some of these clients and {@code UNKNOWN} outcomes in others. */
+  static final ImmutableList<Profile> MIXED_TIMEOUTS =
+      ImmutableList.of(
           new Profile(Duration.ZERO, Duration.ofSeconds(30), 32 << 20),
           new Profile(Duration.ofMillis(2), Duration.ofMillis(700), 32 << 20),
           new Profile(Duration.ofMillis(200), Duration.ofSeconds(30), 32 << 20),
           new Profile(Duration.ofMillis(20), Duration.ofSeconds(3), 256 << 10));
 
+  /** Clients whose writes a planned change must not fail. */
+  static final ImmutableList<Profile> DEFAULT_TIMEOUTS =
+      MIXED_TIMEOUTS.stream()
+          .map(
+              profile ->
+                  new Profile(
+                      profile.linger(),
+                      Duration.ofSeconds(30),
+                      32 << 20,
+                      /* abortsRequests= */ false))
+          .collect(toImmutableList());
+
   private final Supplier<ClientConfig.Builder> configFactory;
+  private final List<Profile> profiles;
   private final Workload workload;
   private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
   private final List<LoadClient> clients = new ArrayList<>();
@@ -47,10 +68,12 @@ final class RecordedLoad implements AutoCloseable {
    */
   RecordedLoad(
       Supplier<ClientConfig.Builder> configFactory,
+      List<Profile> profiles,
       Workload workload,
       int clientCount,
       int requestsPerSecond) {
     this.configFactory = configFactory;
+    this.profiles = profiles;
     this.workload = workload;
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
     for (int i = 0; i < clientCount; i++) {
@@ -102,12 +125,19 @@ final class RecordedLoad implements AutoCloseable {
       long endNanos = System.nanoTime() + RESTART_INTERVAL.toNanos();
       try (LoadClient client = connectClient(restartCount)) {
         client.issueRequests(requestsPerSecond, () -> running && System.nanoTime() - endNanos < 0);
+        if (!getProfile(restartCount).abortsRequests()) {
+          client.waitUntilWritesResolve();
+        }
       }
     }
   }
 
+  private Profile getProfile(int index) {
+    return profiles.get(index % profiles.size());
+  }
+
   private LoadClient connectClient(int index) {
-    Profile profile = PROFILES.get(index % PROFILES.size());
+    Profile profile = getProfile(index);
     ClientConfig config =
         configFactory
             .get()

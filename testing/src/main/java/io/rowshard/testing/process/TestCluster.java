@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,17 @@ public final class TestCluster implements AutoCloseable {
       int serverCount,
       Routing routing,
       Map<String, String> settings) {
+    return start(directory, basePort, serverCount, routing, settings, cluster -> {});
+  }
+
+  /** Also runs {@code initializer} before any node starts. */
+  static TestCluster start(
+      Path directory,
+      int basePort,
+      int serverCount,
+      Routing routing,
+      Map<String, String> settings,
+      Consumer<TestCluster> initializer) {
     LocalCluster.Builder builder =
         LocalCluster.builder(directory)
             .serverCount(serverCount)
@@ -76,6 +88,7 @@ public final class TestCluster implements AutoCloseable {
     TestCluster cluster = new TestCluster(callUnchecked(builder::build), routing);
     try {
       cluster.getNodes().forEach(cluster::forwardPorts);
+      initializer.accept(cluster);
       cluster.start(cluster.getNodes());
       return cluster;
     } catch (RuntimeException | Error e) {

@@ -1,0 +1,183 @@
+package io.rowshard.runtime;
+
+import static io.rowshard.runtime.TlsCredentials.PROTOCOL;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.rowshard.runtime.PeerIdentity.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of the files of {@link TlsCredentials}. */
+final class TlsMaterial {
+  private final List<X509Certificate> authorities;
+  private final Instant expiry;
+
+  private final List<X509Certificate> chain;
+  private final PrivateKey key;
+  private final PeerIdentity identity;
+  private final KeyManagerFactory keyManagers;
+  private final X509TrustManager chainValidator;
+  private final Map<Role, SSLContext> jdkContexts = new ConcurrentHashMap<>();
+  private final Supplier<SslContext> clientContext = Suppliers.memoize(this::createClientContext);
+  private final Supplier<SslContext> serverContext = Suppliers.memoize(this::createServerContext);
+
+  private TlsMaterial(
+      List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key)
+      throws GeneralSecurityException, IOException {
+    this.authorities = authorities;
+    this.chain = chain;
+    expiry =
+        Collections.min(
+            Lists.transform(chain, certificate -> certificate.getNotAfter().toInstant()));
+    this.key = key;
+    identity = TlsCredentials.parseIdentity(chain.get(0));
+
+    KeyStore keys = createKeyStore();
+    keys.setKeyEntry("identity", key, new char[0], chain.toArray(X509Certificate[]::new));
+    keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keyManagers.init(keys, new char[0]);
+
+    KeyStore anchors = createKeyStore();
+    for (X509Certificate authority : authorities) {
+      anchors.setCertificateEntry("authority-" + anchors.size(), authority);
+    }
+    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(anchors);
+    chainValidator = (X509TrustManager) trustManagers.getTrustManagers()[0];
+  }
+
+  /** An in-memory store. Unlike PKCS #12, this type runs no slow password derivation. */
+  private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  /** Reads three PEM files; the key is unencrypted PKCS #8. */
+  static TlsMaterial load(Path authorityFile, Path certificateFile, Path keyFile)
+      throws IOException {
+    for (Path file : List.of(authorityFile, certificateFile, keyFile)) {
+      if (!Files.isReadable(file)) {
+        throw new IOException("TLS file " + file + " is missing or not readable");
+      }
+    }
+    List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    try {
+      return new TlsMaterial(
+          PemFiles.readCertificates(authorityFile),
+          chain,
+          PemFiles.readPrivateKey(keyFile, chain.get(0)));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot use " + certificateFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  Instant getExpiry() {
+    return expiry;
+  }
+
+  Instant getAuthorityExpiry() {
+    X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+    return authorities.stream()
+        .filter(authority -> authority.getSubjectX500Principal().equals(issuer))
+        .map(authority -> authority.getNotAfter().toInstant())
+        .max(Instant::compareTo)
+        .orElse(expiry);
+  }
+
+  boolean hasSameCertificates(TlsMaterial other) {
+    return chain.equals(other.chain) && authorities.equals(other.authorities);
+  }
+
+  X509TrustManager getChainValidator() {
+    return chainValidator;
+  }
+
+  /** Checks that a peer which trusts the same authorities would accept this identity now. */
+  void verify(Role requiredRole) throws CertificateException {
+    getTrustManager(requiredRole)
+        .checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
+  }
+
+  X509KeyManager getKeyManager() {
+    return (X509KeyManager) keyManagers.getKeyManagers()[0];
+  }
+
+  private X509ExtendedTrustManager getTrustManager(@Nullable Role minimumCallerRole) {
+    return new RoleTrustManager(() -> chainValidator, minimumCallerRole);
+  }
+
+  /** Returns a JDK context that trusts as {@link #getTrustManager} does. */
+  SSLContext getSslContext(Role minimumCallerRole) {
+    return jdkContexts.computeIfAbsent(minimumCallerRole, this::createSslContext);
+  }
+
+  private SSLContext createSslContext(Role minimumCallerRole) {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      TrustManager[] trustManagers = {getTrustManager(minimumCallerRole)};
+      context.init(keyManagers.getKeyManagers(), trustManagers, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
+    }
+  }
+
+  SslHandler createClientHandler(ByteBufAllocator allocator) {
+    return clientContext.get().newHandler(allocator);
+  }
+
+  SslHandler createServerHandler(ByteBufAllocator allocator) {
+    return serverContext.get().newHandler(allocator);
+  }
+
+  private SslContext createClientContext() {
+    return buildContext(
+        SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+  }
+
+  private SslContext createServerContext() {
+    return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+  }
+
+  /** Netty uses BoringSSL where its library loads, and the JDK's implementation elsewhere. */
+  private SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.protocols(PROTOCOL).trustManager(getTrustManager(null)).build();
+    } catch (SSLException e) {
+      throw new IllegalStateException("cannot use certificate '" + identity.name() + "'", e);
+    }
+  }
+}
