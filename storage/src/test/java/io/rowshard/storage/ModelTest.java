@@ -17,6 +17,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.storage.RangeStore.Result;
+import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.Run;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,8 +138,10 @@ class ModelTest {
       fixture.simulation.await(flush);
       fixture.simulation.await(fixture.store.awaitCompactions(), Duration.ofMinutes(5));
       assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
-      assertThat(IntStream.range(0, fixture.store.getRuns().size()).mapToObj(fixture::openRun))
-          .filteredOn(run -> !run.getInfo().getContinuation() && !outlivesItsWindow(run))
+      List<Run> runs =
+          IntStream.range(0, fixture.store.getRuns().size()).mapToObj(fixture::openRun).toList();
+      assertThat(runs)
+          .filteredOn(run -> !run.getInfo().getContinuation() && !outlivesItsWindow(run, runs))
           .hasSizeLessThanOrEqualTo(8);
       verifyReadsWithoutContention();
       fixture.simulation.runFor(Duration.ofSeconds(10));
@@ -146,13 +149,16 @@ class ModelTest {
       return fixture.simulation.getTraceHash();
     }
 
-    /** A timestamp in the future keeps any number of windows past their time to live. */
-    private boolean outlivesItsWindow(Run run) {
+    /** A future timestamp keeps its run and all newer ones past their time to live. */
+    private boolean outlivesItsWindow(Run run, List<Run> runs) {
       long timeToLiveMillis = fixture.table.getOptions().getTimeToLiveMillis();
+      long cutoffMillis = getNowMillis() - timeToLiveMillis;
       return hasTimestampsAndCompounds
           && timeToLiveMillis > 0
           && run.getSummary().hasRows()
-          && run.getSummary().newestRowMillis() < getNowMillis() - timeToLiveMillis;
+          && run.getSummary().newestRowMillis() < cutoffMillis
+          && runs.subList(0, runs.indexOf(run) + 1).stream()
+              .anyMatch(each -> each.getSummary().getMaxCellMillis(Namespace.ROW) >= cutoffMillis);
     }
 
     /** Every read must have ended, and later ones must succeed however scarce the memory is. */
