@@ -79,6 +79,26 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void rowsWithAPrefixAreDeletedAndPurged() {
+    for (String key : List.of("l", "m", "m1", "m2", "n")) {
+      runSuccessfully("put", table, key, "value=1");
+    }
+    assertFailure(run("delete", table, "--prefix", "m"), 2, "confirm with --yes");
+    assertFailure(run("delete", table, "--prefix", "", "--yes"), 2, "--prefix is empty");
+    assertFailure(run("delete", table, "--yes"), 2, "either KEY or --prefix");
+    assertFailure(run("delete", table, "l", "--prefix", "m", "--yes"), 2, "either KEY or --prefix");
+    assertFailure(
+        run("delete", table, "--prefix", "m", "--column-prefix", "v", "--yes"), 2, "whole rows");
+    assertFailure(run("table", "purge", "absent"), 1, "table 'absent' does not exist");
+    assertFailure(run("table", "purge", table, "--resume"), 1, "no purge of table");
+
+    assertThat(runSuccessfully("delete", table, "--prefix", "m", "--yes"))
+        .isEqualTo("deleted 3 rows\n");
+    assertThat(runSuccessfully("table", "purge", table)).isEqualTo("purged table " + table + "\n");
+    assertThat(runSuccessfully("scan", table, "--keys-only")).isEqualTo("l\nn\n");
+  }
+
+  @Test
   void readsSelectRowsAndCells() {
     for (String key : List.of("a", "n", "z")) {
       runSuccessfully("put", table, key, "f:x=1", "g:" + key + "=2", "h=3");

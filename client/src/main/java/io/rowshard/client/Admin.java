@@ -4,6 +4,7 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Administers tables, ranges and servers. Thread-safe. Each call retries until {@code
@@ -51,6 +52,32 @@ public interface Admin {
 
   /** Returns when the table's memtables are flushed and its due compactions are done. */
   void flushTable(String table);
+
+  /**
+   * Returns when no file of any server holds data of {@code table} that was deleted, overwritten or
+   * expired before this call. The table may have been dropped. This rewrites all its rows. Rows
+   * without a cell lose their idempotency keys, so a replay to such a row takes effect again.
+   *
+   * <p>It is {@link #startPurge} followed by {@link #finishPurge}.
+   */
+  default PurgeResult purgeTable(String table) {
+    startPurge(table);
+    return finishPurge(table, progress -> {});
+  }
+
+  /** Starts to rewrite the ranges of {@code table}, which continues without this client. */
+  void startPurge(String table);
+
+  /**
+   * Waits for the table's latest {@link #startPurge}, and then has all servers delete their
+   * obsolete files. It does not time out while ranges are being rewritten, and may be repeated.
+   *
+   * <p>Fails with {@link ErrorCode#PURGE_INCOMPLETE}, after all else is purged, if a snapshot or an
+   * unreachable server may hold the data.
+   *
+   * @param progressListener is told every 2 s, on the calling thread, what the purge waits for
+   */
+  PurgeResult finishPurge(String table, Consumer<String> progressListener);
 
   /**
    * Takes a snapshot of {@code tables}, with their idempotency keys and options. It has every write

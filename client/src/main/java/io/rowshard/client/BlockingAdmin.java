@@ -1,13 +1,20 @@
 package io.rowshard.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** Waits for each call of an {@link AsyncAdmin}. */
 final class BlockingAdmin implements Admin {
+  private static final int PROGRESS_INTERVAL_SECONDS = 2;
+
   private final AsyncAdmin admin;
 
   BlockingAdmin(AsyncAdmin admin) {
@@ -72,6 +79,24 @@ final class BlockingAdmin implements Admin {
   @Override
   public void flushTable(String table) {
     Blocking.await(admin.flushTable(table));
+  }
+
+  @Override
+  public void startPurge(String table) {
+    Blocking.await(admin.startPurge(table));
+  }
+
+  @Override
+  public PurgeResult finishPurge(String table, Consumer<String> progressListener) {
+    AtomicReference<String> progress = new AtomicReference<>("no coordinator has answered yet");
+    CompletableFuture<PurgeResult> result = admin.finishPurge(table, progress::set);
+    while (!Blocking.await(
+        result
+            .thenApply(unused -> true)
+            .completeOnTimeout(false, PROGRESS_INTERVAL_SECONDS, SECONDS))) {
+      progressListener.accept(progress.get());
+    }
+    return Blocking.await(result);
   }
 
   @Override

@@ -32,6 +32,8 @@ public enum ErrorCode {
   UNSUPPORTED,
   /** The servers now belong to another cluster, or have an incompatible protocol version. */
   INCOMPATIBLE_CLUSTER,
+  /** Snapshots or unreachable servers, which the message names, may still hold purged data. */
+  PURGE_INCOMPLETE,
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */

@@ -1,5 +1,6 @@
 package io.rowshard.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowshardClient implements AutoCloseable {
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Bounds the deletes that {@link #deletePrefix} issues after one has failed. */
+  private static final int DELETES_PER_FLUSH = 50_000;
 
   private final ClientConfig config;
   private final ClientResources resources;
@@ -142,6 +146,31 @@ public final class RowshardClient implements AutoCloseable {
    */
   public CompletableFuture<Void> flushAsync() {
     return core.flush();
+  }
+
+  /**
+   * Deletes each row whose key starts with {@code prefix} and that was saved before this call, and
+   * returns their number. This is a scan, a {@link Delete} for each row and a {@link #flush}. It is
+   * not atomic, and is safe to repeat. {@link Admin#purgeTable} then removes the rows from all
+   * files.
+   *
+   * @throws IllegalArgumentException if {@code prefix} is empty
+   */
+  public long deletePrefix(String table, byte[] prefix) {
+    checkArgument(
+        prefix.length > 0, "prefix is empty, which would delete all rows of table %s", table);
+    ReadOptions options = ReadOptions.DEFAULT.withKeysOnly().withColumnLimit(1);
+    long rowCount = 0;
+    try (RowScanner rows = scan(table, prefix, RowKeys.getPrefixEnd(prefix), options)) {
+      for (Row row : rows) {
+        var unused = write(new Delete(table, row.getKey()));
+        if (++rowCount % DELETES_PER_FLUSH == 0) {
+          flush();
+        }
+      }
+    }
+    flush();
+    return rowCount;
   }
 
   /** Reads a row, linearizably: it reflects every write that was saved before this call. */

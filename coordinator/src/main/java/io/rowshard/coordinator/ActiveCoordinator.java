@@ -16,6 +16,7 @@ import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.CommitQueue;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
+import io.rowshard.coordinator.service.PurgeService;
 import io.rowshard.coordinator.service.RegistrationQueue;
 import io.rowshard.coordinator.service.SnapshotService;
 import io.rowshard.coordinator.service.TableChangeEnforcer;
@@ -64,6 +65,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final MembershipService membership;
   private final RegistrationQueue registrations;
   private final SnapshotService snapshots;
+  private final PurgeService purges;
   private final CommitService commits;
   private final CommitQueue commitQueue;
   private final WatchService watches;
@@ -120,6 +122,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     snapshots = new SnapshotService(loop, metadata, committer, assigner, channelFactory);
+    purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits = new CommitService(metadata, committer, assigner, snapshots, metrics);
     commitQueue =
         new CommitQueue(
@@ -133,7 +136,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     admin =
         new AdminService(
             loop, network, clocks, config, metadata, committer, assigner, replicas, snapshots,
-            term);
+            purges, term);
   }
 
   void start(MetadataStore.Term term) {
@@ -153,6 +156,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     }
     tableChanges.enforceChanges();
     replicas.auditReplicas();
+    purges.advancePurges();
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());

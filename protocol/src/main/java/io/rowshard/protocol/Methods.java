@@ -41,6 +41,8 @@ import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.SweepRequest;
+import io.rowshard.protocol.proto.SweepResponse;
 import io.rowshard.protocol.proto.UploadPartRequest;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
@@ -240,6 +242,14 @@ public final class Methods {
   public static final Method<CaptureRequest, Empty> CAPTURE =
       new Method<>(
           35, "Capture", Role.NODE, Codec.of(CaptureRequest.parser()), Codec.of(Empty.parser()));
+
+  public static final Method<SweepRequest, SweepResponse> SWEEP =
+      new Method<>(
+          39,
+          "Sweep",
+          Role.NODE,
+          Codec.of(SweepRequest.parser()),
+          Codec.of(SweepResponse.parser()));
 
   public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
       new Method<>(

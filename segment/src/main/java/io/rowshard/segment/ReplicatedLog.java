@@ -43,8 +43,15 @@ public interface ReplicatedLog {
   void release(long lsn);
 
   /**
+   * Starts to replace all segments, spares included, and requires the flushes that release them.
+   *
+   * @return the lowest ID of a file that the log creates from now on
+   */
+  long retireSegments();
+
+  /**
    * Returns an LSN that the server should flush past and release, or 0. Segments up to it lack a
-   * replica or a rack, must leave a server, or are too many or too old.
+   * replica or a rack, must leave a server, or are retired, too many or too old.
    */
   long getRequiredFlushLsn();
 

@@ -175,6 +175,11 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getCapturer().handleRequest(request, responder)));
+    peerRpc.register(
+        Methods.SWEEP,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getSweeper().handleRequest(request, responder)));
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
     peerRpc.register(Methods.READ_CLOCK, admin::handleReadClock);

@@ -184,4 +184,14 @@ public final class FakeStore implements RangeStore {
   public CompletableFuture<byte @Nullable []> findSplitKey() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public void startPurge() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public PurgeState getPurgeState() {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -33,6 +33,7 @@ final class CombinedFilterManager {
   private final Runnable onFileChanged;
   private @Nullable CombinedFilter filter;
   private boolean isWriting;
+  private boolean isWriteDiscarded;
 
   /** Creates the state of a range that takes turns with others in {@code writeQueue}. */
   CombinedFilterManager(
@@ -64,6 +65,12 @@ final class CombinedFilterManager {
       filter = null;
     }
     return filter == null ? List.of() : List.of(filter.getFile());
+  }
+
+  /** Forgets the filter, and the one that is being written. */
+  void discardFilter() {
+    filter = null;
+    isWriteDiscarded = true;
   }
 
   private List<Run> selectRuns() {
@@ -99,6 +106,7 @@ final class CombinedFilterManager {
   }
 
   private void writeFilter(ReadQueue.Reservation turn) {
+    isWriteDiscarded = false;
     List<Run> runs = selectRuns();
     runs.forEach(run -> run.resetFilterMissCount(namespace));
     if (runs.isEmpty() || state.tasks.isClosed()) {
@@ -118,7 +126,7 @@ final class CombinedFilterManager {
             written -> {
               counters.completions().increment();
               counters.writtenBytes().increment((double) written.getFile().getLength());
-              filter = written;
+              filter = isWriteDiscarded ? null : written;
               onFileChanged.run();
               writer.close();
               endWrite(turn);

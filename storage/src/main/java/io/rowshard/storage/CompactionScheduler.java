@@ -20,6 +20,8 @@ final class CompactionScheduler {
   /** Each has its own concurrency limit, so that long jobs do not delay short or urgent ones. */
   enum Queue {
     REPAIR,
+    /** It precedes the merges, which could otherwise keep its inputs busy forever. */
+    PURGE,
     SMALL_MERGE,
     LARGE_MERGE,
     /**

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
@@ -11,6 +12,7 @@ import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.storage.CompactionScheduler.Queue;
+import io.rowshard.storage.RangeStore.PurgeState;
 import io.rowshard.storage.compaction.Action;
 import io.rowshard.storage.compaction.CompactionPolicy;
 import io.rowshard.storage.compaction.RangeSummary;
@@ -55,6 +57,7 @@ final class RangeCompactor {
   private final StorageConfig config;
   private final CompactionScheduler scheduler;
   private final Runnable onRunsChanged;
+  private final Runnable onPurged;
   private final RunEstimator estimator;
   private final List<Job> running = new ArrayList<>();
 
@@ -76,16 +79,21 @@ final class RangeCompactor {
   /** Inherited runs that keep the range from merging with a neighbor. */
   private final List<Run> untrimmedRuns = new ArrayList<>();
 
+  /** A purge must merge the runs up to this one, which ends a sorted run. */
+  private @Nullable Run lastUnpurgedRun;
+
   private @Nullable Merge dueMerge;
   private int overdueRunCount;
   private @Nullable CompletableFuture<Void> idle;
   private int measurementCount;
   private boolean isClosed;
 
-  RangeCompactor(RangeState state, CompactionScheduler scheduler, Runnable onRunsChanged) {
+  RangeCompactor(
+      RangeState state, CompactionScheduler scheduler, Runnable onRunsChanged, Runnable onPurged) {
     this.state = state;
     this.scheduler = scheduler;
     this.onRunsChanged = onRunsChanged;
+    this.onPurged = onPurged;
     config = state.engine.config();
     estimator = new RunEstimator(state, () -> state.engine.loop().execute(this::startDueJobs));
   }
@@ -145,6 +153,32 @@ final class RangeCompactor {
     startDueJobs();
   }
 
+  void startPurge() {
+    setUnpurgedRuns(state.getRuns());
+    startDueJobs();
+  }
+
+  private void setUnpurgedRuns(List<Run> runs) {
+    lastUnpurgedRun = Iterables.getLast(runs, null);
+    if (runs.isEmpty()) {
+      onPurged.run();
+    }
+  }
+
+  private List<Run> listUnpurgedRuns() {
+    return state.getRuns().subList(0, state.getRuns().indexOf(lastUnpurgedRun) + 1);
+  }
+
+  PurgeState getPurgeState() {
+    List<Run> runs = listUnpurgedRuns();
+    if (runs.isEmpty()) {
+      return PurgeState.COMPLETE;
+    }
+    return runs.stream().anyMatch(failures::containsKey) || state.runContext.files().isClusterFull()
+        ? PurgeState.FAILING
+        : PurgeState.RUNNING;
+  }
+
   void measureInheritedRuns() {
     if (measurementCount > 0 || state.isInSnapshot) {
       return;
@@ -177,7 +211,7 @@ final class RangeCompactor {
     int runCount = state.getRuns().size();
     Merge merge = chooseMerge();
     for (; merge != null && merge.kind == Action.Kind.DROP; merge = chooseMerge()) {
-      replaceRuns(merge.inputs, List.of());
+      replaceRuns(merge.inputs, List.of(), /* isPurge= */ false);
       state.engine.metrics().expiredRuns.increment(merge.inputs.size());
     }
     dueMerge = merge;
@@ -191,6 +225,7 @@ final class RangeCompactor {
     boolean hasWork =
         merge != null
             || !running.isEmpty()
+            || lastUnpurgedRun != null
             || getRepairBacklogRunCount() + uncodedRuns.size() + untrimmedRuns.size() > 0;
     scheduler.setActive(this, hasWork && !isClosed);
     if (state.getRuns().size() < runCount) {
@@ -253,8 +288,12 @@ final class RangeCompactor {
         scheduler.getRunBudget());
   }
 
-  private void replaceRuns(List<Run> inputs, List<Run> outputs) {
+  private void replaceRuns(List<Run> inputs, List<Run> outputs, boolean isPurge) {
+    int outputEndIndex = state.getRuns().indexOf(inputs.get(0)) + outputs.size();
     state.replaceRuns(inputs, outputs);
+    if (lastUnpurgedRun != null && inputs.contains(lastUnpurgedRun)) {
+      setUnpurgedRuns(state.getRuns().subList(0, isPurge ? 0 : outputEndIndex));
+    }
     estimator.removeEstimates(inputs);
     clearDueRepairs(inputs);
     dueMerge = null;
@@ -277,6 +316,10 @@ final class RangeCompactor {
 
   /** Returns the inputs of this range's next job in {@code queue}, or none. */
   private List<Run> findDueInputs(Queue queue) {
+    if (queue == Queue.PURGE) {
+      List<Run> runs = listUnpurgedRuns();
+      return runs.stream().anyMatch(this::isBusy) ? List.of() : runs;
+    }
     if (queue == Queue.REPAIR || queue == Queue.RELOCATION) {
       Stream<Run> runs =
           queue == Queue.REPAIR
@@ -338,9 +381,11 @@ final class RangeCompactor {
   void startJob(Queue queue, Runnable onEnd) {
     List<Run> inputs = findDueInputs(queue);
     Job job =
-        queue == Queue.SMALL_MERGE || queue == Queue.LARGE_MERGE
-            ? createMerge(requireNonNull(dueMerge), onEnd)
-            : createRepair(inputs.get(0), queue, onEnd);
+        switch (queue) {
+          case SMALL_MERGE, LARGE_MERGE -> createMerge(requireNonNull(dueMerge), onEnd);
+          case REPAIR, RELOCATION -> createRepair(inputs.get(0), queue, onEnd);
+          case PURGE -> new Purge(inputs, onEnd);
+        };
     if (job == null) {
       clearDueRepairs(inputs);
       onEnd.run();
@@ -354,12 +399,16 @@ final class RangeCompactor {
   private Job createMerge(Merge merge, Runnable onEnd) {
     StorageMetrics metrics = state.engine.metrics();
     metrics.countMerge(merge.kind);
+    WriteClass writeClass =
+        merge.kind == Action.Kind.WINDOW ? WriteClass.CODED : chooseWriteClass(merge.inputs);
+    return new Compaction(merge.inputs, writeClass, metrics.compaction, onEnd);
+  }
+
+  private WriteClass chooseWriteClass(List<Run> inputs) {
     boolean isCold =
-        merge.kind == Action.Kind.WINDOW
-            || isLarge(merge.inputs)
-            || merge.inputs.stream().anyMatch(run -> Replicas.isCoded(run.getInfo().getFile()));
-    return new Compaction(
-        merge.inputs, isCold ? WriteClass.CODED : WriteClass.MERGE, metrics.compaction, onEnd);
+        isLarge(inputs)
+            || inputs.stream().anyMatch(run -> Replicas.isCoded(run.getInfo().getFile()));
+    return isCold ? WriteClass.CODED : WriteClass.MERGE;
   }
 
   /** Returns null if the cause has ended since the last maintenance. */
@@ -483,7 +532,7 @@ final class RangeCompactor {
   }
 
   /** Replaces consecutive runs with new ones. */
-  private final class Compaction extends Job implements RunWriteJob.Plan {
+  private class Compaction extends Job implements RunWriteJob.Plan {
     private final RunWriteJob job;
     private final RunFiles.Priority readPriority;
 
@@ -521,7 +570,7 @@ final class RangeCompactor {
     }
 
     private void installOutputs(List<Run> outputs) {
-      replaceRuns(inputs, outputs);
+      replaceRuns(inputs, outputs, isPurge());
       outputs.forEach(estimator::loadEstimate);
       onRunsChanged.run();
       finishJob();
@@ -547,6 +596,18 @@ final class RangeCompactor {
     @Override
     public boolean isContinuation() {
       return inputs.get(0).getInfo().getContinuation();
+    }
+  }
+
+  /** Replaces the oldest runs, and leaves nothing of a row that has no cell. */
+  private final class Purge extends Compaction {
+    Purge(List<Run> inputs, Runnable onEnd) {
+      super(inputs, chooseWriteClass(inputs), state.engine.metrics().compaction, onEnd);
+    }
+
+    @Override
+    public boolean isPurge() {
+      return true;
     }
   }
 }

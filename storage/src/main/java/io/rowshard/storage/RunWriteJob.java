@@ -49,11 +49,17 @@ final class RunWriteJob {
 
     /** Returns whether the first output belongs to the sorted run before it. */
     boolean isContinuation();
+
+    /** Returns whether to drop the idempotency keys of the rows that the output lacks. */
+    default boolean isPurge() {
+      return false;
+    }
   }
 
   /** Why a merge step ended. */
   private enum Step {
     NEEDS_FETCH,
+    NEEDS_ROW_FETCH,
     AT_LARGE_ROW,
     CHUNK_FULL,
     FILE_FULL,
@@ -100,6 +106,9 @@ final class RunWriteJob {
 
   /** The merge of the cursor's row, while that is a large one. */
   private @Nullable FragmentMerger largeRow;
+
+  /** Reads the rows of {@link #outputs}, while a purge merges idempotency keys. */
+  private @Nullable RowMatcher outputRows;
 
   /**
    * Exactly one of the callbacks runs, after the last use of the sources.
@@ -163,6 +172,10 @@ final class RunWriteJob {
     namespace = Namespace.of(Slice.of(startKey));
     cursor = null;
     largeRow = null;
+    outputRows =
+        plan.isPurge() && namespace == Namespace.IDEMPOTENCY_KEY
+            ? new RowMatcher(outputs, config.getMergeFetchBytes(outputs.size()))
+            : null;
     submitStep();
   }
 
@@ -207,6 +220,8 @@ final class RunWriteJob {
           continueWith(
               largeRow == null ? requireNonNull(cursor).fetch() : largeRow.fetch(),
               byteCount -> submitStep());
+      case NEEDS_ROW_FETCH ->
+          continueWith(requireNonNull(outputRows).fetch(), byteCount -> submitStep());
       case AT_LARGE_ROW ->
           continueWith(
               Futures.collectAll(requireNonNull(cursor).openFragments()),
@@ -244,12 +259,20 @@ final class RunWriteJob {
         }
         continue;
       }
-      Status status = cursor.next();
+      Status status = outputRows != null && outputRows.isSeeking() ? Status.READY : cursor.next();
       if (status == Status.READY) {
         if (!isInRange(cursor.getKey())) {
           continue;
         }
-        if (!isFlush && builder.hasReachedSize(config.maxFileBytes())) {
+        if (outputRows != null) {
+          if (!outputRows.trySeek(cursor.getKey())) {
+            return Step.NEEDS_ROW_FETCH;
+          }
+          if (!outputRows.hasRowOf(cursor.getKey())) {
+            continue;
+          }
+        }
+        if (isAtEndOfRun()) {
           builder.finish(Bytes.EMPTY);
           return Step.FILE_FULL;
         }
@@ -269,6 +292,12 @@ final class RunWriteJob {
       }
     }
     return Step.CHUNK_FULL;
+  }
+
+  /** A purge ends a run before the first idempotency key, so that it can read all its rows. */
+  private boolean isAtEndOfRun() {
+    return (!isFlush && builder.hasReachedSize(config.maxFileBytes()))
+        || (plan.isPurge() && namespace == Namespace.IDEMPOTENCY_KEY && outputRows == null);
   }
 
   /** Idempotency keys do not sort by row key alone, so no interval selects a range's share. */

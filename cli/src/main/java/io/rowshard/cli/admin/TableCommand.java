@@ -12,6 +12,7 @@ import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rowshard table}. */
 @Command(
     name = "table",
-    description = "Creates, lists, changes and drops tables.",
+    description = "Creates, lists, changes, purges and drops tables.",
     synopsisSubcommandLabel = "COMMAND")
 public final class TableCommand {
   private static final int MAX_UNIFORM_RANGES = 1_000_000;
@@ -197,6 +198,44 @@ public final class TableCommand {
       description = "Flushes a table's memtables and waits for due compactions.")
   void flushTable(@Parameters(paramLabel = "TABLE") String table, @Mixin AdminOptions options) {
     options.apply(admin -> admin.flushTable(table), "flushed table " + table);
+  }
+
+  @Command(
+      name = "purge",
+      description =
+          "Removes a table's deleted, overwritten and expired data from all files, also after a drop.")
+  void purgeTable(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Option(
+              names = "--resume",
+              description = "Finishes the latest purge instead of rewriting the table again.")
+          boolean isResumed,
+      @Mixin AdminOptions options) {
+    options.apply(
+        admin -> {
+          if (!isResumed) {
+            admin.startPurge(table);
+          }
+          finishPurge(admin, table, options.output.getErrorWriter());
+        },
+        "purged table " + table);
+  }
+
+  private static void finishPurge(Admin admin, String table, PrintWriter errorWriter) {
+    try {
+      List<String> removedServers = admin.finishPurge(table, errorWriter::println).removedServers();
+      if (!removedServers.isEmpty()) {
+        errorWriter.println("warning: erase the disks of the removed servers " + removedServers);
+      }
+    } catch (RowshardException e) {
+      if (e.getCode() != ErrorCode.PURGE_INCOMPLETE && e.getCode() != ErrorCode.TIMEOUT) {
+        throw e;
+      }
+      throw new RowshardException(
+          e.getCode(),
+          e.getMessage() + "; once that is resolved, repeat this command with --resume",
+          e);
+    }
   }
 
   @Command(name = "grant", description = "Lets a client certificate read or write a table.")

@@ -1,6 +1,7 @@
 package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.Append;
 import io.rowshard.client.Condition;
@@ -34,9 +35,6 @@ public final class WriteCommands {
 
   /** Writes one mutation and waits for its outcome. */
   private abstract static class WriteCommand extends DataCommand {
-    @Parameters(index = "1", paramLabel = "KEY")
-    private String key = "";
-
     @Mixin private ConditionOptions conditions = new ConditionOptions();
 
     abstract Mutation createMutation(byte[] rowKey);
@@ -45,10 +43,13 @@ public final class WriteCommands {
       output.printResult("saved", Map.of("status", WriteStatus.SAVED));
     }
 
-    @Override
-    public Integer call() {
+    final @Nullable Condition parseCondition() {
+      return conditions.parseCondition(this::parseColumn, this::parseValue);
+    }
+
+    final int writeRow(String key) {
       Mutation mutation = createMutation(keys.parseArgument(key));
-      Condition condition = conditions.parseCondition(this::parseColumn, this::parseValue);
+      Condition condition = parseCondition();
       if (condition != null) {
         mutation.condition(condition);
       }
@@ -109,6 +110,9 @@ public final class WriteCommands {
 
   /** A write that takes effect again when it is repeated, unless it has an idempotency key. */
   private abstract static class ReadModifyWriteCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "KEY")
+    private String key = "";
+
     @Option(
         names = "--idempotency-key",
         paramLabel = "TEXT",
@@ -121,6 +125,11 @@ public final class WriteCommands {
         converter = TimestampConverter.class,
         description = "Fails the command if the table may no longer remember the idempotency key.")
     long eventTimeMillis = Mutation.NO_TIMESTAMP;
+
+    @Override
+    public Integer call() {
+      return writeRow(key);
+    }
 
     /** Prints to standard error, so that a repeated command has the same standard output. */
     final void reportDuplicate(WriteResult result) {
@@ -146,6 +155,9 @@ public final class WriteCommands {
   /** Sets cells. */
   @Command(name = "put", description = "Sets cells of a row.")
   public static final class PutCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "KEY")
+    private String key = "";
+
     @Parameters(index = "2..*", arity = "1..*", paramLabel = "COLUMN=VALUE")
     private List<String> assignments = new ArrayList<>();
 
@@ -155,6 +167,11 @@ public final class WriteCommands {
         converter = TimestampConverter.class,
         description = "Replaces only cells whose timestamp is not higher.")
     private long timestampMillis = Mutation.NO_TIMESTAMP;
+
+    @Override
+    public Integer call() {
+      return writeRow(key);
+    }
 
     @Override
     Mutation createMutation(byte[] rowKey) {
@@ -220,9 +237,14 @@ public final class WriteCommands {
     }
   }
 
-  /** Deletes a row or cells. */
-  @Command(name = "delete", description = "Deletes a row, or only the given columns.")
+  /** Deletes rows or cells. */
+  @Command(
+      name = "delete",
+      description = "Deletes a row, some of its columns, or all rows with a prefix.")
   public static final class DeleteCommand extends WriteCommand {
+    @Parameters(index = "1", arity = "0..1", paramLabel = "KEY")
+    private @Nullable String key;
+
     @Parameters(index = "2..*", paramLabel = "COLUMN")
     private List<String> columns = new ArrayList<>();
 
@@ -238,6 +260,41 @@ public final class WriteCommands {
         converter = TimestampConverter.class,
         description = "Deletes only cells whose timestamp is not higher.")
     private long maxTimestampMillis = Mutation.NO_TIMESTAMP;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "KEY",
+        description = "Deletes all rows whose key starts with this, instead of one row.")
+    private @Nullable String keyPrefix;
+
+    @Option(names = "--yes", description = "Confirms --prefix, which cannot be undone.")
+    private boolean isConfirmed;
+
+    @Override
+    public Integer call() {
+      checkArgument((key == null) != (keyPrefix == null), "pass either KEY or --prefix");
+      return keyPrefix == null ? writeRow(requireNonNull(key)) : deleteRows(keyPrefix);
+    }
+
+    private int deleteRows(String prefixText) {
+      byte[] prefix = keys.parseArgument(prefixText);
+      checkArgument(prefix.length > 0, "--prefix is empty; use 'table drop' to delete all rows");
+      checkArgument(
+          columnPrefixes.isEmpty()
+              && maxTimestampMillis == Mutation.NO_TIMESTAMP
+              && parseCondition() == null,
+          "--prefix deletes whole rows, so it excludes --column-prefix, --max-timestamp and conditions");
+      checkArgument(
+          isConfirmed,
+          "this permanently deletes every row of table %s whose key starts with '%s'; confirm with --yes",
+          table,
+          prefixText);
+      try (RowshardClient client = clientOptions.connect()) {
+        long rowCount = client.deletePrefix(table, prefix);
+        output.printResult("deleted " + rowCount + " rows", Map.of("row_count", rowCount));
+      }
+      return 0;
+    }
 
     @Override
     Mutation createMutation(byte[] rowKey) {

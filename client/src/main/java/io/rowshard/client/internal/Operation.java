@@ -18,7 +18,6 @@ public final class Operation<T> {
   private final ClientContext context;
   private final Locator locator;
   private final Supplier<String> description;
-  private final long deadlineNanos;
   private final Consumer<Operation<T>> attempt;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final long startNanos;
@@ -26,6 +25,7 @@ public final class Operation<T> {
   private final SetMultimap<Long, Operation<?>> operationsByRangeId;
   private EventLoop.@Nullable Timer timer;
 
+  private long deadlineNanos;
   private int attemptCount;
 
   /** Raised when an attempt ends, so that its continuations are ignored. */
@@ -68,6 +68,11 @@ public final class Operation<T> {
 
   public long getRemainingNanos() {
     return Math.max(0, deadlineNanos - context.getNowNanos());
+  }
+
+  /** Restarts the timeout from the next attempt on, because the cluster reports progress. */
+  public void extendDeadline() {
+    deadlineNanos = context.getNowNanos() + context.deliveryTimeoutNanos();
   }
 
   public void startAttempt() {

@@ -65,6 +65,7 @@ public final class AdminService {
 
   private final SnapshotService snapshots;
   private final BackupCommands backups;
+  private final PurgeService purges;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
   public AdminService(
@@ -77,6 +78,7 @@ public final class AdminService {
       Assigner assigner,
       ReplicaService replicas,
       SnapshotService snapshots,
+      PurgeService purges,
       MetadataStore.Term term) {
     this.loop = loop;
     this.network = network;
@@ -88,6 +90,7 @@ public final class AdminService {
     this.assigner = assigner;
     this.replicas = replicas;
     this.snapshots = snapshots;
+    this.purges = purges;
     this.tables = new TableCommands(metadata, assigner);
     this.backups = new BackupCommands(loop, metadata, assigner, tables, snapshots);
   }
@@ -124,6 +127,12 @@ public final class AdminService {
     }
     AuditLog.recordCommand(request, responder.getCaller());
     try {
+      if (request.hasFinishPurge()) {
+        respond(
+            responder,
+            AdminResponse.newBuilder().setPurge(purges.pollPurge(request.getFinishPurge())));
+        return;
+      }
       PendingCommand command =
           new PendingCommand(
               startOperation(request),
@@ -189,6 +198,10 @@ public final class AdminService {
       }
       case BACKUP_COMMAND -> {
         return startBackupCommand(request.getBackupCommand());
+      }
+      case START_PURGE -> {
+        tables.startPurge(request.getStartPurge().getTableName(), baseVersion);
+        return COMPLETE;
       }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());

@@ -154,6 +154,7 @@ public final class SnapshotService {
           source.getInfo().toBuilder()
               .setTableId(tableId)
               .setSnapshotId(snapshotId)
+              .clearPurgeVersion()
               .addExpiryPauses(
                   ExpiryPause.newBuilder().setStartMillis(metadata.getExpiryTimeMillis()));
       // A restore must not revive a grant that has been revoked since.
@@ -165,6 +166,11 @@ public final class SnapshotService {
               .setSnapshot(
                   SnapshotMembership.newBuilder()
                       .setSnapshotName(command.getName())
+                      .setPurgedVersion(
+                          source.ranges.stream()
+                              .mapToLong(Range::getPurgedVersion)
+                              .min()
+                              .orElseThrow())
                       .setSourceTableId(source.getInfo().getTableId())));
     }
     return requireNonNull(metadata.getSnapshot(command.getName()));

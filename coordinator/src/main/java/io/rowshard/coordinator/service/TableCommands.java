@@ -166,6 +166,19 @@ final class TableCommands {
     }
   }
 
+  /** Makes the owners purge all that is obsolete or expired now. */
+  void startPurge(String name, long baseVersion) throws RpcException {
+    Table table = PurgeService.findPurgeableTable(metadata, name);
+    if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
+      metadata.putTable(
+          table.record.toBuilder()
+              .setTable(
+                  recordCutoffs(table.getInfo())
+                      .setPurgeVersion(metadata.getMap().getVersion() + 1)));
+      LOG.info("Started a purge of table '{}'", name);
+    }
+  }
+
   /** Keeps everything expired that has expired under the options of {@code info}. */
   private TableInfo.Builder recordCutoffs(TableInfo info) {
     long expiryTimeMillis = metadata.getExpiryTimeMillis();

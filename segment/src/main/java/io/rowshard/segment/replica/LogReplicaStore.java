@@ -73,6 +73,9 @@ public final class LogReplicaStore implements Scrubber.Store {
   /** The replicas that are being created, and have not been deleted in the meantime. */
   private final LongSet pendingFileIds = new LongOpenHashSet();
 
+  /** The replicas whose blocks may be reused. The others may hold data that has been purged. */
+  private final LongSet recyclableFileIds = new LongOpenHashSet();
+
   private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
   private boolean prewriting;
   private boolean isStopped;
@@ -91,6 +94,7 @@ public final class LogReplicaStore implements Scrubber.Store {
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.LOG) {
         replicas.put(name.fileId(), new Replica(name, null, finalRecords.get(name.fileId())));
+        recyclableFileIds.add(name.fileId());
       } else if (name.kind() == Kind.FREE) {
         freeFiles.add(name);
       }
@@ -182,6 +186,7 @@ public final class LogReplicaStore implements Scrubber.Store {
           Code.ALREADY_EXISTS, "segment " + ReplicaName.formatId(fileId) + " exists");
     }
     ReplicaName name = new ReplicaName(fileId, context.loop().getRandom().nextLong(), Kind.LOG);
+    recyclableFileIds.add(fileId);
     ReplicaName freeFile = freeFiles.pollLast();
     if (freeFile != null) {
       context.metrics().recycledFiles.increment();
@@ -193,7 +198,7 @@ public final class LogReplicaStore implements Scrubber.Store {
             (appender, failure) -> {
               if (failure != null) {
                 pendingFileIds.remove(fileId);
-                disk.deleteFile(name);
+                deleteFile(name);
                 if (freeFile != null) {
                   disk.deleteFile(freeFile);
                 }
@@ -274,10 +279,22 @@ public final class LogReplicaStore implements Scrubber.Store {
     if (appender == null) {
       recycleFile(replica.name);
     } else if (appender.getFileBytes() > 2L * context.config().segmentBytes()) {
-      appender.close(() -> disk.deleteFile(replica.name));
+      appender.close(() -> deleteFile(replica.name));
     } else {
       appender.close(() -> recycleFile(replica.name));
     }
+  }
+
+  /** Deletes the recycled files, and keeps the present replicas from being recycled. */
+  public void stopRecycling() {
+    recyclableFileIds.clear();
+    freeFiles.forEach(disk::deleteFile);
+    freeFiles.clear();
+  }
+
+  private void deleteFile(ReplicaName name) {
+    recyclableFileIds.remove(name.fileId());
+    disk.deleteFile(name);
   }
 
   /** Blocks. The name is durable before any append, so a synced group is never under an old one. */
@@ -350,7 +367,7 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   private void recycleFile(ReplicaName name) {
     if (!canKeepFreeFile() || disk.isFull()) {
-      disk.deleteFile(name);
+      deleteFile(name);
       return;
     }
     ReplicaName freeFile = name.withKind(Kind.FREE);
@@ -359,7 +376,7 @@ public final class LogReplicaStore implements Scrubber.Store {
         .observe(
             disk.submit(Pool.LOG, () -> disk.files.rename(name.toString(), freeFile.toString())),
             renamed -> {
-              if (canKeepFreeFile()) {
+              if (recyclableFileIds.remove(name.fileId()) && canKeepFreeFile()) {
                 freeFiles.addLast(freeFile);
               } else {
                 disk.deleteFile(freeFile);
@@ -367,7 +384,7 @@ public final class LogReplicaStore implements Scrubber.Store {
             },
             failure -> {
               LOG.warn("Cannot recycle {}: {}", name, failure.toString());
-              disk.deleteFile(name);
+              deleteFile(name);
             });
   }
 

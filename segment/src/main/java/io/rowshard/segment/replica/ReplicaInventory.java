@@ -2,14 +2,17 @@ package io.rowshard.segment.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
+import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -101,6 +104,32 @@ public final class ReplicaInventory {
                 damage.invalidateReports();
               }
             });
+  }
+
+  /**
+   * Lists the retired files that have left the index but not yet the directory. All other deletions
+   * are then durable.
+   */
+  public CompletableFuture<List<String>> listUndeletedFiles(RetiredFiles retiredFiles) {
+    return context
+        .loop()
+        .submit(
+            EventLoop.Pool.DELETE,
+            () -> {
+              List<String> names = disk.files.list();
+              disk.files.syncDirectory();
+              return names.stream()
+                  .map(ReplicaName::parse)
+                  .filter(Objects::nonNull)
+                  .filter(name -> FileIds.isRetired(name.fileId(), retiredFiles))
+                  .toList();
+            })
+        .thenApply(
+            names ->
+                names.stream()
+                    .filter(name -> !isIndexed(name.fileId()))
+                    .map(ReplicaName::toString)
+                    .toList());
   }
 
   private boolean isIndexed(long fileId) {

@@ -5,8 +5,10 @@ import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadRunRequest;
+import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
@@ -45,6 +47,7 @@ public final class RunReplicaStore implements Scrubber.Store {
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final DamagedReplicas damage;
+  private RetiredFiles retiredFiles = RetiredFiles.getDefaultInstance();
   private long queuedBytes;
 
   public RunReplicaStore(
@@ -171,10 +174,19 @@ public final class RunReplicaStore implements Scrubber.Store {
     }
   }
 
+  /** Keeps a delayed request, or a former owner, from writing purged data to this disk again. */
+  public void refuseWrites(RetiredFiles retiredFiles) {
+    this.retiredFiles = retiredFiles;
+  }
+
   /** Returns the upload that the request starts or continues. */
   private RunUpload admitWrite(WriteRunRequest request) throws RpcException {
     long fileId = request.fileId();
     int byteCount = request.blocks().readableBytes();
+    if (FileIds.isRetired(fileId, retiredFiles)) {
+      throw new RpcException(
+          Code.NOT_FOUND, "a purge has retired run " + ReplicaName.formatId(fileId));
+    }
     RunUpload existing = uploads.get(fileId);
     RunUpload upload =
         existing == null ? new RunUpload(context.scheduler(), disk, fileId) : existing;

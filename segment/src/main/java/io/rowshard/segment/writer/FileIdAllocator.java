@@ -24,6 +24,10 @@ public final class FileIdAllocator {
     pendingIds.remove(fileId);
   }
 
+  long getNextId() {
+    return nextId;
+  }
+
   long getFloor() {
     return pendingIds.isEmpty() ? nextId : pendingIds.firstLong();
   }

@@ -169,6 +169,14 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   @Override
+  public long retireSegments() {
+    long nextFileId = writer.fileIds().getNextId();
+    catalog.retireSegments(nextFileId);
+    context.loop().execute(this::maintainSegments);
+    return nextFileId;
+  }
+
+  @Override
   public long getRequiredFlushLsn() {
     return Math.max(agedLsn, catalog.getRequiredFlushLsn());
   }
@@ -219,12 +227,15 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
         spare ->
             healthMonitor.isDegraded(spare)
                 || placement.isBelowMinRackCount(spare.getReplicasList()));
+    spares.removeRetiredSpares();
     if (current == null) {
       tryRoll(NO_SERVER, /* allowFallback= */ true);
     } else if (healthMonitor.isDegraded(current.getInfo()) && trySwitch(NO_SERVER)) {
       context.metrics().failureSwitches.increment();
     } else if (placement.isBelowMinRackCount(current.getReplicas())) {
       tryRoll(NO_SERVER, /* allowFallback= */ true);
+    } else if (catalog.isRetired(current.getInfo()) && !spares.hasRetiredSpare()) {
+      tryRoll(this::isOtherSuspect, /* allowFallback= */ false);
     } else if (spares.areAllSparesReady()
         && placement.countRacks(current.getReplicas()) < spares.countAvailableRacks()) {
       tryRoll(this::isOtherSuspect, /* allowFallback= */ false);

@@ -32,6 +32,7 @@ final class SegmentCatalog {
   private long releasedLsn;
   private long requiredFlushLsn;
   private long registeredCommittedLsn;
+  private long firstRetainedFileId;
 
   SegmentCatalog(
       SegmentContext context,
@@ -86,6 +87,16 @@ final class SegmentCatalog {
     }
   }
 
+  /** Requires the release of all segments below {@code firstRetainedFileId}. */
+  void retireSegments(long firstRetainedFileId) {
+    this.firstRetainedFileId = firstRetainedFileId;
+    updateRequiredFlushLsn();
+  }
+
+  boolean isRetired(SegmentInfo segment) {
+    return segment.getFileId() < firstRetainedFileId;
+  }
+
   long getRequiredFlushLsn() {
     return requiredFlushLsn;
   }
@@ -117,7 +128,9 @@ final class SegmentCatalog {
         continue;
       }
       sealedCount++;
-      if (!healthMonitor.needsRelease(entry.info)) {
+      if (isRetired(entry.info)) {
+        requiredLsn = Math.max(requiredLsn, entry.info.getLastLsn());
+      } else if (!healthMonitor.needsRelease(entry.info)) {
         entry.degradedSinceNanos = 0;
       } else if (entry.degradedSinceNanos == 0) {
         entry.degradedSinceNanos = nowNanos;

@@ -131,6 +131,21 @@ final class SparePool {
     }
   }
 
+  /** Removes the retired spares once a new one is ready, so that the log can switch meanwhile. */
+  void removeRetiredSpares() {
+    if (spares.stream().anyMatch(spare -> spare.state == State.READY && !isRetired(spare))) {
+      removeSpares(catalog::isRetired);
+    }
+  }
+
+  boolean hasRetiredSpare() {
+    return spares.stream().anyMatch(this::isRetired);
+  }
+
+  private boolean isRetired(Spare spare) {
+    return catalog.isRetired(spare.info);
+  }
+
   /** Creates spares until there are enough, and one excludes each current replica and each rack. */
   void replenishSpares(List<SegmentReplica> currentReplicas) {
     if (paused || closed) {
@@ -233,7 +248,7 @@ final class SparePool {
       int rackCount = placement.countRacks(replicas);
       List<Spare> usable =
           spares.stream()
-              .filter(spare -> spare.excludes(isExcluded))
+              .filter(spare -> spare.excludes(isExcluded) && !isRetired(spare))
               .filter(spare -> getPenalty(spare) <= penalty && countRacks(spare) >= rackCount)
               .limit(targetCount)
               .toList();
@@ -252,7 +267,7 @@ final class SparePool {
   private boolean abandonWorseSpare(int penalty) {
     Optional<Spare> worst =
         spares.stream()
-            .filter(spare -> getPenalty(spare) > penalty + 1)
+            .filter(spare -> getPenalty(spare) > penalty + 1 || isRetired(spare))
             .max(comparingInt(this::getPenalty));
     worst.ifPresent(this::abandonSpare);
     return worst.isPresent();
@@ -330,7 +345,7 @@ final class SparePool {
     long healthyCount =
         spares.stream()
             .filter(each -> each.state == State.READY && getPenalty(each) == 0)
-            .filter(each -> countRacks(each) >= rackCount)
+            .filter(each -> countRacks(each) >= rackCount && !isRetired(each))
             .count();
     boolean urgent = healthyCount < context.config().minSpareCount() + getDemandCount() / 2 - 1;
     context

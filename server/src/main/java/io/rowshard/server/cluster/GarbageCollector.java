@@ -10,6 +10,7 @@ import io.rowshard.server.ServerConfig;
 import io.rowshard.server.ServerMetrics;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes the local replicas that the coordinator names as garbage. A periodic scan offers it every
@@ -45,18 +46,26 @@ public final class GarbageCollector {
   }
 
   public void poll() {
-    long nowNanos = loop.getMonotonicNanos();
-    if (!scanning && nowNanos >= nextScanNanos) {
-      List<List<Long>> pages = Lists.partition(Longs.asList(segments.listFiles()), PAGE_FILE_COUNT);
-      // The coordinator's load is then independent of the number of files.
-      nextScanNanos = nowNanos + Math.max(1, pages.size()) * config.garbageScanIntervalNanos();
-      scanPages(pages.iterator());
+    if (!scanning && loop.getMonotonicNanos() >= nextScanNanos) {
+      scanning = true;
+      loop.observe(scanFiles(), unused -> scanning = false, failure -> scanning = false);
     }
   }
 
-  private void scanPages(Iterator<List<Long>> pages) {
-    scanning = pages.hasNext();
-    if (!scanning) {
+  /** Offers all local files. The future completes when the deletion of all garbage has begun. */
+  public CompletableFuture<Void> scanFiles() {
+    List<List<Long>> pages = Lists.partition(Longs.asList(segments.listFiles()), PAGE_FILE_COUNT);
+    // The coordinator's load is then independent of the number of files.
+    nextScanNanos =
+        loop.getMonotonicNanos() + Math.max(1, pages.size()) * config.garbageScanIntervalNanos();
+    CompletableFuture<Void> scanned = new CompletableFuture<>();
+    scanPages(pages.iterator(), scanned);
+    return scanned;
+  }
+
+  private void scanPages(Iterator<List<Long>> pages, CompletableFuture<Void> scanned) {
+    if (!pages.hasNext()) {
+      scanned.complete(null);
       return;
     }
     FileIdList request =
@@ -68,18 +77,30 @@ public final class GarbageCollector {
         Methods.FIND_GARBAGE,
         request,
         CoordinatorClient.TIMEOUT_NANOS,
-        garbage -> {
-          deleteFiles(garbage.getFileIdsList(), garbage.getMetadataVersion());
-          scanPages(pages);
-        },
-        failure -> scanning = false);
+        garbage ->
+            deleteFiles(
+                garbage.getFileIdsList(),
+                garbage.getMetadataVersion(),
+                () -> scanPages(pages, scanned)),
+        scanned::completeExceptionally);
   }
 
   /** Deletes files that are garbage as of {@code metadataVersion}, once that version is stored. */
   void deleteFiles(List<Long> fileIds, long metadataVersion) {
-    if (!fileIds.isEmpty()) {
-      identity.storeVersion(metadataVersion, () -> fileIds.forEach(segments::deleteFile));
-      metrics.deletedFiles.increment(fileIds.size());
+    deleteFiles(fileIds, metadataVersion, () -> {});
+  }
+
+  private void deleteFiles(List<Long> fileIds, long metadataVersion, Runnable next) {
+    if (fileIds.isEmpty()) {
+      next.run();
+      return;
     }
+    metrics.deletedFiles.increment(fileIds.size());
+    identity.storeVersion(
+        metadataVersion,
+        () -> {
+          fileIds.forEach(segments::deleteFile);
+          next.run();
+        });
   }
 }

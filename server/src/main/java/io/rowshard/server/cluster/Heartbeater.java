@@ -79,7 +79,7 @@ public final class Heartbeater {
    * Sends a heartbeat, with the open failures of {@code ranges} and the load of {@code
    * measuredRanges}.
    */
-  public void send(List<Range> ranges, List<Range> measuredRanges) {
+  public void send(List<Range> ranges, List<Range> measuredRanges, boolean isPurging) {
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
@@ -99,6 +99,7 @@ public final class Heartbeater {
                 ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
             .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
+            .setPurging(isPurging)
             .setRowsPerSecond(
                 (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)));
     if (load != null) {

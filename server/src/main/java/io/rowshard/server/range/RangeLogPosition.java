@@ -69,6 +69,9 @@ public final class RangeLogPosition {
   }
 
   public void onFreeze(int memtableMaxRowBytes) {
+    if (memtableLogBytes == 0) {
+      return;
+    }
     memtableLogBytes = 0;
     maxRowBytes.enqueue(memtableMaxRowBytes);
     frozenRowBytes += memtableMaxRowBytes;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.WriteOutcome;
 
 /**
@@ -67,6 +68,23 @@ public record RetainedOutcome(
 
   public boolean isFloor() {
     return outcome == WriteOutcome.UNKNOWN;
+  }
+
+  /**
+   * Returns what a resolve needs of this outcome. Of a result, that is only whether a compound's
+   * condition held. The mutation's type is not stored, so every result is treated as a compound's.
+   */
+  RetainedOutcome withoutRowData() {
+    byte[] purgedPayload =
+        outcome.isSaved() && payload.length > 0
+            ? CompoundResult.withoutCells(payload[0] != 0).encode()
+            : EMPTY;
+    return new RetainedOutcome(sequence, deadlineMillis, outcome, purgedPayload, EMPTY);
+  }
+
+  /** Returns whether {@link #withoutRowData} has removed a result, which a retry would need. */
+  public boolean isResultPurged() {
+    return outcome.isSaved() && rowKey.length == 0 && payload.length == CompoundResult.HEADER_BYTES;
   }
 
   long getMemoryBytes() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ final class SessionOutcomes {
     return outcomes;
   }
 
+  long getLastSequence() {
+    return outcomes.get(outcomes.size() - 1).sequence();
+  }
+
   /** Returns the outcome of {@code sequence}, or the floor if that covers it. */
   @Nullable RetainedOutcome find(long sequence) {
     RetainedOutcome first = outcomes.get(0);
@@ -69,6 +74,12 @@ final class SessionOutcomes {
     if (outcomes.size() < previousCount) {
       outcomes.trimToSize();
     }
+  }
+
+  void replaceAll(UnaryOperator<RetainedOutcome> replacement) {
+    List<RetainedOutcome> replaced = outcomes.stream().map(replacement).toList();
+    removeIf(outcome -> true);
+    replaced.forEach(this::add);
   }
 
   long getMemoryBytes() {

@@ -151,7 +151,7 @@ public final class GroupCommitter {
   }
 
   /** Appends the open group now, unless it is empty. */
-  void appendGroup() {
+  public void appendGroup() {
     ByteBuf records = group;
     if (records == null || !records.isReadable()) {
       return;

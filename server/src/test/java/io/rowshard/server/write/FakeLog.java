@@ -49,4 +49,9 @@ final class FakeLog implements ReplicatedLog {
   public long getStallNanos() {
     return 0;
   }
+
+  @Override
+  public long retireSegments() {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -42,6 +42,8 @@ public record Violation(Kind kind, String description) {
     INVALID_METADATA("I11"),
     /** A file was deleted although metadata references it, then or later. */
     LIVE_FILE_DELETED("I12"),
+    /** A file holds data that a successful purge should have removed. */
+    PURGED_DATA_STORED("I12"),
     /** A client or a directory of another cluster took part in this one. */
     FOREIGN_CLUSTER("I13"),
     /** A request acted on the state that a table had before a change that had returned. */

@@ -21,6 +21,7 @@ import io.rowshard.testing.simulation.workload.BurstWorkload;
 import io.rowshard.testing.simulation.workload.ExpiryWorkload;
 import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
+import io.rowshard.testing.simulation.workload.PurgeWorkload;
 import io.rowshard.testing.simulation.workload.RecreationWorkload;
 import io.rowshard.testing.simulation.workload.SelectionWorkload;
 import io.rowshard.testing.simulation.workload.SnapshotWorkload;
@@ -221,6 +222,12 @@ public final class ClusterSimulation {
                 new MixedRowWorkload(context, finalReader),
                 new SelectionWorkload(context),
                 new SnapshotWorkload(context),
+                new PurgeWorkload(
+                    context,
+                    tables,
+                    cluster::findSecrets,
+                    faults.getDiskFaults()::getRestoreCount,
+                    cluster::listRetiredAddresses),
                 new RecreationWorkload(context, cluster.getMetadata()::watchOwner),
                 new ExpiryWorkload(context, faults.getClockFaults()::wereMostClocksCorrect)),
             0.5));

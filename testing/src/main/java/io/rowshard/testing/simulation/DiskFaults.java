@@ -40,6 +40,7 @@ final class DiskFaults {
   private final Set<Replica> damagedReplicas = new HashSet<>();
 
   private boolean hasLostServer;
+  private int restoreCount;
 
   DiskFaults(SimulatedCluster cluster, FaultSchedule schedule) {
     this.cluster = cluster;
@@ -82,6 +83,11 @@ final class DiskFaults {
     }
   }
 
+  /** Returns how often a server has got earlier files back. */
+  int getRestoreCount() {
+    return restoreCount;
+  }
+
   /** Copies the disk now, and returns the action that restores the copy. */
   Runnable prepareRollback(Node server) {
     if (hiddenDirectories.containsKey(server)) {
@@ -93,6 +99,7 @@ final class DiskFaults {
         schedule.recordFault(FaultType.OLD_DISK, server, "");
         schedule.cutPower(server);
         getDisk(server).restore(snapshot);
+        restoreCount++;
         getDisk(server).listFiles().stream()
             .filter(ReplicaFiles::isLogReplica)
             .forEach(
@@ -189,6 +196,7 @@ final class DiskFaults {
   private void restoreDirectory(Node server, List<String> keptFileNames) {
     HiddenDirectory hidden = requireNonNull(hiddenDirectories.remove(server));
     if (!server.isRetired()) {
+      restoreCount++;
       LOG.info("Restoring the directory of {}, plus {}", server, keptFileNames);
       SimulatedDisk.Snapshot substitute = getDisk(server).createSnapshot();
       server.getMachine().cutPower();

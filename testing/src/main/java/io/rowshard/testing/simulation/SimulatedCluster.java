@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.internal.CallbackDispatcher;
@@ -17,10 +19,12 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.StorageServer;
+import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.SecretSearch;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
 import java.time.Duration;
@@ -164,6 +168,27 @@ final class SimulatedCluster {
 
   static String getClientAddress(Node server) {
     return server.getMachine().getAddress(CLIENT_PORT).toString();
+  }
+
+  /** Returns the secrets in any file of each server, by client address. */
+  SetMultimap<String, Integer> findSecrets() {
+    SetMultimap<String, Integer> secrets = TreeMultimap.create();
+    for (Node server : getServers()) {
+      SimulatedDisk disk = server.getMachine().getDisk();
+      disk.listFiles()
+          .forEach(
+              name ->
+                  secrets.putAll(
+                      getClientAddress(server), SecretSearch.findSecrets(disk.readFile(name))));
+    }
+    return secrets;
+  }
+
+  List<String> listRetiredAddresses() {
+    return servers.stream()
+        .filter(Node::isRetired)
+        .map(SimulatedCluster::getClientAddress)
+        .toList();
   }
 
   Simulation getSimulation() {

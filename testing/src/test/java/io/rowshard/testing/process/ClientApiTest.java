@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import static io.rowshard.testing.history.SecretSearch.createSecret;
 import static io.rowshard.testing.process.Fixtures.UNBOUNDED;
 import static io.rowshard.testing.process.Fixtures.awaitFailure;
 import static io.rowshard.testing.process.Fixtures.readKeys;
@@ -10,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Append;
 import io.rowshard.client.ClientConfig;
@@ -31,11 +34,14 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.testing.history.ModelTable;
+import io.rowshard.testing.history.SecretSearch;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +53,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -79,6 +86,7 @@ class ClientApiTest {
   private static final Executor NEW_THREAD = task -> new Thread(task).start();
 
   private static TestCluster cluster;
+  private static Path clusterDirectory;
   private static int tableCount;
 
   private RowshardClient client;
@@ -86,6 +94,7 @@ class ClientApiTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
+    clusterDirectory = directory;
     cluster =
         TestCluster.start(directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.DIRECT, Map.of());
   }
@@ -107,6 +116,43 @@ class ClientApiTest {
   @AfterEach
   void closeClient() {
     client.close();
+  }
+
+  @Test
+  void purgeLeavesNoDeletedRowInAnyFile() throws IOException {
+    int rowCount = 2_000;
+    for (int index = 0; index < rowCount; index++) {
+      byte[] secret = createSecret(index);
+      byte[] rowKey = Bytes.concat(toBytes(index % 2 == 0 ? "kept/" : "left/"), secret);
+      client.write(new Append(table, rowKey).add(secret, secret).idempotencyKey(secret));
+      if (index == rowCount / 2) {
+        client.flush();
+        client.admin().splitRange(table, toBytes("left/secret<5"));
+      }
+    }
+    client.flush();
+    assertThat(client.deletePrefix(table, toBytes("left/"))).isEqualTo(rowCount / 2);
+    assertThat(findStoredSecrets()).hasSize(rowCount);
+
+    client.admin().purgeTable(table);
+
+    assertThat(findStoredSecrets())
+        .containsExactlyElementsOf(
+            IntStream.range(0, rowCount / 2).mapToObj(index -> 2 * index).toList());
+  }
+
+  private static Set<Integer> findStoredSecrets() throws IOException {
+    Set<Integer> secrets = new TreeSet<>();
+    for (Path path : MoreFiles.fileTraverser().breadthFirst(clusterDirectory)) {
+      try {
+        if (Files.isRegularFile(path)) {
+          secrets.addAll(SecretSearch.findSecrets(Files.readAllBytes(path)));
+        }
+      } catch (NoSuchFileException e) {
+        return findStoredSecrets(); // The file may have been renamed.
+      }
+    }
+    return secrets;
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.NodeMetrics;
 import io.rowshard.client.Permission;
+import io.rowshard.client.PurgeResult;
 import io.rowshard.client.RangeDescription;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowKeys;
@@ -27,6 +28,7 @@ import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -46,6 +48,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -317,6 +320,64 @@ public final class AsyncAdmin {
                         found.getSnapshotsList().stream()
                             .map(AsyncAdmin::describeSnapshot)
                             .toList())));
+  }
+
+  public CompletableFuture<Void> startPurge(String table) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getStartPurgeBuilder().setTableName(table);
+    return runOperation(
+        "startPurge of table=" + table,
+        operation ->
+            findTable(
+                operation,
+                table,
+                found -> {
+                  // Retries keep the first version, so that they start no second purge.
+                  if (!request.hasBaseMapVersion()) {
+                    request.setBaseMapVersion(found.getMapVersion());
+                  }
+                  sendCommand(operation, request);
+                }));
+  }
+
+  public CompletableFuture<PurgeResult> finishPurge(
+      String table, Consumer<String> progressListener) {
+    AdminRequest.FinishPurge.Builder command =
+        AdminRequest.FinishPurge.newBuilder().setTableName(table);
+    return runOperation(
+        "finishPurge of table=" + table,
+        operation -> {
+          if (command.getToken() == 0) {
+            command.setToken(context.loop().getRandom().nextLong() | 1);
+          }
+          operation.await(
+              callCoordinator(operation, AdminRequest.newBuilder().setFinishPurge(command)),
+              response -> handlePurgeStatus(operation, response.getPurge(), progressListener));
+        });
+  }
+
+  private static void handlePurgeStatus(
+      Operation<PurgeResult> operation, PurgeStatus status, Consumer<String> progressListener) {
+    if (status.hasWait()) {
+      if (status.getWait().getProgressing()) {
+        operation.extendDeadline();
+      }
+      progressListener.accept(status.getWait().getReason());
+      operation.handleFailure(new RpcException(Code.UNAVAILABLE, status.getWait().getReason()));
+      return;
+    }
+    StringJoiner holders = new StringJoiner(" and ");
+    if (status.getSnapshotNamesCount() > 0) {
+      holders.add("the snapshots " + status.getSnapshotNamesList());
+    }
+    if (status.getUnreachableServersCount() > 0) {
+      holders.add("the unreachable servers " + status.getUnreachableServersList());
+    }
+    if (holders.length() == 0) {
+      operation.complete(new PurgeResult(List.copyOf(status.getRemovedServersList())));
+    } else {
+      operation.fail(ErrorCode.PURGE_INCOMPLETE, holders + " may still hold purged data");
+    }
   }
 
   public CompletableFuture<Void> splitRange(String table, byte[] splitKey) {

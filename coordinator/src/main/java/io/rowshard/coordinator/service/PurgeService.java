@@ -1,0 +1,181 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Snapshot;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.PurgeStatus;
+import io.rowshard.protocol.proto.PurgeWait;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finishes purges. Owners rewrite their ranges unasked, and manifests record that. This class waits
+ * for them and then runs a {@link FileSweep}. It stores nothing, so a new term repeats only the
+ * sweep.
+ */
+public final class PurgeService {
+  /** A purge is forgotten when no command has polled it for this long. */
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private final EventLoop loop;
+  private final Metadata metadata;
+  private final GroupCommitter committer;
+  private final Function<Address, RpcChannel> channelFactory;
+  private final Map<AdminRequest.FinishPurge, Purge> purges = new LinkedHashMap<>();
+
+  public PurgeService(
+      EventLoop loop,
+      Metadata metadata,
+      GroupCommitter committer,
+      Function<Address, RpcChannel> channelFactory) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.committer = committer;
+    this.channelFactory = channelFactory;
+  }
+
+  PurgeStatus pollPurge(AdminRequest.FinishPurge command) throws RpcException {
+    Purge purge = purges.get(command);
+    if (purge == null) {
+      String name = command.getTableName();
+      Table table = findPurgeableTable(metadata, name);
+      TableCommands.requireValid(
+          table == null || table.getInfo().getPurgeVersion() > 0,
+          "no purge of table '" + name + "' has been started");
+      purge = new Purge(name, table);
+      purges.put(command, purge);
+    }
+    return purge.pollStatus();
+  }
+
+  /** Returns the table {@code name}, or null if it has been dropped. */
+  static @Nullable Table findPurgeableTable(Metadata metadata, String name) throws RpcException {
+    Table table = metadata.getTable(name);
+    if (table == null && !metadata.wasTableDropped(name)) {
+      throw new RpcException(
+          Code.NOT_FOUND,
+          "table '" + name + "' does not exist, and is not among the dropped tables");
+    }
+    return table;
+  }
+
+  /** Call this at each tick. */
+  public void advancePurges() {
+    purges
+        .values()
+        .removeIf(purge -> loop.getMonotonicNanos() - purge.pollNanos > IDLE_TIMEOUT_NANOS);
+    purges.values().forEach(Purge::advancePurge);
+  }
+
+  /** One client's wait for the purge of a table, and of all dropped ones with its name. */
+  private final class Purge {
+    private final String tableName;
+    private final @Nullable Table table;
+    private final long version;
+    private final PurgeStatus.Builder result = PurgeStatus.newBuilder();
+    private @Nullable FileSweep sweep;
+    private @Nullable PurgeWait wait =
+        PurgeWait.newBuilder().setReason("the purge has just started").build();
+    private long pollNanos = loop.getMonotonicNanos();
+
+    private Purge(String tableName, @Nullable Table table) {
+      this.tableName = tableName;
+      this.table = table;
+      version = table == null ? Long.MAX_VALUE : table.getInfo().getPurgeVersion();
+    }
+
+    private PurgeStatus pollStatus() {
+      pollNanos = loop.getMonotonicNanos();
+      return wait == null ? result.build() : PurgeStatus.newBuilder().setWait(wait).build();
+    }
+
+    private void advancePurge() {
+      if (wait == null) {
+        return;
+      }
+      if (sweep == null || sweep.isObsolete()) {
+        wait = table == null ? null : findUnpurgedRanges(table);
+        if (wait != null) {
+          return;
+        }
+        // The sweep may spare the files of a snapshot that is deleted after its start.
+        result.clearSnapshotNames().addAllSnapshotNames(listSnapshotNames());
+        sweep = new FileSweep(loop, metadata, committer, channelFactory);
+      }
+      wait = sweep.advanceSweep();
+      if (wait == null) {
+        metadata.getServers().stream()
+            .filter(server -> server.log == null)
+            .forEach(this::reportUnsweptServer);
+      }
+    }
+
+    private @Nullable PurgeWait findUnpurgedRanges(Table table) {
+      List<Range> ranges =
+          table.ranges.stream().filter(range -> range.getPurgedVersion() < version).toList();
+      if (ranges.isEmpty()) {
+        return null;
+      }
+      String reason =
+          "%d of %d ranges are not rewritten yet, such as range %d on server %s"
+              .formatted(
+                  ranges.size(),
+                  table.ranges.size(),
+                  ranges.get(0).id,
+                  ranges.get(0).getOwner().server);
+      return PurgeWait.newBuilder()
+          .setReason(reason)
+          .setProgressing(ranges.stream().anyMatch(PurgeService::isOwnerPurging) && canWriteFiles())
+          .build();
+    }
+
+    private List<String> listSnapshotNames() {
+      return metadata.getSnapshots().stream()
+          .filter(snapshot -> snapshot.tables().stream().anyMatch(this::isUnpurgedCopy))
+          .map(Snapshot::getName)
+          .toList();
+    }
+
+    private boolean isUnpurgedCopy(Table copy) {
+      return copy.getInfo().getName().equals(tableName)
+          && copy.record.getSnapshot().getPurgedVersion() < version;
+    }
+
+    private void reportUnsweptServer(Server server) {
+      if (server.info.getDeclaredLost()
+          || server.info.getState() == ServerInfo.State.DECOMMISSIONED) {
+        result.addRemovedServers(server.info.getClientAddress());
+      } else {
+        result.addUnreachableServers(server.info.getClientAddress());
+      }
+    }
+  }
+
+  private static boolean isOwnerPurging(Range range) {
+    Server owner = range.getOwner().server;
+    return owner.isResponsive() && owner.contact.getHeartbeat().getPurging();
+  }
+
+  private boolean canWriteFiles() {
+    List<Server> servers =
+        metadata.getServers().stream()
+            .filter(server -> server.isResponsive() && !server.isLeaving())
+            .toList();
+    return Server.countMachines(servers) >= Server.MIN_MACHINE_COUNT;
+  }
+}

@@ -1,0 +1,251 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.history.SecretSearch.createSecret;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.Condition;
+import io.rowshard.client.Delete;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
+import io.rowshard.client.PurgeResult;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What a purge removes from the disks, what it keeps, and when it refuses to report success. */
+final class PurgeScenarioTest {
+  private static final String SEEDS = "io.rowshard.testing.simulation.Scenario#getSeeds";
+  private static final byte[] SECRET = createSecret(1);
+
+  private Scenario scenario;
+  private Simulation simulation;
+  private AsyncAdmin admin;
+
+  private void start(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+    admin = scenario.getAdmin();
+    scenario.save(new Put(TABLE, SECRET).add("value", SECRET));
+    scenario.flushTable();
+  }
+
+  private void deleteSecret() {
+    simulation.await(scenario.observer.write(new Delete(TABLE, SECRET)));
+    assertThat(findSecrets()).contains(1);
+  }
+
+  private Collection<Integer> findSecrets() {
+    return scenario.cluster.findSecrets().values();
+  }
+
+  private void purgeTable() {
+    simulation.await(admin.startPurge(TABLE));
+    finishPurge();
+  }
+
+  private PurgeResult finishPurge() {
+    return simulation.await(admin.finishPurge(TABLE, progress -> {}));
+  }
+
+  private static void assertFailure(Runnable call, ErrorCode expectedCode, String expectedText) {
+    assertThatThrownBy(call::run)
+        .cause()
+        .hasMessageContaining(expectedText)
+        .isInstanceOfSatisfying(
+            RowshardException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void recycledFilesAndInheritedRunsArePurged(long seed) {
+    start(seed);
+    for (int index = 0; index < 300; index++) {
+      scenario.save(new Put(TABLE, SECRET).add("value", SECRET));
+      if (index % 100 == 0) {
+        scenario.flushTable();
+      }
+    }
+    simulation.await(scenario.startSplit());
+    deleteSecret();
+    assertThat(scenario.getCount("segment.log.recycled")).isPositive();
+
+    purgeTable();
+
+    assertThat(findSecrets()).isEmpty();
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void onlyDeletedRowsLoseTheirIdempotencyKeys(long seed) {
+    start(seed);
+    Random random = new Random(seed);
+    // Each row key is a prefix of others, so the idempotency keys of different rows interleave.
+    List<Increment> increments =
+        IntStream.range(1, 128)
+            .mapToObj(
+                index ->
+                    new Increment(TABLE, toBytes(Integer.toBinaryString(index)))
+                        .add("count", 1)
+                        .idempotencyKey(
+                            toBytes(Integer.toBinaryString(random.nextInt(2, 64)).substring(1))))
+            .toList();
+    List<Increment> deleted = increments.stream().filter(each -> random.nextBoolean()).toList();
+    increments.forEach(scenario::save);
+    deleted.forEach(each -> scenario.save(new Delete(TABLE, each.getRowKey())));
+
+    purgeTable();
+
+    assertThat(increments.stream().filter(each -> !scenario.save(each).isDuplicate()))
+        .isEqualTo(deleted);
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void expiredCellsArePurged(long seed) {
+    start(seed);
+    simulation.await(
+        admin.alterTable(TABLE, new TableOptions(Duration.ofSeconds(1), Duration.ofDays(1))));
+    assertThat(findSecrets()).contains(1);
+
+    purgeTable();
+
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void purgeWaitsBeyondItsTimeoutForAnOutcomeThatARetryNeeds(long seed) {
+    start(seed);
+    admin = scenario.addClient("operator", Duration.ofSeconds(8)).getAdmin();
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> write =
+        scenario.client.write(new Increment(TABLE, SECRET).add("count", 7));
+    simulation.runFor(Duration.ofSeconds(1));
+    deleteSecret();
+    simulation.schedule(Duration.ofSeconds(12), scenario::dropRepliesAndHeal);
+
+    purgeTable();
+
+    assertThat(simulation.await(write).getLong("count")).isEqualTo(7);
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void purgedOutcomesAreStillResolved(long seed) {
+    start(seed);
+    List<WriteException> failures = new ArrayList<>();
+    for (Increment increment :
+        List.of(
+            new Increment(TABLE, SECRET),
+            new Increment(TABLE, SECRET).condition(Condition.isAbsent("other")),
+            new Increment(TABLE, SECRET).condition(Condition.isAbsent("value")))) {
+      scenario.save(Scenario.createPut("reconnected"));
+      scenario.blockReplies();
+      failures.add(scenario.awaitFailure(scenario.client.write(increment.add("count", 7))));
+      scenario.dropRepliesAndHeal();
+    }
+    deleteSecret();
+    scenario.flushTable();
+
+    purgeTable();
+
+    assertThat(findSecrets()).isEmpty();
+    scenario.crashOwner();
+    assertThat(failures)
+        .map(failure -> simulation.await(scenario.client.resolve(failure)))
+        .containsExactly(WriteStatus.SAVED, WriteStatus.SAVED, WriteStatus.NOT_APPLIED);
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void onlyEarlierSnapshotsAreNamed(long seed) {
+    start(seed);
+    simulation.await(admin.createSnapshot("earlier", List.of(TABLE)));
+    deleteSecret();
+
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "snapshots [earlier]");
+    assertThat(findSecrets()).contains(1);
+    simulation.await(admin.createSnapshot("later", List.of(TABLE)));
+    simulation.await(admin.deleteSnapshot("earlier"));
+    finishPurge();
+
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void unreachableServerIsNamedUntilItReturns(long seed) {
+    start(seed);
+    deleteSecret();
+    Node server = scenario.getOwner();
+    String address = SimulatedCluster.getClientAddress(server);
+    server.getMachine().cutPower();
+
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "servers [" + address + "]");
+    assertThat(scenario.cluster.findSecrets().keySet()).containsExactly(address);
+    simulation.await(admin.declareReplicasLost(address));
+    assertThat(finishPurge().removedServers()).containsExactly(address);
+    server.start();
+    simulation.runUntil(() -> scenario.cluster.isReady(server));
+
+    assertThat(finishPurge().removedServers()).isEmpty();
+    scenario.cluster.getServers().forEach(each -> each.getMachine().cutPower());
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @Test
+  void droppedTableIsPurgedAfterItsRecordIsPruned() {
+    start(1);
+    simulation.await(admin.createSnapshot("copy", List.of(TABLE)));
+    simulation.await(admin.dropTable(TABLE));
+    for (int index = 0; index < 20; index++) {
+      simulation.await(admin.createTable("other", List.of()));
+      simulation.await(admin.dropTable("other"));
+    }
+
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "snapshots [copy]");
+    assertThat(findSecrets()).contains(1);
+    simulation.await(admin.deleteSnapshot("copy"));
+    purgeTable();
+
+    assertThat(findSecrets()).isEmpty();
+    assertFailure(
+        () -> simulation.await(admin.startPurge("misspelled")),
+        ErrorCode.TABLE_NOT_FOUND,
+        "misspelled");
+  }
+
+  @Test
+  void purgeOfAnUnreadableRunTimesOut() {
+    start(1);
+    Set<Long> fileIds = Set.of(scenario.cluster.getMetadata().listRunReplicas().get(0).fileId());
+    scenario
+        .cluster
+        .getServers()
+        .forEach(each -> ReplicaFiles.deleteReplicas(each.getMachine(), fileIds));
+
+    assertFailure(this::purgeTable, ErrorCode.TIMEOUT, "1 of 1 ranges are not rewritten yet");
+  }
+}
