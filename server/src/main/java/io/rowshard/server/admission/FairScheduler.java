@@ -74,9 +74,10 @@ public final class FairScheduler {
     if (status == Status.DONE) {
       return;
     }
+    long waitNanos = Math.max(timeoutNanos, task.getWaitNanos());
     task.hold =
         HeldRequest.tryHold(
-            loop, task.client, task.getRequestBytes(), timeoutNanos, () -> cancel(task));
+            loop, task.client, task.getRequestBytes(), waitNanos, () -> cancel(task));
     if (task.hold == null) {
       task.refuse();
       return;

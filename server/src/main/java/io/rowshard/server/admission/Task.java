@@ -37,6 +37,11 @@ public abstract class Task {
   /** Returns the size of the part of the request that later steps need. */
   protected abstract int getRequestBytes();
 
+  /** Returns how long the task may wait, if that is longer than its scheduler's timeout. */
+  protected long getWaitNanos() {
+    return 0;
+  }
+
   /** Copies that part out of the request's frame. Its memory has been reserved. */
   protected void retainRequest() {}
 

@@ -1,5 +1,7 @@
 package io.rowshard.server.read;
 
+import java.util.concurrent.TimeUnit;
+
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.cache.Cache;
@@ -57,9 +59,10 @@ public final class ReadProcessor {
    *
    * @param key its row, or the lower bound of its page
    * @param readId the paged read that it continues
+   * @param waitMillis how long its client waits. An earlier refusal would only cause a retry.
    */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
-  private record Target(byte[] key, long rowMask, long operationId, long readId) {}
+  private record Target(byte[] key, long rowMask, long operationId, long readId, int waitMillis) {}
 
   private final EventLoop loop;
   private final Admission admission;
@@ -136,7 +139,7 @@ public final class ReadProcessor {
       return;
     }
     byte[] key = request.getRowKey().toByteArray();
-    Target target = new Target(key, getRowMask(key), request.getOperationId(), request.getReadId());
+    Target target = new Target(key, getRowMask(key), request.getOperationId(), request.getReadId(), request.getWaitMillis());
     int pageHash =
         Objects.hash(
             request.getRangeId(),
@@ -179,7 +182,7 @@ public final class ReadProcessor {
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
     ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
-    Target target = new Target(startKey, ALL_ROWS, request.getOperationId(), ColumnPage.NO_READ_ID);
+    Target target = new Target(startKey, ALL_ROWS, request.getOperationId(), ColumnPage.NO_READ_ID, request.getWaitMillis());
     submitRead(
         range,
         target,
@@ -301,6 +304,11 @@ public final class ReadProcessor {
     @Override
     protected int getRequestBytes() {
       return requestBytes + target.key.length;
+    }
+
+    @Override
+    protected long getWaitNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(target.waitMillis);
     }
 
     @Override
