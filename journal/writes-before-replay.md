@@ -39,4 +39,8 @@ an unlisted range, which had been harmless before the open, and now discarded ac
 | Bounds | A range takes 16 MiB, within the [pending pool](../docs/admission.md#memory). A chain has two pending logs, so a third owner in a row takes none. |
 | A replay that fails | If the range must move or the log must shrink, the owner closes its log, which becomes an earlier log of the chain. |
 
-Each range decides an uncommitted tail independently.
+**Found by seed 4008156 at `b72c24d4`,** one of about 20,000. Each recovery decided the uncommitted tail by itself, which had been safe while an
+owner acknowledged nothing before its flush. But an evicted owner can still append to its own replica after the fence. After a restart of all
+holders the longest replica counts, so a put that began after a pending put was acknowledged took effect before it. A fence now commits the end
+that it found as the log's `fenced_lsn`, and no recovery goes beyond it. The first one suffices, because it precedes every acknowledgement. This costs
+puts one metadata commit. A record in the pending log would cost no time, but needs a new log format and a replay that reads the chain backwards.

@@ -20,6 +20,11 @@ record FencedSegment(
     return new FencedSegment(fileId, Math.max(firstLsn, lsn + 1), lastLsn, lengthFixed, holders);
   }
 
+  /** Returns the part up to {@code lsn}, which may be empty. */
+  FencedSegment limitGroups(long lsn) {
+    return new FencedSegment(fileId, firstLsn, Math.min(lastLsn, lsn), lengthFixed, holders);
+  }
+
   boolean hasGroups() {
     return firstLsn <= lastLsn;
   }

@@ -1,7 +1,5 @@
 package io.rowshard.server.read;
 
-import java.util.concurrent.TimeUnit;
-
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.cache.Cache;
@@ -35,6 +33,7 @@ import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +138,13 @@ public final class ReadProcessor {
       return;
     }
     byte[] key = request.getRowKey().toByteArray();
-    Target target = new Target(key, getRowMask(key), request.getOperationId(), request.getReadId(), request.getWaitMillis());
+    Target target =
+        new Target(
+            key,
+            getRowMask(key),
+            request.getOperationId(),
+            request.getReadId(),
+            request.getWaitMillis());
     int pageHash =
         Objects.hash(
             request.getRangeId(),
@@ -182,7 +187,13 @@ public final class ReadProcessor {
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
     ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();
     int costBytes = (int) Math.min(byteLimit, (long) GET_COST_BYTES * request.getRowLimit());
-    Target target = new Target(startKey, ALL_ROWS, request.getOperationId(), ColumnPage.NO_READ_ID, request.getWaitMillis());
+    Target target =
+        new Target(
+            startKey,
+            ALL_ROWS,
+            request.getOperationId(),
+            ColumnPage.NO_READ_ID,
+            request.getWaitMillis());
     submitRead(
         range,
         target,

@@ -79,7 +79,7 @@ final class RangeOpenerTest {
   private final Map<Range, FakeStore> storesByRange = new HashMap<>();
   private boolean queuesOpens;
   private boolean isRunDamaged;
-  private CompletableFuture<Void> fence = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Long> fence = CompletableFuture.completedFuture(1L);
   private int fenceCount;
   private int logOpenCount;
   private final RangeOpener opener =
@@ -93,7 +93,7 @@ final class RangeOpenerTest {
           recoveredRanges::add,
           metrics);
 
-  private CompletableFuture<Void> fenceLog(LogInfo unused) {
+  private CompletableFuture<Long> fenceLog(LogInfo unused) {
     fenceCount++;
     return fence;
   }
@@ -187,7 +187,7 @@ final class RangeOpenerTest {
 
   @Test
   void rangesShareAFenceAndReadTheLogOnlyOnceItSucceeds() {
-    CompletableFuture<Void> failingFence = new CompletableFuture<>();
+    CompletableFuture<Long> failingFence = new CompletableFuture<>();
     fence = failingFence;
     List<Range> ranges = recoverRanges(2);
     fence = new CompletableFuture<>();
@@ -197,7 +197,7 @@ final class RangeOpenerTest {
     assertThat(reads).isEmpty();
     assertThat(ranges).noneMatch(Range::isFenced);
 
-    fence.complete(null);
+    fence.complete(1L);
     runTasks();
     assertThat(reads).hasSize(1);
     assertThat(ranges).allMatch(Range::isFenced).noneMatch(Range::isReplayBlocked);

@@ -16,6 +16,7 @@ enum InjectedBug {
   NO_FENCE,
   APPEND_AFTER_FINAL_RECORD,
   NO_FENCE_WAIT,
+  FENCED_LSN_NOT_RECORDED,
   ONLY_FIRST_LOG_FENCED,
   ONLY_LAST_LOG_FENCED,
   PENDING_LOGS_NOT_REPLAYED,
@@ -96,6 +97,8 @@ enum InjectedBug {
       case APPEND_AFTER_FINAL_RECORD -> replaceBody("segment.replica.LogAppender", "stop", "{}");
       case NO_FENCE_WAIT ->
           replaceUses("server.range.Range", "acceptsPendingRecords", "isFenced", "$_ = true;");
+      case FENCED_LSN_NOT_RECORDED ->
+          replaceBody("coordinator.service.CommitService", "recordFence", "{}");
       case ONLY_FIRST_LOG_FENCED -> fenceOnly("0, 1");
       case ONLY_LAST_LOG_FENCED -> fenceOnly("$_.size() - 1, $_.size()");
       case PENDING_LOGS_NOT_REPLAYED ->

@@ -118,6 +118,8 @@ final class InjectedBugTest {
     return switch (bug) {
       case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
           new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
+      case FENCED_LSN_NOT_RECORDED ->
+          new ScenarioTest(pending, "groupWrittenAfterTheFenceIsNeverAdopted");
       case ONLY_LAST_LOG_FENCED -> new ScenarioTest(pending, "firstLogOfTheChainIsFenced");
       case PENDING_RECORDS_OUTSIDE_CHAIN ->
           new ScenarioTest(pending, "chainHasAtMostTwoPendingLogsAndLosesNoPut");

@@ -213,6 +213,29 @@ class PendingWriteScenarioTest {
     verifyOrderOfPuts();
   }
 
+  /** After a restart of all holders, the longest replica decides a segment's length. */
+  @Test
+  void groupWrittenAfterTheFenceIsNeverAdopted() {
+    scenario.save(createPut("locates the owner"));
+    Node suspect = scenario.getOwner();
+    holdFlushes();
+    scenario.network.partition(List.of(suspect.getMachine(), scenario.clientMachine));
+    simulation.await(scenario.observer.write(createPut("pending")));
+    CompletableFuture<WriteResult> latePut =
+        scenario.client.write(createPut("late").add("list", toBytes("late")));
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(latePut).isNotDone();
+
+    scenario.clientMachine.cutPower();
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    scenario.network.heal();
+    releaseFrames();
+    scenario.cluster.getNodes().forEach(Node::start);
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
+    assertThat(scenario.readText("list")).as("the value").isEmpty();
+  }
+
   /** The owner keeps running, and is the only server that the client reaches. */
   private void evictOwnerAndHoldFences() {
     Node suspect = scenario.getOwner();
