@@ -48,7 +48,10 @@ final class LoadRound {
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
   /** What is set aside for a cell that an append extends, as far as the round's limit allows. */
-  private static final int APPENDED_CELL_BYTES = 256 << 10;
+  private static final int LONG_CELL_BYTES = 256 << 10;
+
+  /** The same after the first cell of a round, in a range whose cells have been short so far. */
+  private static final int SHORT_CELL_BYTES = 8 << 10;
 
   /** For about 400 columns of a range delete. A longer listing needs an exclusive round. */
   private static final int SHARED_LISTING_BYTES = 64 << 10;
@@ -61,6 +64,7 @@ final class LoadRound {
   private final CellResolver resolver;
   private final List<Run> runs;
   private final long limitBytes;
+  private final boolean expectsLongCells;
   private final Map<CellId, CellRequest> requests = new HashMap<>();
   private final Map<Namespace, List<CellRequest>> requestsByNamespace =
       new EnumMap<>(Namespace.class);
@@ -72,11 +76,16 @@ final class LoadRound {
   private long appendedBytes;
 
   /** Creates a round to which the caller adds mutations that together cost at most the limit. */
-  LoadRound(RangeState state, CellResolver resolver, long limitBytes) {
+  LoadRound(RangeState state, CellResolver resolver, long limitBytes, boolean expectsLongCells) {
+    this.expectsLongCells = expectsLongCells;
     this.state = state;
     this.resolver = resolver;
     this.limitBytes = limitBytes;
     runs = state.getRuns();
+  }
+
+  boolean expectsLongCells() {
+    return expectsLongCells;
   }
 
   /** Sets aside {@link #MAX_VALUE_BYTES}, whatever the mutations that are added. */
@@ -134,7 +143,8 @@ final class LoadRound {
         request.requestLongValue();
       } else if (missing.needsLongValue) {
         request.requestLongValue();
-        appendedBytes = Math.min(appendedBytes + APPENDED_CELL_BYTES, Limits.MAX_MUTATION_BYTES);
+        int cellBytes = expectsLongCells || appendedBytes == 0 ? LONG_CELL_BYTES : SHORT_CELL_BYTES;
+        appendedBytes = Math.min(appendedBytes + cellBytes, Limits.MAX_MUTATION_BYTES);
       }
       added.add(request);
     }

@@ -35,6 +35,9 @@ final class RangeLoader {
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
 
+  /** Whether a round has lacked memory for its cells. */
+  private boolean hasLongCells;
+
   RangeLoader(
       RangeState state,
       CellResolver resolver,
@@ -86,7 +89,7 @@ final class RangeLoader {
    */
   void startRound(LoadScheduler.Reservation memory) {
     state.engine.metrics().loads.increment();
-    LoadRound round = new LoadRound(state, resolver, memory.getBytes());
+    LoadRound round = new LoadRound(state, resolver, memory.getBytes(), hasLongCells);
     Subscription started = new Subscription(round, memory);
     running = started;
     // The last quarter is left for the cells that appends extend.
@@ -124,6 +127,7 @@ final class RangeLoader {
 
   private void finishRound(Subscription finished, boolean isTruncated) {
     running = null;
+    hasLongCells |= isTruncated;
     if (!finished.memory.isExclusive()) {
       readAheadBytes =
           isTruncated
@@ -194,7 +198,8 @@ final class RangeLoader {
       } else if (!memory.isExclusive()
           && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
         removeLoad(load);
-        load.needsExclusiveRound = true;
+        load.needsExclusiveRound = round.expectsLongCells();
+        hasLongCells = true;
         waitingLoads.add(load);
       } else {
         load.completion.complete(null);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.cluster.Replicas;
@@ -47,6 +48,9 @@ final class RunReader {
   private final Suspects lateServers;
   private final Suspects failedServers;
   private final ShardReader shardReader;
+
+  /** An estimate for the recent foreground calls. */
+  private long medianLatencyNanos;
 
   RunReader(
       SegmentContext context,
@@ -125,9 +129,19 @@ final class RunReader {
         .thenApply(contents -> contents.get(0));
   }
 
-  /** Returns how long a foreground read of {@code length} bytes may take before it is late. */
+  /**
+   * Returns how long a foreground read of {@code length} bytes may take before it is late. A fixed
+   * time would multiply the reads of holders that are all busy.
+   */
   long getHedgeNanos(int length) {
-    return context.config().hedgeNanos() + (long) length * NANOS_PER_BYTE;
+    return context.config().hedgeNanos() + 3 * medianLatencyNanos + (long) length * NANOS_PER_BYTE;
+  }
+
+  /** Equal steps in both directions converge on the median, which one slow holder cannot raise. */
+  private void recordLatency(long latencyNanos) {
+    long stepNanos = getHedgeNanos(0) / 32;
+    medianLatencyNanos +=
+        Longs.constrainToRange(latencyNanos - medianLatencyNanos, -stepNanos, stepNanos);
   }
 
   /** Lower is better. */
@@ -171,12 +185,18 @@ final class RunReader {
     private void askNextReplica() {
       int serverId = serverIds.get(askedCount++);
       boolean local = peers.isLocal(serverId);
+      long startNanos = context.getNowNanos();
       peers.call(
           serverId,
           request.getForeground() ? Traffic.INTERACTIVE : Traffic.BULK,
           SegmentMethods.READ_RUN,
           request,
-          content -> onContent(serverId, content, local),
+          content -> {
+            if (request.getForeground()) {
+              recordLatency(context.getNowNanos() - startNanos);
+            }
+            onContent(serverId, content, local);
+          },
           failure -> onFailure(serverId, failure));
       if (request.getForeground() && askedCount < serverIds.size()) {
         hedgeTimer =

@@ -35,12 +35,18 @@ final class FairSchedulerTest {
     int remainingStepCount;
     int requestBytes;
     int refusalCount;
+    long waitNanos;
     @Nullable Status blockedStatus;
 
     FakeTask(ClientAccount client, Flow range, int stepCount, long stepNanos) {
       super(client, client.getReadFlow(), range);
       this.remainingStepCount = stepCount;
       this.stepNanos = stepNanos;
+    }
+
+    @Override
+    protected long getWaitNanos() {
+      return waitNanos;
     }
 
     @Override
@@ -206,6 +212,19 @@ final class FairSchedulerTest {
     assertThat(steps).isEmpty();
     assertThat(task.refusalCount).isOne();
     assertThat(budget.requests().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void taskWaitsAsLongAsItsClient() {
+    FakeTask task = createCheapTask();
+    task.blockedStatus = Status.THROTTLED;
+    task.waitNanos = Duration.ofSeconds(5).toNanos();
+    scheduler.submit(task);
+
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(task.refusalCount).isZero();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(task.refusalCount).isOne();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rowshard.storage.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -15,18 +16,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest cell for each of many requests in a range's runs. It first consults the indexes
  * of all runs at once. It then reads from the newest run to the oldest, each block at most once,
- * adjacent ones together, and only for the requests that no newer run has answered. Blocks are
- * decoded on background threads; all else is confined to the event loop.
+ * adjacent ones together, and only for the requests that no newer run has answered. A small lookup
+ * first reads every request's newest block at once. Blocks are decoded on background threads; all
+ * else is confined to the event loop.
  */
 public final class BatchLookup {
   /**
@@ -38,6 +42,12 @@ public final class BatchLookup {
       EventLoop loop, LookupQueue queue, BlockBufferPool buffers, int blockBytes) {}
 
   private static final int MAX_SECTIONS_PER_READ = 16;
+
+  /**
+   * A lookup of up to this many requests computes little and shares few blocks. Its time depends on
+   * its number of steps, each of which waits for an iteration of the event loop.
+   */
+  private static final int MAX_SMALL_REQUEST_COUNT = 128;
 
   /** Read-ahead ends after about this much decoding, which bounds the wait of required requests. */
   private static final long MAX_WORK_BYTES = 128 << 20;
@@ -72,12 +82,16 @@ public final class BatchLookup {
       ValueBudget budget,
       @Nullable CombinedFilter filter) {
     BatchLookup lookup = new BatchLookup(context, budget, filter, requests.size());
-    return lookup
-        .compute(
-            () -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests))
+    Callable<List<CellRequest>> sorter =
+        () -> ImmutableList.sortedCopyOf(Comparator.comparing(CellRequest::getId), requests);
+    return (lookup.isSmall() ? Futures.callNow(sorter) : lookup.compute(sorter))
         .thenCompose(
             sorted ->
                 lookup.testFilter(sorted).thenCompose(unused -> lookup.searchRuns(runs, sorted)));
+  }
+
+  private boolean isSmall() {
+    return requestCount <= MAX_SMALL_REQUEST_COUNT;
   }
 
   private CompletableFuture<Void> testFilter(List<CellRequest> requests) {
@@ -122,7 +136,7 @@ public final class BatchLookup {
     List<CompletableFuture<Void>> indexReads = new ArrayList<>();
     List<RunSearch> searches = runs.stream().map(RunSearch::new).toList();
     // The search of each run's cached index is a task of its own, so that no step is long.
-    Executor executor = requestCount <= 1 ? Runnable::run : context.loop;
+    Executor executor = isSmall() ? Runnable::run : context.loop;
     for (RunSearch search : searches) {
       indexSteps =
           indexSteps.thenRunAsync(() -> indexReads.add(search.findBlocks(requests)), executor);
@@ -130,10 +144,22 @@ public final class BatchLookup {
     CompletableFuture<Void> chain =
         indexSteps.thenCompose(
             unused -> CompletableFuture.allOf(indexReads.toArray(CompletableFuture<?>[]::new)));
+    if (isSmall()) {
+      chain = chain.thenCompose(unused -> readNewestBlocks(searches));
+    }
     for (RunSearch search : searches) {
       chain = chain.thenCompose(unused -> search.readCells());
     }
     return chain;
+  }
+
+  private static CompletableFuture<Void> readNewestBlocks(List<RunSearch> searches) {
+    Set<CellRequest> takenRequests = Sets.newIdentityHashSet();
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    for (RunSearch search : searches) {
+      reads.add(search.takeRequests(takenRequests::add).readCells());
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
   }
 
   /** An index arrives in a network buffer, is copied to the heap, and is decoded. */
@@ -270,6 +296,13 @@ public final class BatchLookup {
           requests,
           id -> id.key().getBytes(),
           (group, index) -> blocks.add(LookupTarget.of(partition, index, false, group)));
+    }
+
+    /** Moves the requests that {@code selector} accepts from {@link #blocks} to a new search. */
+    RunSearch takeRequests(Predicate<CellRequest> selector) {
+      RunSearch search = new RunSearch(run);
+      blocks.forEach(block -> search.blocks.add(block.takeRequests(selector)));
+      return search;
     }
 
     CompletableFuture<Void> readCells() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 
 /**
  * A section of a run, with the requests that it may answer. It keeps no index in memory.
@@ -28,6 +29,13 @@ record LookupTarget(
         sections.getKind(index),
         isFragment,
         requests);
+  }
+
+  /** Moves the requests that {@code selector} accepts to a new target for the same section. */
+  LookupTarget takeRequests(Predicate<CellRequest> selector) {
+    List<CellRequest> taken = new ArrayList<>();
+    requests.removeIf(request -> selector.test(request) && taken.add(request));
+    return new LookupTarget(offset, length, kind, isFragment, taken);
   }
 
   /**
