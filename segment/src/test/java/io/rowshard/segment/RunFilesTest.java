@@ -142,6 +142,18 @@ class RunFilesTest {
   }
 
   @Test
+  void stopsHedgingWhenAllHoldersAreSlow() {
+    FileInfo file = write(CONTENT);
+    cluster.servers.forEach(server -> server.getDisk().setExtraLatency(ofMillis(100)));
+
+    for (int i = 0; i < 100; i++) {
+      simulation.await(files.read(file, 0, 100, Priority.FOREGROUND)).release();
+    }
+
+    assertThat(owner.getCounter("reads.hedged")).isLessThan(20);
+  }
+
+  @Test
   void findsCorruptionThatNoReadMeets() {
     FileInfo file = write(CONTENT);
     assertThat(needsRepairWithin(file, ofSeconds(10))).isFalse();

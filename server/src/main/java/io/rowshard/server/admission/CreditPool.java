@@ -111,6 +111,21 @@ public final class CreditPool {
     return waiter;
   }
 
+  /** Returns the entry that replaces a queued one, whose client can now send an older row. */
+  public Waiter promoteWaiter(Waiter waiter, long oldestRowNanos) {
+    Waiter promoted =
+        new Waiter(
+            waiter.client(),
+            waiter.requestedBytes(),
+            Math.min(waiter.oldestRowNanos(), oldestRowNanos),
+            waiter.startNanos(),
+            waiter.sequence(),
+            waiter.grantListener());
+    waiters.remove(waiter);
+    waiters.add(promoted);
+    return promoted;
+  }
+
   public void removeWaiter(Waiter waiter) {
     if (waiters.remove(waiter)) {
       waitingBytes -= waiter.requestedBytes();

@@ -1,5 +1,7 @@
 package io.rowshard.server.write;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -146,11 +148,14 @@ public final class CreditService {
     private final ClientAccount client;
     private final Responder<CreditResponse> responder;
     private final List<RangeKey> ranges = new ArrayList<>();
+
+    /** The pending ranges whose rows are older than those of all writable ones. */
+    private final List<RangeKey> watchedRanges = new ArrayList<>();
+
     private final int requestedBytes;
     private final long[] firstRowNanos;
     private final boolean waitsForRange;
     private @Nullable HeldRequest hold;
-    private boolean isWatchingRanges;
     private CreditPool.@Nullable Waiter waiter;
 
     Call(ClientAccount client, CreditRequest request, Responder<CreditResponse> responder) {
@@ -169,6 +174,7 @@ public final class CreditService {
 
     void advance() {
       long oldestRowNanos = Long.MAX_VALUE;
+      IntList pendingIndexes = new IntArrayList();
       for (int index = 0; index < ranges.size(); index++) {
         RangeStatus status = getStatus(ranges.get(index), responder.getCaller());
         if (status == RangeStatus.MOVED) {
@@ -177,30 +183,36 @@ public final class CreditService {
         }
         if (status == RangeStatus.WRITABLE) {
           oldestRowNanos = Math.min(oldestRowNanos, firstRowNanos[index]);
+        } else {
+          pendingIndexes.add(index);
         }
       }
-      if (oldestRowNanos != Long.MAX_VALUE) {
+      if (waiter != null) {
+        waiter = credits.promoteWaiter(waiter, oldestRowNanos);
+      } else if (oldestRowNanos != Long.MAX_VALUE) {
         waiter = credits.addWaiter(client, requestedBytes, oldestRowNanos, this::respond);
-      } else if (waitsForRange) {
-        isWatchingRanges = true;
-        ranges.forEach(range -> rangeWaiters.addWaiter(range, this));
-      } else {
+      } else if (!waitsForRange) {
         respond(0);
+        return;
+      }
+      for (int index : pendingIndexes) {
+        if (firstRowNanos[index] < oldestRowNanos) {
+          watchedRanges.add(ranges.get(index));
+          rangeWaiters.addWaiter(ranges.get(index), this);
+        }
       }
     }
 
     void resume() {
-      if (isWatchingRanges) {
+      if (!watchedRanges.isEmpty()) {
         stopWatchingRanges();
         advance();
       }
     }
 
     private void stopWatchingRanges() {
-      if (isWatchingRanges) {
-        isWatchingRanges = false;
-        ranges.forEach(range -> rangeWaiters.removeWaiter(range, this));
-      }
+      watchedRanges.forEach(range -> rangeWaiters.removeWaiter(range, this));
+      watchedRanges.clear();
     }
 
     private void respond(int creditBytes) {
