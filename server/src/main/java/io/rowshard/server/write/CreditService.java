@@ -1,7 +1,5 @@
 package io.rowshard.server.write;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -20,6 +18,8 @@ import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.CreditPool;
 import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.range.RangeWaiters;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

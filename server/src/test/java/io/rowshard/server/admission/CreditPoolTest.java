@@ -6,6 +6,7 @@ import static io.rowshard.server.admission.CreditPool.TARGET_QUEUE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -84,6 +85,16 @@ final class CreditPoolTest {
   }
 
   @Test
+  void promotedWaiterGoesFirstAndOnlyOnce() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, 10 + index));
+    pool.promoteWaiter(addWaiter(25_000, 5_000), 1);
+
+    simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(grants).extracting(Grant::oldestRowNanos).hasSize(4_001).startsWith(5_000L, 10L);
+  }
+
+  @Test
   void unusedCreditsExpire() {
     LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, index));
 
@@ -112,9 +123,10 @@ final class CreditPoolTest {
     }
   }
 
-  private void addWaiter(int requestedBytes, long oldestRowNanos) {
+  @CanIgnoreReturnValue
+  private CreditPool.Waiter addWaiter(int requestedBytes, long oldestRowNanos) {
     ClientAccount client = new ClientAccount(new FakePeer(), MemoryBudget.divide(1 << 30));
-    pool.addWaiter(
+    return pool.addWaiter(
         client,
         requestedBytes,
         oldestRowNanos,
