@@ -23,6 +23,7 @@ final class AuditLog {
   static void recordCommand(AdminRequest request, PeerIdentity peer) {
     ReplicaCommand replicaCommand = request.getReplicaCommand();
     if (request.hasDescribeRanges()
+        || request.hasListSnapshots()
         || replicaCommand.hasWaitUntilReplicated()
         || replicaCommand.hasListAcceptedLosses()) {
       return;
