@@ -14,6 +14,7 @@ import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of HBase's {@code Admin} that describe regions and servers. A region is a range. */
@@ -61,11 +62,36 @@ final class RegionAdmin {
     Failures.run(() -> admin.splitRange(name.getNameAsString(), splitKey));
   }
 
+  /** Flushes the region's whole table. */
+  public void flushRegion(byte[] regionName) throws IOException {
+    TableName name = findTable(regionName);
+    Failures.run(() -> admin.flushTable(name.getNameAsString()));
+  }
+
+  /** A flush also runs the compactions that are due. */
+  public void compactRegion(byte[] regionName) throws IOException {
+    flushRegion(regionName);
+  }
+
   /** Returns every supported metric, whatever the options. */
   public ClusterMetrics getClusterMetrics(EnumSet<ClusterMetrics.Option> options)
       throws IOException {
     return PartialImplementation.create(
         ClusterMetrics.class, new ClusterSummary(Failures.call(admin::getClusterStatus)));
+  }
+
+  /** The Thrift server relies on the exception's type to tell a table name from a region name. */
+  private TableName findTable(byte[] regionName) throws IOException {
+    for (TableName name : listings.listTableNames()) {
+      for (RegionInfo region : getRegions(name)) {
+        if (Bytes.equals(regionName, region.getRegionName())
+            || Bytes.equals(regionName, region.getEncodedNameAsBytes())) {
+          return name;
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        "region=" + Bytes.toStringBinary(regionName) + " does not exist");
   }
 
   private List<RegionInfo> listRegions(ServerName server, TableName name) throws IOException {

@@ -2,7 +2,7 @@ package io.rowshard.hbase;
 
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.hadoop.hbase.client.OperationWithAttributes;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Query;
 import org.apache.hadoop.hbase.client.Scan;
 
@@ -28,9 +28,10 @@ final class Unsupported {
     }
   }
 
-  static void rejectAttributes(OperationWithAttributes operation) {
+  /** A read's authorizations change no result, because no cell has a label. */
+  static void rejectAttributes(Mutation mutation) {
     FEATURES_BY_ATTRIBUTE.forEach(
-        (name, feature) -> rejectIf(operation.getAttribute(name) != null, feature));
+        (name, feature) -> rejectIf(mutation.getAttribute(name) != null, feature));
   }
 
   static void rejectQueryMetrics(Query query) {
@@ -38,7 +39,6 @@ final class Unsupported {
   }
 
   static void rejectOptions(Scan scan) {
-    rejectAttributes(scan);
     rejectIf(scan.isRaw(), "raw scans");
     rejectIf(scan.getReplicaId() > 0, "region replicas");
   }

@@ -30,6 +30,7 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -180,6 +181,25 @@ final class RowshardAdminTest {
     @SuppressWarnings("deprecation")
     boolean hasSplitKeys = admin.isTableAvailable(cloneName, SPLIT_KEYS);
     assertThat(hasSplitKeys).isTrue();
+  }
+
+  @Test
+  void copiesSchemaWithRegions() throws IOException {
+    TableName source = createTable("schema_source");
+    TableName target = TableName.valueOf("schema_target");
+    var tool = new CopySchema();
+    tool.setConf(connection.getConfiguration());
+    assertThat(tool.run(new String[] {"schema_source", "schema_target"})).isZero();
+
+    assertThat(admin.getDescriptor(target).getColumnFamilies())
+        .isEqualTo(admin.getDescriptor(source).getColumnFamilies());
+    List<RegionInfo> regions = admin.getRegions(target);
+    assertThat(regions)
+        .extracting(RegionInfo::getStartKey)
+        .containsExactly(HConstants.EMPTY_START_ROW, SPLIT_KEYS[0], SPLIT_KEYS[1]);
+    admin.compactRegion(regions.get(1).getRegionName());
+    assertThatThrownBy(() -> admin.compactRegion(target.getName()))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

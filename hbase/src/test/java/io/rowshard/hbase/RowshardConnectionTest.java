@@ -63,7 +63,7 @@ import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.ValueFilter;
 import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
-import org.apache.hadoop.hbase.security.visibility.Authorizations;
+import org.apache.hadoop.hbase.security.visibility.CellVisibility;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -159,7 +159,7 @@ final class RowshardConnectionTest {
                     new Append(KEY).addColumn(FAMILY, KEY, KEY).addColumn(FAMILY, KEY, KEY)),
             () -> mutator.mutate(List.of(validPut, new Put(validPut).setTTL(1_000))),
             () -> table.get((Get) new Get(KEY).setQueryMetricsEnabled(true)),
-            () -> table.get(new Get(KEY).setAuthorizations(new Authorizations("secret"))),
+            () -> table.delete(new Delete(KEY).setCellVisibility(new CellVisibility("secret"))),
             () -> table.get(new Get(KEY).setReplicaId(1)),
             () -> table.increment(createIncrement().setTimeRange(1, 2)),
             () -> table.increment(new Increment(KEY).setTimestamp(5).addColumn(FAMILY, KEY, 1)),
