@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,6 +42,8 @@ final class RedoReplay {
   private final BatchLookup.Context lookupContext;
   private final Memtable memtable;
   private final Memtable.Workspace workspace = new Memtable.Workspace();
+  private final ColumnLookup lookup = new ColumnLookup();
+  private final ByteBuilder bases = new ByteBuilder();
   private final Set<EntryKey> keysWithOrphans = new LinkedHashSet<>();
 
   /** The cells that orphans extend. One that a deletion of its row hides has no request. */
@@ -70,11 +73,36 @@ final class RedoReplay {
     for (ByteBuf bytes : redoRecords) {
       RedoRecord.checkFormat(bytes);
       record.readFrom(bytes);
+      record.visitSuffixes(
+          (key, columns) -> {
+            keysWithSuffixes.add(key);
+            addUnguardedBases(key, columns);
+          });
       record.replayInto(memtable, workspace, newestRunMillis);
-      record.addKeysWithSuffixes(keysWithSuffixes);
     }
     keysWithSuffixes.forEach(this::findOrphans);
     return keysWithOrphans.size();
+  }
+
+  /**
+   * A suffix extends the column's previous cell, which must not be guarded. It was not in the
+   * writer's memtable, but that may have merged other versions than this one. This adds the current
+   * value of each of {@code columns} whose newest cell is guarded.
+   */
+  private void addUnguardedBases(EntryKey key, SortedMap<Slice, ColumnLookup.Need> columns) {
+    lookup.start(columns, Long.MIN_VALUE);
+    memtable.visitVersions(key, workspace, lookup::offerActive);
+    Version.appendHeader(bases.clear(), 0, memtable.getNewestTimestampMillis());
+    for (int index = 0; index < lookup.getColumnCount(); index++) {
+      ColumnLookup.Column column = lookup.getColumn(index);
+      if (column.exists && !column.isInActiveMemtable) {
+        bases.appendShort(column.name.getLength()).appendInt(column.valueLength);
+        bases.append(column.name).append(column.value, 0, column.valueLength);
+      }
+    }
+    if (bases.getLength() > Version.HEADER_BYTES) {
+      memtable.add(key.getBytes(), bases.slice(0, new Slice()), workspace);
+    }
   }
 
   private void findOrphans(EntryKey key) {

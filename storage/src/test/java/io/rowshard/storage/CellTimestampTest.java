@@ -67,6 +67,32 @@ class CellTimestampTest {
     assertThat(fixture.get("b")).isEqualTo(Map.of("c", "later"));
   }
 
+  /** A replay also holds the records of an unfinished flush, so it merges other versions. */
+  @Test
+  void replayedAppendDoesNotExtendAGuardedCellThatLost() {
+    Map<String, Map<String, String>> expected = new TreeMap<>();
+    for (int putCount = 1; putCount <= 20; putCount++) {
+      fixture.apply(put("row" + putCount, "c", "overwritten"));
+    }
+    fixture.flush();
+    for (int putCount = 1; putCount <= 20; putCount++) {
+      String rowKey = "row" + putCount;
+      fixture.apply(put(rowKey, "c", "current,"));
+      for (int index = 0; index < putCount; index++) {
+        fixture.apply(put(rowKey, "c", 1, "late,"));
+      }
+      fixture.apply(TestMutation.append(rowKey, "c", "suffix"));
+      expected.put(rowKey, Map.of("c", "current,suffix"));
+    }
+    assertThat(fixture.scanAll()).isEqualTo(expected);
+
+    fixture.store.close();
+    fixture.store = fixture.simulation.await(fixture.open(1, "", "", List.of()));
+    fixture.simulation.await(fixture.store.replay(fixture.redoRecords));
+
+    assertThat(fixture.scanAll()).as("rows after the replay").isEqualTo(expected);
+  }
+
   /** The losers do not fit in the memory of one load together. */
   @Test
   void appendFindsTheWinnerAmongLargeGuardedCells() {

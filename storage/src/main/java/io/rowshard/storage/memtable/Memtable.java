@@ -234,7 +234,7 @@ public final class Memtable {
 
   /**
    * Passes the key's versions, newest first and without copying them, until {@code visitor} returns
-   * true, and returns whether it did. Only the event loop may call this.
+   * true, and returns whether it did. Only the writing thread may call this.
    */
   public boolean visitVersions(
       EntryKey key, Workspace workspace, Predicate<SeekableVersion> visitor) {
