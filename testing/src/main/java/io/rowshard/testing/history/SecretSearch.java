@@ -89,8 +89,7 @@ public final class SecretSearch {
     int frameOffset = offset + Integer.BYTES;
     try (InputStream frame =
         new ZstdInputStream(
-            new ByteArrayInputStream(
-                source, frameOffset, source.length - frameOffset))) {
+            new ByteArrayInputStream(source, frameOffset, source.length - frameOffset))) {
       return Arrays.copyOf(raw, frame.readNBytes(raw, 0, raw.length));
     } catch (IOException e) {
       return raw; // As for LZ4.
