@@ -53,3 +53,20 @@ of the puts skewed, it has well over 50 times, and the busiest of 300 servers ge
 
 Slices of a shared random pool would be cheap, but a compressor could match them across rows. Each value is instead a text
 template with 8 of every 32 bytes random. LZ4 reaches 2.6x, and no codec can pass 4x.
+
+## The checks, at commit c903d366
+
+| When | Check |
+|---|---|
+| During the load | Every write gets an outcome. Gets and scans find saved puts, with exactly their cells, in key order. No increment or get returns a counter value below one that its process saw earlier. |
+| After the load | Each counter equals the sum of its saved increments. Each append row holds every saved suffix once, in each client's order. |
+| After the load, with `--verify all` (default) | Every saved put is present with exactly its cells, and no other row of the run exists. |
+| At least `--verify-delay` after each outcome, with `--verify sampled` | The same for `--sample-fraction` of the puts, and for the puts that a `--watch` selects: one in N for N servers. |
+
+A write reported as `NOT_APPLIED` must be absent. An `UNKNOWN` increment or append is decided with `resolve`; a write that
+stays unknown may be present once or absent. `--time-to-live` implies `--verify sampled`.
+
+A watched server's puts are read back at a quarter of its put rate, or faster if `--time-to-live` is below `--verify-delay` plus 4.3 times the watch's
+length. A put that cannot be read before it may expire, or within `--wait-timeout`, is an incomplete check.
+
+`bench verify [--run-id N]` repeats the later checks from the outcomes in the table `bench_runs`. The cluster may restart before that, or during a run.

@@ -77,3 +77,38 @@ by calculation it adds seconds to a recovery on a congested disk.
 - Clients that crashed with large outcomes could still stop one range's increments; see [session-memory.md](session-memory.md).
 - A second run of `SHORT_LIVED_CLIENTS` after the fixes, at a load average of about 100, had a p99 of 447 ms and a maximum of 1,451 ms for the
   probe's increments, but a p99 of 162 ms for its gets. The cause of that difference is not known.
+
+## The scenarios and their figures, at commit c903d366
+
+`bin/rowshard-check stress [SCENARIO...]` shows whether an expensive workload harms anyone else. Each scenario starts a new local cluster
+of four servers and runs beside a probe: 200 increments and 40 gets per second on another table, with a linger of 5 ms. The command
+takes 4 GiB and an otherwise idle machine. It exits with 1 after a wrong answer, a crash, an unplanned eviction, or a missed target of `StressScenario`.
+Scenarios with a fault have no probe.
+
+| Scenario | Workload |
+|---|---|
+| `BILLING_REPLAY` | Eight clients each send 150,000 keyed increments to random ones of 16 million stored counters. |
+| `BULK_LOAD_KILL`, `BULK_LOAD_PAUSE` | Two clients with `BLOCK` write 1 KB rows as fast as they can. One server is killed, or paused for 10 s. |
+| `BURSTS_KILL`, `BURSTS_PAUSE`, `BURSTS_THROTTLE` | Four clients with 1 MiB buffers write bursts of 3 MB. One server is killed, paused for 10 s, or stopped for 400 ms of every 500 ms. |
+| `FLEET_OUTAGE` | The fleet's clients, ranges and rate for each server, with uniform keys. All nodes are killed, and started 15 s later. |
+| `IDLE` | The probe alone for 20 s: the control for the machine's own latency. |
+| `LARGE_CELL_APPENDS` | Eight clients append four bytes at a time to 32 cells of 9 MiB, more than the memtables of their two ranges hold. |
+| `LARGE_ROW_READS` | 64 clients get rows of 8 MiB and 64 scan rows of 512 KiB, while another gets rows of 300 KiB from a third table. |
+| `MANY_RANGES_OUTAGE` | 12 clients write 500 rows/s each to 60,000 ranges. All nodes are killed, and started 35 s later, so deadlines pass. |
+| `NEW_COUNTER_COLUMNS` | One client sends 50,000 increments, each of which adds a column to one row. |
+| `SHORT_LIVED_CLIENTS` | Eight threads each connect a client, increment 65,536 columns in each of four rows of one range, and close it. |
+| `SUSTAINED_OVERLOAD` | Each server is pinned to one core. 16 clients with `BLOCK` raise their rate of 1 KB puts to the peak, then offer three times that for `--overload-seconds` (300). |
+| `TABLE_CHURN` | Two clients each create a table of 2,000 ranges, write, flush and read every range, and drop the table. |
+| `UNREAD_RESPONSES` | 300 clients request a 1 MiB row twice a second and read no response. Another gets a small row of that range. |
+| `WIDE_COUNTER_ROW` | One client sends 200,000 increments to single columns of a row with 1,440 counters. |
+| `WIDE_PUTS` | Eight clients each put 1.6 million columns (16 MB) into a row, and then increment a counter of that row. |
+
+| Figure | Definition |
+|---|---|
+| `failed_in_unaffected_ranges`, `max_block_ms` | Failed rows of the ranges that other servers owned before the fault, and the longest `write` call. |
+| `outage_ms`, `max_latency_ms` | From the kill until the last range opens, and the longest time from a write's scheduled call to its outcome. |
+| `usual_`, `down_` and `recovery_` with `cpu_ms_per_s`, `requests_per_s` | CPU time of the clients' I/O and callback threads, and their write, map and probe requests: before the kill, until the restart, and until the last range opens. |
+| `normal_after_s`, `recovered_p99_ms` | From the last range's opening until each second's p99 stays within twice `usual_p99_ms`, and the p99 from 10 s after that opening on. |
+| `overload_percent_of_peak` | The saved rate during the overload, against the best 20 s of the search for the peak. |
+| `before_p99_ms`, `after_p99_ms` | The latency at a quarter of the peak: before the overload, and from 10 to 20 s after it. |
+| `probe_`, `small_get_`, `other_get_` | Latencies beside the workload. The probe's count from the scheduled time, minus a write's linger. |

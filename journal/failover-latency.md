@@ -105,7 +105,7 @@ their share were refused, up to 2,579 in a run. Their other rows had no error:
 | Max, ms | 86-156 | 172-393 | 28-33 |
 
 The other ranges are slowest in the second of the recovery, when their p99 reaches about 200 ms. Faults in quick succession cost more. In two runs with a
-pause 30 s after a SIGKILL, the other ranges' maximum was 0.8 s. [Scale](../docs/scale.md) has failover on separate, busier machines.
+pause 30 s after a SIGKILL, the other ranges' maximum was 0.8 s. [Scale](earlier-scale-runs.md) has failover on separate, busier machines.
 
 ```sh
 benchmark-hbase/compare run --dir /tmp/compare --output results --server-cpus 0-11 --client-cpus 12-27 --systems rowshard \

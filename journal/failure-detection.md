@@ -73,3 +73,31 @@ range, and 19 with about 275 instead of 200. An unopened range can change owners
 Giving ranges to whoever had registered by then left the earliest owners with their full excess, so those owners now wait for the evicted
 servers, in the first 1.5 s of a term. Reviving an evicted server without its registration was rejected on paper: if it is really dead,
 it is evicted again onto the few that have returned.
+
+## All rules and their values, at commit c903d366
+
+| Symptom | Response |
+|---|---|
+| A ping is refused, after a connection has closed or 360 ms without a heartbeat | Eviction after 10 ms. |
+| No heartbeat, no answer to a ping, and another server confirms it | Eviction after 600 ms. |
+| No heartbeat, but pings succeed | Eviction after 15 s. |
+| The log commits nothing, or the event loop is blocked | Eviction after 1.5 s, or five times the usual latency if that is longer. None if many logs are stalled or another server has just failed. |
+| Latency above 250 ms and five times the usual one, the upper quartile of the busy servers | After 10 s it sheds a quarter of a server's share every 2.5 s while it stays slow. Eviction if one step takes 10 s. |
+| Other servers find its replicas late | Reported as slow. Writers avoid it while their probes are late. It keeps its ranges, and balancing gives it no more. |
+
+Five principles of `HealthPolicy` limit these responses:
+
+- **A shared symptom is an outage.** If more than a quarter of the servers (and more than two) are missing together, they keep their ranges
+  until 10 s after the last one returned, so each recovers its own after a restart of the cluster. As many stalled logs evict nobody.
+- **A rack is one fault.** The servers of the only silent `rack` are evicted together and without that wait, if at least half of all
+  servers have run without interruption for 10 s.
+  If most logs of a rack with half of the servers can use no server elsewhere for 5 s, the others are evicted for 10 s or more,
+  unless they span three machines and two racks.
+- **The survivors must carry the load.** No eviction leaves fewer than three machines, and one round at most doubles the survivors'
+  load. Slow servers give up at most the share of 3% of the servers plus two, and as many are evicted for stalls in 15 s.
+- **A loaded server has longer.** One that is slow, or fails within 9 s after an eviction, has 6 s. For 9 s after any server has
+  joined or ended a silence, all have 1.5 s.
+- **Ranges do not oscillate.** An evicted server receives no range for 10 s, and one that shed ranges for 30 s. Each repetition
+  doubles this, up to 16 times. A first crash is exempt.
+
+With eviction turned off, a dead server keeps its ranges until it returns or is drained.

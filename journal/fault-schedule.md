@@ -3,7 +3,7 @@
 ## Problem
 
 A rack's loss and a restart failed writes on separate machines, although both passed on one. Each change was therefore run through one
-[schedule](../docs/performance.md#faults-on-separate-machines): a power cut on one server, a rack cut off for 35 s, and a power cut on all.
+[schedule](earlier-performance.md#faults-on-separate-machines): a power cut on one server, a rack cut off for 35 s, and a power cut on all.
 
 ## Runs
 

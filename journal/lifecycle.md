@@ -78,7 +78,7 @@ delayed writes by up to 360 ms, and that of its halves by 188 ms (load 48–70).
 
 ### Planned changes
 
-A drain of a loaded server takes a few seconds, and a decommission under 20 s. [Performance](../docs/performance.md#cold-reads-and-moves) has the stall of
+A drain of a loaded server takes a few seconds, and a decommission under 20 s. [Performance](earlier-performance.md#cold-reads-and-moves) has the stall of
 each move during a growth, a rolling restart and a decommission, and reads during ingest.
 
 ### Tests

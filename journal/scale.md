@@ -35,7 +35,7 @@ paced, or run after the load.
 ## 300 servers
 
 Two cores could not carry the tunnels and the server with any headroom, so each VM got a third core and the server was pinned
-to two. The first attempt held 2 million rows/s; [docs/scale.md](../docs/scale.md) has the figures. Starting 405 machines took
+to two. The first attempt held 2 million rows/s; [docs/scale.md](earlier-scale-runs.md) has the figures. Starting 405 machines took
 five minutes, and the whole run about 500 core-hours, so it was not repeated.
 
 It left five problems:

@@ -143,7 +143,7 @@ Not tried: shared barriers, for which get p99 has little margin left; recycled f
 
 ## Direct reads, and what is left
 
-**`890cf624` saves 2% fewer rows per CPU second than `0793b80`** ([figures](../docs/performance.md#server-cpu)). Its relays are cheaper, but run format 3 adds a quarter to the
+**`890cf624` saves 2% fewer rows per CPU second than `0793b80`** ([figures](earlier-performance.md#server-cpu)). Its relays are cheaper, but run format 3 adds a quarter to the
 flush threads and to the final flush, and more code takes longer to compile. With only 25 s of warm-up, `f311c60e` was 6 to 12% behind in three pairs.
 
 | Part of a server's profile, after 75 s | Share |

@@ -194,7 +194,7 @@ Seeds 1,000,001 to 1,050,000 passed at commit `ab09649`, in 15 minutes on 32 cor
 
 ## Fleet figures
 
-The three sizes of [the fleet simulation](../docs/testing.md#fleet-simulation) took 1, 4 and 20 minutes.
+The three sizes of [the fleet simulation](#what-grows-with-the-fleet) took 1, 4 and 20 minutes.
 All figures are **simulated**, from one seed at commit `07e0e70`. Processing takes no time and links have no bandwidth limit, so latencies show
 only the linger, timeouts and round trips. Traffic is sent plus received without handshakes, and a mean unless stated. Steady load and a
 failure are each measured over 5 s of load. A client's table has 2,000, 20,000 and 10,000 ranges.
@@ -228,3 +228,61 @@ failure are each measured over 5 s of load. A client's table has 2,000, 20,000 a
 The simulation replaces ZooKeeper. Real coordinators were loaded with the metadata and update rate of both fleets
 ([method and figures](coordinator-scale.md)). After a SIGKILL of the active one, commits resumed within 3.2 s at 300
 servers and 8.0 s at 1,000.
+
+## What a seed covers, at commit c903d366
+
+Each seed has these steps:
+
+1. Start 3 coordinators, 5 to 13 servers and 4 to 9 clients. Sizes and timeouts are random and small, so that flushes, compactions,
+   splits and expiry occur within seconds.
+2. Issue about 2,500 requests. Meanwhile inject 1 to 40 overlapping faults, change tables, and move, split, flush, drain, decommission and add servers.
+   In three of ten seeds the load pauses until ranges merge; faults then hit the merging servers, and the load resumes during a merge.
+3. Heal all faults, and declare lost the replicas that are. Every server must rejoin and every range must open within 30 s.
+   Each client must complete a burst of requests.
+4. In some seeds: break one server, delete the shards of three, cut all power, wait for repair and garbage collection, or let outcomes expire.
+5. Resolve the unknown writes, read every table, and check the history. A default client reads a row that has too many pages for a shorter timeout.
+
+| Target | Faults |
+|---|---|
+| Server | Kill, power loss, pause, a slow CPU, permanent loss; two at once or all; inside a disk task or a range transition |
+| Disk | Empty, old, bit flips, lost shards, I/O errors, full, slow, unmounted, another cluster's |
+| Coordinator | Crash of one or all, pause, an unnoticed loss of the term, commits that are slow or have an unknown result |
+| Network | Isolation of a server or rack, full and one-way partitions, resets, lost and late frames, delayed fences and log reads |
+| Client | Crash, also with requests that arrive later; close; pause; a client of an earlier cluster on the same addresses |
+| Clock | Errors of up to 10 years on clients and a minority of the machines; up to 1 minute ahead or 20 minutes behind on any |
+
+Faults combine freely within the [fault model](../docs/guarantees.md), so a request may fail, but no answer may be wrong and nothing may stay unavailable.
+
+Beside the [history checker's workload](../docs/guarantees.md), each of these runs in half of the seeds:
+
+| Workload | Table | Checked |
+|---|---|---|
+| `OverflowWorkload` | A counter whose increments overflow or not depending on their order | A retry repeats the first answer |
+| `MixedRowWorkload` | Every kind of mutation on the same cells, also with timestamps and conditions; up to 500 columns and 100 KiB in a mutation | A search finds one order that explains every result, including rejections |
+| `SelectionWorkload` | Rows that are written once; gets, batched gets and scans in both directions with random `ReadOptions` | A read returns exactly the selected cells of each row that was saved or seen before |
+| `SnapshotWorkload` | Two tables with a row for each write; snapshots are restored at the end | Each snapshot is a consistent cut, and a replay counts each write once |
+| `RecreationWorkload` | Dropped and created again under load | Once a change has returned, no request acts on the old table or misses the new one |
+| `ExpiryWorkload` | Time to live and key retention are altered between 3 s and 30 days; keys are replayed | Nothing expires over 2.5 s early or, after healing, over 5 s late; nothing expired returns |
+
+| Also checked | When |
+|---|---|
+| No node aborts or throws; no step exceeds the servers' time slice by 2 ms at normal CPU speed, even in a burst of 3,000 puts | Always |
+| Ranges cover their table without overlap; a merged range shares no run; an owner changes only with a higher epoch; a closed log never changes; a range's data log exists; each file has three servers, in two racks unless all others were evicted | At each metadata commit |
+| No referenced file is deleted, and no deleted file becomes referenced | At each deletion and commit |
+| No request of another cluster's client succeeds, and another cluster's directory keeps its replicas | During those faults |
+| `status` is not healthy, and `waitUntilReplicated` does not return, while a running server lacks a needed replica or a file lacks an available rack | About once a second |
+| Every file regains its replicas and racks; all garbage is deleted; no buffer or open file leaks | In step 4 |
+
+## What grows with the fleet
+
+| Servers | Options | `ROWSHARD_JAVA_OPTIONS` |
+|---|---|---|
+| 30 | `--servers 30 --ranges 6000 --clients 400` | `-Xmx8g` |
+| 300 | None: 60,000 ranges and 4,000 clients | `-Xmx8g -Xmn1g` |
+| 1,000 | `--servers 1000 --ranges 200000 --tables 20 --clients 13000` | `-Xmx31g -Xmn3g` |
+
+The write path and a client's cost of one failure do not grow with the fleet. These do:
+
+- The active coordinator receives four heartbeats a second from each server.
+- Every server receives every route, and after a creation or restart a few servers [supply many others](../docs/coordinator.md).
+- A starting client fetches every route of its tables, and a tenth of them after the loss of a tenth of the servers.

@@ -54,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       " 3:get found no row, or status found a problem.",
       " 4:import rejected some records.",
       " 5:The outcome of a write is unknown.",
+      " 6:The condition of a write did not hold.",
       "70:An internal error. ROWSHARD_DEBUG=1 prints its stack trace."
     })
 public final class RowshardCommand {
