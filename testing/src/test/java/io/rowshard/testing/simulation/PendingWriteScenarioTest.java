@@ -294,10 +294,14 @@ class PendingWriteScenarioTest {
   /** The put fills the range, which would normally start a flush. */
   @Test
   void noFlushPassesAPendingRecord() {
+    holdFlushes();
     killOwner();
+    scenario.save(createPut("awaits the fence"));
     scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(1));
+    releaseFrames();
+    simulation.runFor(Duration.ofMillis(200));
     scenario.save(createPut("pending").add("padding", new byte[320_000]));
-    assertThat(countPendingWrites()).isEqualTo(1);
+    assertThat(countPendingWrites()).isEqualTo(2);
     scenario.cluster.getStore().setExtraLatency(Duration.ZERO);
     simulation.runFor(Duration.ofSeconds(5));
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.internal.ClientCore;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,7 +60,14 @@ final class ReadOverloadScenarioTest {
     scenario.simulation.runFor(Duration.ofMillis(200));
     assertThat(largeGet).isNotDone();
 
-    startGets(scenario.client, 500);
+    // The server queues reads until their deadline, and refuses only those that exceed its memory.
+    ReadOptions options =
+        ReadOptions.DEFAULT.withColumns(
+            IntStream.range(0, 250)
+                .mapToObj(length -> "value" + "x".repeat(length))
+                .toArray(String[]::new));
+    long initialCount = scenario.client.getMetrics().getReadRequestCount();
+    gets = Stream.generate(() -> scenario.client.get(TABLE, KEY, options)).limit(500).toList();
     scenario.simulation.runUntil(() -> scenario.getCount("server.read.refusals") > 0);
     scenario.simulation.runFor(Duration.ofMillis(20));
     long requestCount = scenario.client.getMetrics().getReadRequestCount();
@@ -66,6 +75,7 @@ final class ReadOverloadScenarioTest {
     scenario.save(Scenario.createPut("second"));
     scenario.simulation.runFor(Duration.ofMillis(10));
 
+    assertThat(requestCount - initialCount).as("one window of reads").isEqualTo(64);
     assertThat(scenario.client.getMetrics().getReadRequestCount()).isEqualTo(requestCount);
     assertGetsSucceed(scenario);
   }
