@@ -1,7 +1,6 @@
 package io.rowshard.cli;
 
 import static io.rowshard.cli.CommandResult.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -9,15 +8,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.rowshard.client.Increment;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +35,6 @@ final class LocalClusterTest {
         client.admin().createTable("counters", List.of());
       }
       assertThat(incrementCounter(cluster)).isEqualTo(1);
-      assertAlertRulesUseExportedMetrics(cluster);
 
       runClusterCommand("stop");
       assertThat(runClusterCommand("pids")).isEmpty();
@@ -111,28 +105,6 @@ final class LocalClusterTest {
     Files.createDirectories(directory.resolve("pids"));
     Files.writeString(directory.resolve("pids/server-0.pid"), ProcessHandle.current().pid() + "\n");
     assertThat(cluster.getServers().get(0).findProcess()).isEmpty();
-  }
-
-  private static void assertAlertRulesUseExportedMetrics(LocalCluster cluster) throws IOException {
-    List<String> exported = new ArrayList<>();
-    for (LocalNode node : cluster.getNodes()) {
-      try (InputStream body =
-          URI.create("http://" + getHttpAddress(node) + "/metrics").toURL().openStream()) {
-        exported.addAll(findMetricNames(new String(body.readAllBytes(), UTF_8)));
-      }
-    }
-    exported.add("rowshard_certificate_expiry_seconds"); // Only with TLS.
-    assertThat(findMetricNames(Files.readString(Path.of("../deploy/alerts.yml"))))
-        .isNotEmpty()
-        .isSubsetOf(exported);
-  }
-
-  private static List<String> findMetricNames(String text) {
-    return Pattern.compile("\\b(rowshard|process|jvm)_\\w+")
-        .matcher(text)
-        .results()
-        .map(MatchResult::group)
-        .toList();
   }
 
   private static String getHttpAddress(LocalNode node) {

@@ -45,6 +45,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -111,7 +113,7 @@ final class SecuredClusterTest {
       assertThat(probe.isAccepted(port)).as("port %d", port).isTrue();
     }
     for (int port : httpPorts) {
-      assertThat(probe.requestMetrics(port)).isEqualTo("HTTP/1.1 200");
+      assertThat(probe.requestMetrics(port)).startsWith("HTTP/1.1 200");
     }
   }
 
@@ -126,9 +128,21 @@ final class SecuredClusterTest {
     }
   }
 
+  /** Only a node with TLS exports every metric. */
+  @Test
+  void alertRulesUseExportedMetrics() throws Exception {
+    List<String> exported = new ArrayList<>();
+    for (int port : httpPorts) {
+      exported.addAll(findMetricNames(createProbe("monitor").requestMetrics(port)));
+    }
+    assertThat(findMetricNames(Files.readString(Path.of("../deploy/alerts.yml"))))
+        .isNotEmpty()
+        .isSubsetOf(exported);
+  }
+
   @Test
   void monitorReadsOnlyMetrics() throws Exception {
-    assertThat(createProbe("monitor").requestMetrics(httpPorts.get(0))).isEqualTo("HTTP/1.1 200");
+    assertThat(createProbe("monitor").requestMetrics(httpPorts.get(0))).startsWith("HTTP/1.1 200");
     assertCallsDenied(
         "monitor",
         clientPort,
@@ -174,7 +188,7 @@ final class SecuredClusterTest {
   void adminReadsMetricsButClientDoesNot() throws Exception {
     for (int port : httpPorts) {
       assertThat(createProbe("client").requestMetrics(port)).isEmpty();
-      assertThat(createProbe("admin").requestMetrics(port)).isEqualTo("HTTP/1.1 200");
+      assertThat(createProbe("admin").requestMetrics(port)).startsWith("HTTP/1.1 200");
     }
   }
 
@@ -383,6 +397,14 @@ final class SecuredClusterTest {
     List<Integer> ports = new ArrayList<>(List.of(clientPort, peerPort, coordinatorPort));
     ports.addAll(zooKeeperPorts);
     return ports;
+  }
+
+  private static List<String> findMetricNames(String text) {
+    return Pattern.compile("\\b(rowshard|process|jvm)_\\w+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   private TlsProbe createProbe(String identity) throws Exception {

@@ -60,12 +60,12 @@ final class TlsProbe {
     }
   }
 
-  /** Returns the start of the response to a request for metrics; empty if there is none. */
+  /** Returns the response to a request for metrics; empty if there is none. */
   String requestMetrics(int port) throws IOException {
     try (SSLSocket socket = connect(port)) {
       try {
         socket.getOutputStream().write("GET /metrics HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
-        return new String(socket.getInputStream().readNBytes(12), US_ASCII);
+        return new String(socket.getInputStream().readAllBytes(), US_ASCII);
       } catch (SSLException | SocketException e) {
         return "";
       }
