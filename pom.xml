@@ -6,7 +6,7 @@
 
   <groupId>io.rowshard</groupId>
   <artifactId>rowshard-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A replicated, range-partitioned row store for many concurrent writers.</description>
 
@@ -443,6 +443,36 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- Wildcard class paths would otherwise include the jars of earlier versions. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>delete-stale-jars</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>lib/*.jar</include>
+                    <include>rowshard-*.jar</include>
+                    <include>rowshard-*.tar.gz</include>
+                  </includes>
+                  <excludes>
+                    <exclude>rowshard-${project.version}.tar.gz</exclude>
+                    <exclude>${project.build.finalName}.jar</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>
         <artifactId>spotless-maven-plugin</artifactId>

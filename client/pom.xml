@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.rowshard</groupId>
     <artifactId>rowshard-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>rowshard-client-core</artifactId>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.rowshard</groupId>
     <artifactId>rowshard-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>rowshard-protocol</artifactId>
@@ -57,6 +57,35 @@
             </goals>
           </execution>
         </executions>
+      </plugin>
+      <!-- Appends the commit to Release.VERSION. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>buildnumber-maven-plugin</artifactId>
+        <version>3.2.1</version>
+        <configuration>
+          <urlScm>scm:git:file://${project.basedir}</urlScm>
+          <shortRevisionLength>8</shortRevisionLength>
+          <revisionOnScmFailure>unknown</revisionOnScmFailure>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>create</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifestEntries>
+              <Implementation-Version>${project.version}+${buildNumber}</Implementation-Version>
+            </manifestEntries>
+          </archive>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -2,12 +2,14 @@ package io.rowshard.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.Release;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -37,6 +39,11 @@ final class PackagedLibrariesIT {
     assertThat(listClasses(ADAPTER_JAR))
         .isNotEmpty()
         .allMatch(name -> name.startsWith("io.rowshard.hbase."));
+  }
+
+  @Test
+  void nodeVersionNamesItsCommit() {
+    assertThat(Release.VERSION).matches(Pattern.quote(VERSION) + "\\+([0-9a-f]{8,}|unknown)");
   }
 
   @Test
