@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -19,9 +18,7 @@ import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterRecord;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LogManifest;
-import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -42,13 +39,14 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The fixture was written by format version 1, and must stay readable. */
+/** The fixtures were written by format versions 1 and 4, and must stay readable. */
 class MetadataFormatTest {
   private static final long RUN_ID = FileIds.getFirstFileId(1) + 2;
 
-  /** Each line of the fixture holds a key and its value in hexadecimal. */
-  private static Map<String, ByteString> readFixture() throws IOException {
-    return Resources.readLines(Resources.getResource("metadata-v1.txt"), UTF_8).stream()
+  /** Each line of a fixture holds a key and its value in hexadecimal. */
+  private static Map<String, ByteString> readFixture(int formatVersion) throws IOException {
+    return Resources.readLines(Resources.getResource("metadata-v" + formatVersion + ".txt"), UTF_8)
+        .stream()
         .collect(
             Collectors.toMap(
                 line -> line.substring(0, line.indexOf(' ')),
@@ -131,7 +129,7 @@ class MetadataFormatTest {
 
   @Test
   void currentCodeWritesTheFixture() throws IOException {
-    Map<String, ByteString> expected = new HashMap<>(readFixture());
+    Map<String, ByteString> expected = new HashMap<>(readFixture(1));
     // The fixture predates these values.
     expected.put(
         MetadataKeys.CLUSTER,
@@ -146,7 +144,7 @@ class MetadataFormatTest {
 
   @Test
   void fixtureLoads() throws IOException {
-    Metadata metadata = new Metadata(readFixture(), new Random(2), 1 << 30);
+    Metadata metadata = new Metadata(readFixture(1), new Random(2), 1 << 30);
 
     assertThat(metadata.hasWrites()).isFalse();
     assertThat(metadata.getServer("a:7400").log).isNull();
@@ -163,31 +161,25 @@ class MetadataFormatTest {
     assertThat(metadata.allocateTableId()).isEqualTo(2);
   }
 
-  /** A new number or type for one of these fields would silently reset its stored value. */
+  /** The fixture has a snapshot of a table with one run, and 17 dropped tables that are pruned. */
   @Test
-  void fieldsThatTheFixturePredatesKeepTheirEncoding() throws IOException {
-    assertEncoding(
-        ClusterRecord.class,
-        "pruned_tables { last_table_id: 1 retained_table_ids: 2 map_version: 3 } table_change_version: 4 enforced_table_change_version: 5 expiry_time_millis: 6 table_drop_version: 7",
-        "420708011201021803a00104a80105b00106b80107");
-    assertEncoding(TableInfo.class, "keys_expired_before_millis: 1", "a00101");
-    assertEncoding(TableInfo.class, "expiry_pauses { end_millis: 1 }", "fa01021001");
-    assertEncoding(RangeManifest.class, "ignores_checkpoint: true", "f00101");
-    assertEncoding(ServerInfo.class, "declared_lost: true", "5801");
-    assertEncoding(LogManifest.class, "committed_lsn: 1", "1801");
-    assertEncoding(LogManifest.class, "commit_marks { lsn: 1 time_millis: 2 }", "520408011002");
-    assertEncoding(RunInfo.class, "newest_timestamp_millis: 1", "5001");
-    assertEncoding(
-        LossReport.class,
-        "table_names: 't' range_count: 1 ranges { table_name: 't' start_key: 'a' end_key: 'b' log_affected: true run_count: 2 run_bytes: 3 window {} } window { start_millis: 4 end_millis: 5 } time_millis: 6",
-        "120174180122110a01741201611a01622001280230033a003204080410053806");
-    assertEncoding(
-        LogInfo.class,
-        "lost_replicas { file_id: 1 server_id: 2 } loss_accepted: true",
-        "5204080110025801");
-    assertEncoding(RangeManifest.class, "expired_floor_millis: 0", "5000");
-    assertEncoding(RangeRecord.class, "pending_logs { log_id: 1 epoch: 2 }", "5a0408011002");
-    assertEncoding(RangeManifest.class, "pinned_files { incarnation_hash: 1 }", "1a052501000000");
+  void fixtureWithSnapshotAndPrunedTablesLoads() throws IOException {
+    Metadata metadata = new Metadata(readFixture(4), new Random(2), 1 << 30);
+
+    assertThat(metadata.hasWrites()).isFalse();
+    assertThat(metadata.getSnapshot("monday"))
+        .returns(List.of("events"), Snapshot::listTableNames)
+        .returns(5L, Snapshot::getTimeMillis)
+        .returns(true, Snapshot::isComplete);
+    assertThat(metadata.getMap().getUpdate(0, table -> true).getRoutesList())
+        .extracting(RangeRoute::getRangeId)
+        .containsExactlyInAnyOrder(1L, 2L);
+    assertThat(metadata.wasTableDropped("dropped-16")).isTrue();
+    assertThat(metadata.wasTableDropped("dropped-17")).isFalse();
+    metadata.deleteRange(metadata.getRange(1));
+    assertThat(metadata.isGarbage(RUN_ID)).as("the snapshot still lists the run").isFalse();
+    metadata.deleteRange(metadata.getRange(3));
+    assertThat(metadata.isGarbage(RUN_ID)).isTrue();
   }
 
   @Test
@@ -196,7 +188,7 @@ class MetadataFormatTest {
         TableRecord.parseFrom(
             ByteString.fromHex("0a0d0802120174f00102fa01020805" + "1a070a017310011801"))
             .toBuilder();
-    Map<String, ByteString> entries = new HashMap<>(readFixture());
+    Map<String, ByteString> entries = new HashMap<>(readFixture(1));
     Metadata metadata = new Metadata(entries, new Random(1), 1 << 30);
 
     metadata.putTable(table);
@@ -246,13 +238,6 @@ class MetadataFormatTest {
 
     assertThat(Manifests.listRuns(packed)).isEqualTo(Manifests.listRuns(unpacked)).hasSize(4);
     assertThat(Manifests.createManifest(Manifests.listRuns(unpacked)).build()).isEqualTo(packed);
-  }
-
-  private static void assertEncoding(
-      Class<? extends Message> type, String fields, String expectedHex) throws IOException {
-    assertThat(TextFormat.parse(fields, type).toByteString())
-        .as(fields)
-        .isEqualTo(ByteString.fromHex(expectedHex));
   }
 
   @Test

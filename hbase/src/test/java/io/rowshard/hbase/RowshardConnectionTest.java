@@ -318,6 +318,30 @@ final class RowshardConnectionTest {
   }
 
   @Test
+  void readsASchemaOfFormatVersion2() throws IOException {
+    createTable("other_schema"); // Also creates the table of schemas.
+    TableName name = TableName.valueOf("version2");
+    nativeClient.admin().createTable("version2", List.of());
+    int tableId =
+        nativeClient.admin().listTables().stream()
+            .filter(table -> table.name().equals("version2"))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    nativeClient
+        .write(
+            new io.rowshard.client.Put("hbase:schemas", name.getName())
+                .add(
+                    "descriptor@" + tableId,
+                    TableDescriptorBuilder.toByteArray(describeTable(name).build()))
+                .add("disabled@" + tableId, new byte[] {-1}))
+        .join();
+
+    assertThat(connection.getAdmin().getDescriptor(name)).isEqualTo(describeTable(name).build());
+    assertThat(connection.getAdmin().isTableDisabled(name)).isTrue();
+  }
+
+  @Test
   void descriptorHasTheAlteredTimeToLive() throws IOException {
     Table table = connection.getTable(createTable("altered"));
     nativeClient

@@ -15,6 +15,11 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Kind;
+import io.rowshard.protocol.client.CompoundMutation.Step;
+import io.rowshard.protocol.client.CompoundResult;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
@@ -137,6 +142,32 @@ class RunFormatTest {
   void replaysStoredRedoRecords(String resourceName) {
     fixture.simulation.await(fixture.store.replay(readRedoRecords(resourceName)));
     assertExpectedContents();
+  }
+
+  @Test
+  void replaysStoredGuardedCellsAndCompound() {
+    TestMutation compound =
+        TestMutation.of(
+                "row",
+                new CompoundMutation(
+                    null,
+                    List.of(
+                        new Step(Kind.DELETE, MutationView.NO_TIMESTAMP, toBytes("c"), new byte[0]),
+                        new Step(
+                            Kind.APPEND, MutationView.NO_TIMESTAMP, toBytes("d"), toBytes("x"))),
+                    true))
+            .withIdempotencyKey("invoice-2");
+    fixture.simulation.await(fixture.store.replay(readRedoRecords("redo-v2-compound.hex")));
+
+    Result.Applied result = (Result.Applied) fixture.apply(compound);
+
+    assertThat(result.isDuplicate()).isTrue();
+    assertThat(
+            CompoundResult.decode(Unpooled.wrappedBuffer(result.values()))
+                .cells()
+                .get(toBytes("d")))
+        .isEqualTo(toBytes("x"));
+    assertThat(fixture.get("row")).isEqualTo(Map.of("a", "old", "b", "new", "d", "x"));
   }
 
   @Test
