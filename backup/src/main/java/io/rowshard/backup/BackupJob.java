@@ -50,7 +50,7 @@ public final class BackupJob extends TransferJob {
       BackupRepository repository,
       String snapshotName,
       int partBytes) {
-    super(cluster, location);
+    super(cluster, location, "backup of snapshot " + snapshotName + " to");
     this.repository = repository;
     this.snapshotName = snapshotName;
     this.partBytes = partBytes;

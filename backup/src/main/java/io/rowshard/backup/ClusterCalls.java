@@ -44,6 +44,8 @@ public final class ClusterCalls {
   /** The first forwards commands to the active coordinator. */
   private List<Address> gateways;
 
+  private String jobDescription = "";
+
   public ClusterCalls(EventLoop loop, Network transport, List<Address> bootstrapServers) {
     checkArgument(!bootstrapServers.isEmpty(), "bootstrapServers must not be empty");
     this.loop = loop;
@@ -53,6 +55,11 @@ public final class ClusterCalls {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  /** Sets the text that the coordinator logs with the caller of each later command. */
+  void setJobDescription(String jobDescription) {
+    this.jobDescription = jobDescription;
   }
 
   /** Returns an empty string before the first response. */
@@ -120,7 +127,8 @@ public final class ClusterCalls {
   }
 
   CompletableFuture<AdminResponse> sendCommand(BackupCommand.Builder command) {
-    return callCoordinator(AdminRequest.newBuilder().setBackupCommand(command));
+    return callCoordinator(
+        AdminRequest.newBuilder().setBackupCommand(command.setJobDescription(jobDescription)));
   }
 
   CompletableFuture<AdminResponse> callCoordinator(AdminRequest.Builder request) {

@@ -54,7 +54,7 @@ public final class RestoreJob extends TransferJob {
   private boolean hasCreatedTables;
 
   public RestoreJob(ClusterCalls cluster, BackupLocation location, BackupManifest manifest) {
-    super(cluster, location);
+    super(cluster, location, "restore of tables " + listTableNames(manifest) + " from");
     this.manifest = manifest;
     snapshotName = "restore-" + Hashing.farmHashFingerprint64().hashBytes(manifest.toByteArray());
   }
@@ -65,7 +65,7 @@ public final class RestoreJob extends TransferJob {
    */
   public static BackupManifest selectTables(
       BackupManifest manifest, List<String> tableNames, String suffix) {
-    List<String> storedNames = manifest.getTablesList().stream().map(TableInfo::getName).toList();
+    List<String> storedNames = listTableNames(manifest);
     for (String name : tableNames) {
       checkArgument(
           storedNames.contains(name), "the backup has no table '%s', only %s", name, storedNames);
@@ -80,6 +80,10 @@ public final class RestoreJob extends TransferJob {
       }
     }
     return selection.build();
+  }
+
+  private static List<String> listTableNames(BackupManifest manifest) {
+    return manifest.getTablesList().stream().map(TableInfo::getName).toList();
   }
 
   @Override

@@ -40,10 +40,19 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
   private long maxCompletedBytes;
   private long lastProgressNanos;
 
-  TransferJob(ClusterCalls cluster, BackupLocation location) {
+  /** The audit log shows {@code description}, followed by the location. */
+  TransferJob(ClusterCalls cluster, BackupLocation location, String description) {
+    cluster.setJobDescription(description + " " + describeLocation(location));
     this.cluster = cluster;
     this.location = location;
     loop = cluster.getLoop();
+  }
+
+  private static String describeLocation(BackupLocation location) {
+    BackupLocation.Bucket bucket = location.getBucket();
+    return location.hasBucket()
+        ? "s3://%s/%s at %s".formatted(bucket.getName(), bucket.getPrefix(), bucket.getEndpoint())
+        : location.getDirectory();
   }
 
   /** Starts the job. It fails once its retries have made no progress for {@code timeout}. */

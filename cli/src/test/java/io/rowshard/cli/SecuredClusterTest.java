@@ -167,6 +167,30 @@ final class SecuredClusterTest {
   }
 
   @Test
+  void logNamesTheCallerAndLocationOfABackupAndARestore(@TempDir Path location) throws IOException {
+    try (RowshardClient admin = connect("admin")) {
+      admin.admin().createTable("saved", List.of());
+      admin.admin().createSnapshot("monday", List.of("saved"));
+    }
+    String servers = "--bootstrap-servers=" + cluster.getBootstrapServers();
+    String tls = "--tls-dir=" + tlsDirectory.resolve("admin");
+    assertThat(
+            List.of(
+                CommandResult.runCommand("backup", "create", "monday", location, servers, tls),
+                CommandResult.runCommand(
+                    "backup", "restore", "monday", location, "--suffix=2", servers, tls)))
+        .allMatch(result -> result.exitCode() == 0);
+
+    Path log = cluster.findActiveCoordinator().orElseThrow().getLogFile();
+    Polling.waitUntil(
+        Duration.ofSeconds(10), () -> Files.readString(log).contains("finish_import"));
+    assertThat(Files.readAllLines(log))
+        .filteredOn(line -> line.contains("caller=\"admin\" backup_command"))
+        .anyMatch(line -> line.contains("backup of snapshot monday to " + location))
+        .anyMatch(line -> line.contains("restore of tables [saved2] from " + location));
+  }
+
+  @Test
   void keyOfAnotherCertificateIsRefused() {
     assertThatThrownBy(
             () ->

@@ -43,7 +43,8 @@ public final class SnapshotCommand {
     List<Object> json = new ArrayList<>();
     for (SnapshotDescription snapshot : options.query(Admin::listSnapshots)) {
       String time = snapshot.time().truncatedTo(ChronoUnit.SECONDS).toString();
-      String state = snapshot.isComplete() ? "complete" : "creating";
+      String state =
+          snapshot.isDamaged() ? "damaged" : snapshot.isComplete() ? "complete" : "creating";
       rows.add(List.of(snapshot.name(), time, state, String.join(" ", snapshot.tables())));
       json.add(
           Output.createObject(

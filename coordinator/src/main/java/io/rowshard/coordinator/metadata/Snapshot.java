@@ -25,6 +25,10 @@ public record Snapshot(List<Table> tables) {
     return tables.get(0).record.getSnapshot().getComplete();
   }
 
+  public boolean isDamaged() {
+    return tables.stream().anyMatch(table -> table.record.getSnapshot().getDamaged());
+  }
+
   /** Returns whether a restore from a backup adds the ranges. Such a snapshot is never complete. */
   public boolean isImported() {
     return tables.get(0).record.getSnapshot().getSourceTableId() == 0;

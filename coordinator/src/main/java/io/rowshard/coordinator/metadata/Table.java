@@ -22,6 +22,11 @@ public final class Table {
     return record.hasSnapshot();
   }
 
+  /** Returns whether a snapshot's table has data that was restored under {@code name}. */
+  public boolean wasRestoredAs(String name) {
+    return record.getSnapshot().getRestoredNamesList().contains(name);
+  }
+
   public String describeName() {
     return isInSnapshot()
         ? "%s (in snapshot %s)"

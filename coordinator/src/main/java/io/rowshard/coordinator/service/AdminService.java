@@ -125,7 +125,9 @@ public final class AdminService {
       respond(responder, table == null ? response : response.setTable(table.getInfo()));
       return;
     }
-    AuditLog.recordCommand(request, responder.getCaller());
+    if (!purges.isPolled(request.getFinishPurge())) {
+      AuditLog.recordCommand(request, responder.getCaller());
+    }
     try {
       if (request.hasFinishPurge()) {
         respond(

@@ -24,6 +24,9 @@ final class AuditLog {
     ReplicaCommand replicaCommand = request.getReplicaCommand();
     if (request.hasDescribeRanges()
         || request.hasListSnapshots()
+        || request
+            .getBackupCommand()
+            .hasImportRange() // The restore's first and last steps suffice.
         || replicaCommand.hasWaitUntilReplicated()
         || replicaCommand.hasListAcceptedLosses()) {
       return;

@@ -32,15 +32,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Lists a snapshot's ranges for a backup, and imports those of a restore. An import is an
  * incomplete snapshot that outlives the term, and has no other state. Each command may be repeated.
  */
 final class BackupCommands {
-  private static final Logger LOG = LoggerFactory.getLogger(BackupCommands.class);
   private static final int PAGE_BYTES = 1 << 20;
 
   private final EventLoop loop;
@@ -113,8 +110,6 @@ final class BackupCommands {
               .setSnapshot(
                   SnapshotMembership.newBuilder().setSnapshotName(command.getSnapshotName())));
     }
-    LOG.info(
-        "Restoring tables {} from a backup into snapshot '{}'", names, command.getSnapshotName());
   }
 
   void importRange(int snapshotId, BackupCommand.ImportRange command) throws RpcException {
@@ -205,6 +200,16 @@ final class BackupCommands {
     if (snapshot == null) {
       throw new RpcException(
           Code.NOT_FOUND, "the snapshot with snapshot_id=" + snapshotId + " has been deleted");
+    }
+    if (snapshot.isDamaged()) {
+      throw new RpcException(
+          Code.CORRUPT,
+          "snapshot '%s' has lost runs through accept-loss; %s"
+              .formatted(
+                  snapshot.getName(),
+                  snapshot.isImported()
+                      ? "delete it, and repeat the restore"
+                      : "to back up the rest, restore its tables and take a new snapshot"));
     }
     return snapshot;
   }

@@ -49,6 +49,11 @@ public final class PurgeService {
     this.channelFactory = channelFactory;
   }
 
+  /** Returns whether {@code command} repeats an earlier one. */
+  boolean isPolled(AdminRequest.FinishPurge command) {
+    return purges.containsKey(command);
+  }
+
   PurgeStatus pollPurge(AdminRequest.FinishPurge command) throws RpcException {
     Purge purge = purges.get(command);
     if (purge == null) {
@@ -152,8 +157,9 @@ public final class PurgeService {
     }
 
     private boolean isUnpurgedCopy(Table copy) {
-      return copy.getInfo().getName().equals(tableName)
-          && copy.record.getSnapshot().getPurgedVersion() < version;
+      return copy.wasRestoredAs(tableName)
+          || (copy.getInfo().getName().equals(tableName)
+              && copy.record.getSnapshot().getPurgedVersion() < version);
     }
 
     private void reportUnsweptServer(Server server) {

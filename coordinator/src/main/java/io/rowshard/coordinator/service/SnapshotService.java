@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
@@ -256,8 +257,41 @@ public final class SnapshotService {
     }
     Table source = getSnapshotTable(command.getSnapshotId(), command.getTableName());
     checkRestorable(List.of(source), timeMillis);
-    return copyTable(
-        source, command.getNewTableName(), command.getToken(), baseVersion, timeMillis);
+    String newName = command.getNewTableName();
+    List<Table> ancestors = listNewAncestors(command.getTableName(), newName);
+    Table table = copyTable(source, newName, command.getToken(), baseVersion, timeMillis);
+    for (Table ancestor : ancestors) {
+      metadata.putMembership(
+          ancestor, ancestor.record.getSnapshot().toBuilder().addRestoredNames(newName));
+    }
+    return table;
+  }
+
+  /**
+   * Returns the snapshots' tables that have data of {@code sourceName}, and that a purge of {@code
+   * newName} would not name yet.
+   */
+  private List<Table> listNewAncestors(String sourceName, String newName) throws RpcException {
+    List<Table> ancestors =
+        metadata.getSnapshots().stream()
+            .flatMap(snapshot -> snapshot.tables().stream())
+            .filter(table -> hasDataOf(table, sourceName) && !hasDataOf(table, newName))
+            .toList();
+    for (Table ancestor : ancestors) {
+      if (ancestor.record.getSerializedSize() > MetadataStore.MAX_VALUE_BYTES / 2) {
+        throw new RpcException(
+            Code.RESOURCE_EXHAUSTED,
+            "table '%s' has been restored under %d names; reuse a name or delete that snapshot"
+                .formatted(
+                    ancestor.describeName(),
+                    ancestor.record.getSnapshot().getRestoredNamesCount()));
+      }
+    }
+    return ancestors;
+  }
+
+  private static boolean hasDataOf(Table copy, String tableName) {
+    return copy.getInfo().getName().equals(tableName) || copy.wasRestoredAs(tableName);
   }
 
   void checkRestorable(List<Table> sources, long timeMillis) throws RpcException {
@@ -329,6 +363,7 @@ public final class SnapshotService {
                     .addAllTableNames(snapshot.listTableNames())
                     .setTimeMillis(snapshot.getTimeMillis())
                     .setComplete(snapshot.isComplete())
+                    .setDamaged(snapshot.isDamaged())
                     .build())
         .toList();
   }

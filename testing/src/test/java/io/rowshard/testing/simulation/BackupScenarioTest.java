@@ -15,7 +15,9 @@ import io.rowshard.backup.TransferJob;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
+import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
@@ -33,9 +35,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -173,6 +177,37 @@ class BackupScenarioTest {
   }
 
   @Test
+  void snapshotThatLostARunDoesNotReplaceItsBackup() throws IOException {
+    createSource(3, 2);
+    awaitJob(createBackupJob("first"));
+    acceptLossOfNewestRun();
+
+    assertThatThrownBy(() -> awaitJob(createBackupJob("first")))
+        .hasMessageContaining("snapshot 'first' has lost runs");
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots()))
+        .allMatch(SnapshotDescription::isDamaged);
+    awaitJob(createRestoreJob("first", "2"));
+    verifyTable(TABLE + "2");
+  }
+
+  @Test
+  void unfinishedRestoreThatLostARunIsNotResumed() throws IOException {
+    createSource(3, ROW_COUNT);
+    awaitJob(createBackupJob("first"));
+    startCluster(3);
+    BackupManifest manifest = openRepository().readManifest("first");
+    interruptJob(cluster -> new RestoreJob(cluster, getLocation(), manifest), "restore");
+    acceptLossOfNewestRun();
+
+    String name = scenario.simulation.await(scenario.getAdmin().listSnapshots()).get(0).name();
+    assertThatThrownBy(() -> awaitJob(createRestoreJob("first", "")))
+        .hasMessageContaining("snapshot '" + name + "' has lost runs");
+    scenario.simulation.await(scenario.getAdmin().deleteSnapshot(name));
+    awaitJob(createRestoreJob("first", ""));
+    verifyTable(TABLE);
+  }
+
+  @Test
   void namesInUseAreRefused() throws IOException {
     createSource(3, 1);
     awaitJob(createBackupJob("first"));
@@ -299,6 +334,22 @@ class BackupScenarioTest {
                 });
     scenario.simulation.runUntil(() -> !process.isAlive());
     assertThat(result).isNotDone();
+  }
+
+  /** Deletes all replicas of a run of the range with the highest ID. */
+  private void acceptLossOfNewestRun() {
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+    RangeRecord range =
+        Collections.max(
+            scenario.cluster.getMetadata().getRanges(),
+            Comparator.comparingLong(RangeRecord::getRangeId));
+    Set<Long> fileIds = Set.of(Manifests.listRunFiles(range.getManifest()).get(0).getFileId());
+    scenario
+        .cluster
+        .getServers()
+        .forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), fileIds));
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.findDataLoss().thenCompose(admin::acceptDataLoss));
   }
 
   private void restartCoordinators() {

@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -191,6 +192,32 @@ final class PurgeScenarioTest {
     simulation.await(admin.deleteSnapshot("earlier"));
     finishPurge();
 
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @Test
+  void snapshotsOfTheSourcesOfARestoredTableAreNamed() {
+    start(1);
+    simulation.await(admin.createSnapshot("first", List.of(TABLE)));
+    simulation.await(admin.createSnapshot("second", List.of(TABLE)));
+    simulation.await(admin.restoreSnapshot("second", TABLE, "copy"));
+    simulation.await(admin.createSnapshot("third", List.of("copy")));
+    simulation.await(admin.restoreSnapshot("third", "copy", "renamed"));
+    simulation.await(admin.dropTable(TABLE));
+    simulation.await(admin.dropTable("copy"));
+    scenario.cluster.getCoordinators().forEach(node -> node.getMachine().cutPower());
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    scenario.save(new Delete("renamed", SECRET));
+    simulation.await(admin.startPurge("renamed"));
+    Runnable finishPurge = () -> simulation.await(admin.finishPurge("renamed", progress -> {}));
+
+    assertFailure(finishPurge, ErrorCode.PURGE_INCOMPLETE, "snapshots [first, second, third]");
+    assertThat(findSecrets()).contains(1);
+
+    Stream.of("first", "second", "third").map(admin::deleteSnapshot).forEach(simulation::await);
+    simulation.await(admin.createSnapshot("clean", List.of("renamed")));
+    simulation.await(admin.restoreSnapshot("clean", "renamed", "other"));
+    finishPurge.run();
     assertThat(findSecrets()).isEmpty();
   }
 

@@ -584,7 +584,8 @@ public final class AsyncAdmin {
         info.getName(),
         List.copyOf(info.getTableNamesList()),
         Instant.ofEpochMilli(info.getTimeMillis()),
-        info.getComplete());
+        info.getComplete(),
+        info.getDamaged());
   }
 
   /** Returns a non-zero identifier for the retries of one command. Call it on the event loop. */
