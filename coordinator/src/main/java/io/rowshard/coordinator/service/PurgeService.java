@@ -106,7 +106,9 @@ public final class PurgeService {
 
     private PurgeStatus pollStatus() {
       pollNanos = loop.getMonotonicNanos();
-      return wait == null ? result.build() : PurgeStatus.newBuilder().setWait(wait).build();
+      return wait == null
+          ? result.build()
+          : PurgeStatus.newBuilder().setWait(canWriteFiles() ? wait : describeOutage(wait)).build();
     }
 
     private void advancePurge() {
@@ -145,7 +147,7 @@ public final class PurgeService {
                   ranges.get(0).getOwner().server);
       return PurgeWait.newBuilder()
           .setReason(reason)
-          .setProgressing(ranges.stream().anyMatch(PurgeService::isOwnerPurging) && canWriteFiles())
+          .setProgressing(ranges.stream().anyMatch(PurgeService::isOwnerPurging))
           .build();
     }
 
@@ -175,6 +177,20 @@ public final class PurgeService {
   private static boolean isOwnerPurging(Range range) {
     Server owner = range.getOwner().server;
     return owner.isResponsive() && owner.contact.getHeartbeat().getPurging();
+  }
+
+  /** Names the servers without which {@code wait} cannot end. */
+  private PurgeWait describeOutage(PurgeWait wait) {
+    List<String> addresses =
+        metadata.getServers().stream()
+            .filter(server -> !server.isResponsive() && !server.isLeaving())
+            .map(server -> server.info.getClientAddress())
+            .toList();
+    return PurgeWait.newBuilder()
+        .setReason(
+            "%s; writes need %d machines, and the servers %s are unreachable"
+                .formatted(wait.getReason(), Server.MIN_MACHINE_COUNT, addresses))
+        .build();
   }
 
   private boolean canWriteFiles() {

@@ -265,6 +265,19 @@ final class PurgeScenarioTest {
   }
 
   @Test
+  void purgeWithoutEnoughMachinesNamesTheUnreachableServers() {
+    start(1);
+    simulation.await(admin.startPurge(TABLE));
+    List<Node> servers = scenario.cluster.getServers().subList(0, 3);
+    servers.forEach(Node::kill);
+
+    assertThatThrownBy(this::finishPurge)
+        .hasMessageContaining("are unreachable")
+        .hasMessageContainingAll(
+            servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new));
+  }
+
+  @Test
   void purgeOfAnUnreadableRunTimesOut() {
     start(1);
     Set<Long> fileIds = Set.of(scenario.cluster.getMetadata().listRunReplicas().get(0).fileId());
