@@ -241,12 +241,13 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
-   * Determines the outcome of an increment or append of this client whose status is {@link
-   * WriteStatus#UNKNOWN}. This works for at least 10 minutes after the failure, unless the server
-   * evicts the outcome for lack of memory.
+   * Determines the outcome of a write of this client whose status is {@link WriteStatus#UNKNOWN}.
+   * This works for at least 10 minutes after the failure, unless the server evicts the outcome for
+   * lack of memory.
    *
-   * @return {@code SAVED} or {@code NOT_APPLIED}, both final; or {@code UNKNOWN} for a put, a
-   *     delete, an expired outcome, or a range that is still unreachable
+   * @return {@code SAVED} or {@code NOT_APPLIED}, both final; or {@code UNKNOWN} for an
+   *     unconditional put or delete of a row or named columns, an expired outcome, or a range that
+   *     is still unreachable
    */
   public WriteStatus resolve(WriteException failure) {
     dispatcher.checkCanAwaitCompletion();
