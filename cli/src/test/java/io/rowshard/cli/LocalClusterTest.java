@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,9 @@ final class LocalClusterTest {
   void cleanStopNeedsAnOperatorOnlyWithoutACoordinatorAndAServer() throws IOException {
     try (LocalCluster cluster =
         TestPorts.buildCluster(LocalCluster.builder(directory).serverCount(4))) {
+      for (LocalNode server : cluster.getServers()) {
+        startInOwnRack(server);
+      }
       cluster.start();
       try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
         client.admin().createTable("counters", List.of());
@@ -72,12 +76,12 @@ final class LocalClusterTest {
       assertThat(incrementCounter(cluster)).isEqualTo(1);
       runClusterCommand("stop");
       LocalNode lostServer = cluster.getServers().get(0);
-      LocalNode lostCoordinator = cluster.getCoordinators().get(0);
       assertThat(lostServer.getLogFile()).content().contains("Stopped cleanly");
-      for (LocalNode node : cluster.getNodes()) {
-        if (node != lostServer && node != lostCoordinator) {
-          node.start();
-        }
+      for (LocalNode coordinator : cluster.getCoordinators().subList(1, 3)) {
+        coordinator.start();
+      }
+      for (LocalNode server : cluster.getServers().subList(1, 4)) {
+        startInOwnRack(server);
       }
       String servers = "--bootstrap-servers=" + cluster.getBootstrapServers();
       String nextStep = "'rowshard declare-lost " + lostServer.getAddress() + "'";
@@ -90,9 +94,12 @@ final class LocalClusterTest {
       CommandResult preview =
           runCommand("declare-lost", lostServer.getAddress(), "--timeout=1s", servers);
       assertThat(preview.error()).contains("may be lost undetected", "confirm with --yes");
+      CommandResult otherRack =
+          runCommand("declare-lost", "--rack=rack-1", "--yes", "--timeout=1s", servers);
+      assertThat(otherRack.error()).contains("would still have no quorum");
       assertThat(cluster.findActiveCoordinator()).isEmpty();
       CommandResult declaration =
-          runCommand("declare-lost", lostServer.getAddress(), "--yes", "--timeout=5s", servers);
+          runCommand("declare-lost", "--rack=rack-0", "--yes", "--timeout=5s", servers);
 
       assertThat(declaration.exitCode()).as(declaration.error()).isZero();
       assertThat(incrementCounter(cluster)).isEqualTo(2);
@@ -105,6 +112,10 @@ final class LocalClusterTest {
     Files.createDirectories(directory.resolve("pids"));
     Files.writeString(directory.resolve("pids/server-0.pid"), ProcessHandle.current().pid() + "\n");
     assertThat(cluster.getServers().get(0).findProcess()).isEmpty();
+  }
+
+  private static void startInOwnRack(LocalNode server) throws IOException {
+    server.start(Map.of(), List.of("--rack=rack-" + server.getIndex()));
   }
 
   private static String getHttpAddress(LocalNode node) {

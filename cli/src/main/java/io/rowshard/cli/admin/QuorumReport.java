@@ -3,6 +3,7 @@ package io.rowshard.cli.admin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import io.rowshard.cli.data.ClientOptions;
 import io.rowshard.cli.data.Output;
 import io.rowshard.node.NodeState;
@@ -103,6 +104,17 @@ record QuorumReport(List<Member> members) {
             .distinct()
             .sorted()
             .toList();
+  }
+
+  /** Returns the live servers that a running coordinator places in one of {@code racks}. */
+  List<String> listServersInRacks(List<String> racks) {
+    return members.stream()
+        .map(Member::status)
+        .filter(Objects::nonNull)
+        .flatMap(
+            status -> Maps.filterValues(status.getRacksMap(), racks::contains).keySet().stream())
+        .distinct()
+        .toList();
   }
 
   void printReport(Output output) {

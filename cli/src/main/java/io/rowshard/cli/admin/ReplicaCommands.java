@@ -10,6 +10,8 @@ import io.rowshard.protocol.proto.ServerStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -84,9 +86,11 @@ public final class ReplicaCommands {
     /** Restarted coordinators wait for every live server, unless all coordinators run. */
     private void unblockElection(QuorumReport quorum) throws IOException {
       List<String> blockingServers = quorum.listBlockingServers();
-      if (blockingServers.isEmpty() || !addresses.containsAll(blockingServers)) {
+      Set<String> lostServers = new TreeSet<>(addresses);
+      lostServers.addAll(quorum.listServersInRacks(racks));
+      if (blockingServers.isEmpty() || !lostServers.containsAll(blockingServers)) {
         quorum.printReport(options.output);
-        throw new IOException("the coordinators would still have no quorum without " + addresses);
+        throw new IOException("the coordinators would still have no quorum without " + lostServers);
       }
       options
           .output

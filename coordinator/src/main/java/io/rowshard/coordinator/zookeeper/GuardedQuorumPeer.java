@@ -142,7 +142,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       survey.declareServersLost(lostServers);
       status.setDelayReason(election.delayReason);
       if (!database.isSynchronized()) {
-        status.addAllSilentServers(survey.listSilentServers());
+        status.addAllSilentServers(survey.listSilentServers()).putAllRacks(survey.collectRacks());
       }
     }
     return status.build();

@@ -129,6 +129,9 @@ final class MetadataTree {
     if (server.getLive()) {
       summary.addLiveServers(server.getPeerAddress());
       summary.putClientAddresses(server.getPeerAddress(), server.getClientAddress());
+      if (!server.getRack().isEmpty()) {
+        summary.putRacks(server.getClientAddress(), server.getRack());
+      }
     } else {
       summary.addDownServers(server.getPeerAddress());
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,12 +81,21 @@ final class ServerSurvey implements AutoCloseable {
     return Maps.filterKeys(collectClientAddresses(), getEvidence()::isAwaited).values();
   }
 
+  /** Returns the racks of the live servers, by client address. */
+  Map<String, String> collectRacks() {
+    return mergeSummaries(MemberSummary::getRacksMap);
+  }
+
   private Map<String, String> collectClientAddresses() {
-    Map<String, String> addresses = new TreeMap<>();
+    return mergeSummaries(MemberSummary::getClientAddressesMap);
+  }
+
+  private Map<String, String> mergeSummaries(Function<MemberSummary, Map<String, String>> field) {
+    Map<String, String> entries = new TreeMap<>();
     summariesSupplier.get().stream()
         .filter(summary -> summary.getClusterId().equals(clusterId))
-        .forEach(summary -> addresses.putAll(summary.getClientAddressesMap()));
-    return addresses;
+        .forEach(summary -> entries.putAll(field.apply(summary)));
+    return entries;
   }
 
   void start() {
