@@ -158,12 +158,15 @@ final class SecuredClusterTest {
   @Test
   void logNamesTheCallerOfAChangeButNoRowKey() throws IOException {
     try (RowshardClient admin = connect("admin")) {
+      admin.admin().undrainServer(cluster.getServers().get(0).getAddress().toString());
       admin.admin().createTable("audited", List.of(ROW_KEY));
     }
     Path log = cluster.findActiveCoordinator().orElseThrow().getLogFile();
     String expected = "caller=\"admin\" create_table { name: \"audited\"";
     Polling.waitUntil(Duration.ofSeconds(10), () -> Files.readString(log).contains(expected));
-    assertThat(Files.readString(log)).contains(expected).doesNotContain("split_keys");
+    assertThat(Files.readString(log))
+        .contains(expected, "state: ACTIVE")
+        .doesNotContain("split_keys");
   }
 
   @Test
