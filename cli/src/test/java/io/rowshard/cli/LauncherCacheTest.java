@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -112,6 +115,24 @@ final class LauncherCacheTest {
             .formatted(configFile));
 
     assertThat(startServer()).contains("Using G1", "error: ", configFile.toString());
+  }
+
+  @Test
+  void memoryAboveTheMachinesIsRefusedBeforeTheHeapIsAllocated() throws Exception {
+    assumeTrue(
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            < 1L << 40);
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    Files.writeString(
+        configFile,
+        """
+        coordinators=127.0.0.1:8900,127.0.0.1:8910,127.0.0.1:8920
+        memory=1TiB
+        data-dir=%s
+        """
+            .formatted(configFile));
+
+    assertThat(startServer()).contains("memory=1048576MiB exceeds the");
   }
 
   /** Returns the standard output and standard error of the launcher. */

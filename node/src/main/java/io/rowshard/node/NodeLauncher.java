@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
-import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.rowshard.coordinator.zookeeper.CoordinatorProcess;
@@ -22,7 +21,6 @@ import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.server.StorageServer;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.lang.management.ManagementFactory;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,9 +57,6 @@ public final class NodeLauncher {
   /** Runs the node until the process ends. */
   public static void runNode(NodeRole role, NodeConfig config)
       throws IOException, InterruptedException {
-    // In a container, the JVM reports the container's limit as the total.
-    config.checkMemoryFits(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     TlsCredentials credentials = loadVerifiedCredentials(config);
     // Also for a coordinator, the open disk locks the directory against a second process.
     try (FileDisk disk = FileDisk.open(config.getDataDirectory())) {

@@ -2,6 +2,7 @@ package io.rowshard.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.rowshard.node.NodeLauncher;
 import io.rowshard.node.config.ConfigFile;
 import io.rowshard.node.config.NodeConfig;
@@ -10,6 +11,7 @@ import io.rowshard.node.config.Setting;
 import io.rowshard.node.config.Settings;
 import io.rowshard.node.config.ValueType;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +54,10 @@ abstract class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = resolveConfig();
+    // Also in the launcher's first JVM, because the node's cannot start if its heap does not fit.
+    // In a container, the JVM reports the container's limit as the total.
+    config.checkMemoryFits(
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     if (printJavaOptions) {
       config.getJavaOptions().forEach(requireNonNull(spec).commandLine().getOut()::println);
       return ExitCode.OK;
