@@ -54,6 +54,12 @@ class ModelTest {
     new Scenario(seed).enableTimestampsAndCompounds().run();
   }
 
+  /** A replay merges other versions than the writer did if it includes an unfinished flush. */
+  @Property(tries = 50, seed = "3", shrinking = ShrinkingMode.OFF)
+  void matchesReferenceModelWithFrequentReplaysOfFewCells(@ForAll long seed) {
+    new Scenario(seed).enableTimestampsAndCompounds().concentrateOnReplays().run();
+  }
+
   @Test
   void isDeterministicForOneSeed() {
     assertThat(new Scenario(7).run()).isEqualTo(new Scenario(7).run());
@@ -72,6 +78,7 @@ class ModelTest {
     private long rangeId = 1;
     private int crashCount;
     private boolean hasTimestampsAndCompounds;
+    private boolean concentratesOnReplays;
     private String startKey = "";
     private String endKey = "";
     private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
@@ -109,6 +116,11 @@ class ModelTest {
       return this;
     }
 
+    Scenario concentrateOnReplays() {
+      concentratesOnReplays = true;
+      return this;
+    }
+
     @SafeVarargs
     private <T> T choose(T... options) {
       return options[random.nextInt(options.length)];
@@ -118,7 +130,9 @@ class ModelTest {
     long run() {
       for (int count = 0; count < OPERATION_COUNT; count++) {
         int percentile = random.nextInt(100);
-        if (percentile < flushPercent) {
+        if (concentratesOnReplays && percentile >= 97) {
+          crashDuringFlush();
+        } else if (percentile < flushPercent) {
           startFlush();
         } else if (percentile < flushPercent + 2) {
           openLoad();
@@ -194,8 +208,12 @@ class ModelTest {
       return text.toString();
     }
 
+    private String generateColumn() {
+      return concentratesOnReplays ? choose("", "a", "b") : generateText(random.nextInt(3));
+    }
+
     private String generateRowKey() {
-      String key = generateText(1 + random.nextInt(maxKeyLength));
+      String key = concentratesOnReplays ? "a" : generateText(1 + random.nextInt(maxKeyLength));
       boolean isInRange =
           key.compareTo(startKey) >= 0 && (endKey.isEmpty() || key.compareTo(endKey) < 0);
       return isInRange ? key : startKey.isEmpty() ? "\0" : startKey;
@@ -214,7 +232,7 @@ class ModelTest {
       SortedMap<String, String> cells = new TreeMap<>();
       int cellCount = random.nextInt(3) + (type == MutationType.DELETE ? 0 : 1);
       while (cells.size() < cellCount) {
-        cells.put(generateText(random.nextInt(3)), generateValue(type));
+        cells.put(generateColumn(), generateValue(type));
       }
       boolean hasKey = type.isReadModifyWrite() && random.nextInt(4) == 0;
       return new TestMutation(
@@ -238,9 +256,7 @@ class ModelTest {
       for (int count = random.nextInt(3); count >= 0; count--) {
         long timestampMillis =
             random.nextInt(8) == 0 ? MutationView.NO_TIMESTAMP : generateTimestamp();
-        cells.put(
-            generateText(random.nextInt(3)),
-            encodeLong(timestampMillis) + generateValue(MutationType.PUT));
+        cells.put(generateColumn(), encodeLong(timestampMillis) + generateValue(MutationType.PUT));
       }
       return new TestMutation(MutationType.TIMESTAMPED_PUT, generateRowKey(), cells, "");
     }
@@ -277,8 +293,7 @@ class ModelTest {
             case DELETE_RANGE, DELETE_RANGE_EXACT -> generateText(random.nextInt(3));
             case DELETE, DELETE_EXACT, DELETE_ROW -> "";
           };
-      return new Step(
-          kind, timestampMillis, toBytes(generateText(random.nextInt(3))), toBytes(operand));
+      return new Step(kind, timestampMillis, toBytes(generateColumn()), toBytes(operand));
     }
 
     private String generateValue(MutationType type) {
@@ -465,6 +480,16 @@ class ModelTest {
                 .flush(toBytes(encodeLong(recordCount)))
                 .thenRun(() -> flushedCount = recordCount);
       }
+    }
+
+    /** Only a write that loads a cell from a run lets the flush proceed. */
+    private void crashDuringFlush() {
+      startFlush();
+      for (int count = random.nextInt(30); count > 0; count--) {
+        write();
+      }
+      crash();
+      startGet();
     }
 
     private void damageRun() {
