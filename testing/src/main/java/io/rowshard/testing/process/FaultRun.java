@@ -11,7 +11,6 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.testing.history.CheckReport;
-import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +35,9 @@ final class FaultRun implements AutoCloseable {
   private static final int PROGRESS_WRITE_COUNT = 500;
   private static final WorkloadConfig WORKLOAD =
       new WorkloadConfig(List.of("first", "second"), 512, 1_024);
+  private static final String MIXED_TABLE = "mixed";
+  private static final List<String> TABLES =
+      Stream.concat(WORKLOAD.tables().stream(), Stream.of(MIXED_TABLE)).toList();
 
   /** With these settings, flushes, compactions and splits overlap the faults. */
   private static final Map<String, String> SMALL_SIZES =
@@ -67,16 +69,15 @@ final class FaultRun implements AutoCloseable {
                 .bootstrapServers(bootstrapServers)
                 .deliveryTimeout(Duration.ofMinutes(1))
                 .build());
-    WORKLOAD
-        .tables()
-        .forEach(
-            table ->
-                getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
+    TABLES.forEach(
+        table -> getAdmin().createTable(table, WorkloadConfig.createSplitKeys(RANGES_PER_TABLE)));
     load =
         new RecordedLoad(
             () -> ClientConfig.builder().bootstrapServers(bootstrapServers),
             profiles,
-            new Workload(WORKLOAD, seed),
+            WORKLOAD,
+            MIXED_TABLE,
+            seed,
             CLIENT_COUNT,
             options.requestsPerSecond());
   }
@@ -145,7 +146,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   String chooseTable() {
-    return WORKLOAD.tables().get(random.nextInt(WORKLOAD.tables().size()));
+    return TABLES.get(random.nextInt(TABLES.size()));
   }
 
   byte[] chooseKey() {
@@ -203,11 +204,9 @@ final class FaultRun implements AutoCloseable {
   }
 
   void flushTables() {
-    WORKLOAD
-        .tables()
-        .forEach(
-            table ->
-                Waits.retryUntilSuccess(table + " is flushed", () -> getAdmin().flushTable(table)));
+    TABLES.forEach(
+        table ->
+            Waits.retryUntilSuccess(table + " is flushed", () -> getAdmin().flushTable(table)));
   }
 
   /** Waits until the load has saved more writes. */
@@ -285,7 +284,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   private Stream<TableRange> listAllRanges() {
-    return WORKLOAD.tables().stream()
+    return TABLES.stream()
         .flatMap(
             table ->
                 getAdmin().listRanges(table).stream()

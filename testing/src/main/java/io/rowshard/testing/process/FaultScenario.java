@@ -18,6 +18,7 @@ enum FaultScenario {
   KILL_TWO_SERVERS(DIRECT, ServerFaults::killTwoServers),
   KILL_NEW_OWNER(DIRECT, ServerFaults::killNewOwner),
   KILL_OWNER_WITH_PENDING_RECORDS(DIRECT, PendingWriteFaults::killOwnerWithPendingRecords),
+  FAULTS_DURING_RECOVERIES(DIRECT, PendingWriteFaults::interruptRecoveries),
   RESTART_FOLLOWERS_OF_PAUSED_OWNER(DIRECT, ServerFaults::restartFollowersOfPausedOwner),
   EMPTY_SERVER_DISK(DIRECT, ServerFaults::restartWithEmptyDisk),
   OLD_SERVER_DISK(DIRECT, ServerFaults::restartWithOldDisk),

@@ -2,11 +2,11 @@ package io.rowshard.testing.process;
 
 import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.history.CheckReport;
-import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "history",
     description = {
-      "Loads two new tables of a running cluster while you inject faults, then reads every row and"
+      "Loads three new tables of a running cluster while you inject faults, then reads every row and"
           + " checks the history. The history is in memory, so run this on a machine that stays up.",
       "Exits with 0 if every promise held, 4 if one was broken, and 5 if the cluster was still"
           + " unavailable 3 minutes after the load ended."
@@ -33,7 +33,7 @@ final class HistoryCommand implements Callable<Integer> {
 
   @Option(
       names = "--rate",
-      description = "Requests per second. The history takes about 250 bytes of heap for each.")
+      description = "Requests per second. The history takes about 600 bytes of heap for each.")
   private int requestsPerSecond = 3_000;
 
   @Option(names = "--clients", description = "Lasting clients; one more restarts every 3 seconds.")
@@ -49,19 +49,20 @@ final class HistoryCommand implements Callable<Integer> {
     CheckCommand.checkPositive("--ranges", rangeCount);
     String prefix = "history-" + System.currentTimeMillis();
     WorkloadConfig config = new WorkloadConfig(List.of(prefix + "-a", prefix + "-b"), 2_048, 1_024);
+    String mixedTable = prefix + "-mixed";
+    List<String> tables = Stream.concat(config.tables().stream(), Stream.of(mixedTable)).toList();
     try (RowshardClient client = RowshardClient.connect(connection.configureClient().build())) {
-      config
-          .tables()
-          .forEach(
-              table ->
-                  client.admin().createTable(table, WorkloadConfig.createSplitKeys(rangeCount)));
+      tables.forEach(
+          table -> client.admin().createTable(table, WorkloadConfig.createSplitKeys(rangeCount)));
     }
-    System.out.printf("Loading tables=%s%n", config.tables());
+    System.out.printf("Loading tables=%s%n", tables);
     try (RecordedLoad load =
         new RecordedLoad(
             connection::configureClient,
             RecordedLoad.MIXED_TIMEOUTS,
-            new Workload(config, seed),
+            config,
+            mixedTable,
+            seed,
             clientCount,
             requestsPerSecond)) {
       printProgress(load);

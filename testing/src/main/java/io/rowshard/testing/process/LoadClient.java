@@ -22,10 +22,18 @@ final class LoadClient implements AutoCloseable {
 
   private static final int MAX_PENDING_REQUESTS = 5_000;
 
+  /** One request of the {@link MixedRowLoad} accompanies this many of the workload. */
+  static final int REQUESTS_PER_MIXED_REQUEST = 5;
+
   private final RowshardClient client;
   private final WorkloadClient session;
+  private final MixedRowLoad mixedRows;
+  private CompletableFuture<Boolean> resolving = CompletableFuture.completedFuture(true);
+  private long requestCount;
 
-  LoadClient(ClientConfig config, Workload workload, HistoryRecorder recorder) {
+  LoadClient(
+      ClientConfig config, Workload workload, HistoryRecorder recorder, MixedRowLoad mixedRows) {
+    this.mixedRows = mixedRows;
     client = RowshardClient.connect(config);
     Duration outcomeTimeout = config.getDeliveryTimeout().plus(SCHEDULING_MARGIN);
     session = new WorkloadClient(new ClientStore(client), workload, recorder, outcomeTimeout);
@@ -36,16 +44,33 @@ final class LoadClient implements AutoCloseable {
    * running}.
    */
   void issueRequests(double requestsPerSecond, BooleanSupplier running) {
+    repeatAtRate(requestsPerSecond, running, this::issueRequest);
+  }
+
+  /** Issues only puts and deletes, which therefore wait behind no mutation that needs a replay. */
+  void issueBlindWrites(double requestsPerSecond, BooleanSupplier running) {
+    repeatAtRate(
+        requestsPerSecond, running, () -> mixedRows.issueRequest(client, /* isBlind= */ true));
+  }
+
+  private static void repeatAtRate(
+      double requestsPerSecond, BooleanSupplier running, Runnable request) {
     long intervalNanos = (long) (1e9 / requestsPerSecond);
-    CompletableFuture<Boolean> resolving = CompletableFuture.completedFuture(true);
     for (long nextNanos = System.nanoTime(); running.getAsBoolean(); nextNanos += intervalNanos) {
       LockSupport.parkNanos(nextNanos - System.nanoTime());
-      if (session.getPendingCount() < MAX_PENDING_REQUESTS) {
-        CompletableFuture<?> unused = session.issueRequest();
-      }
-      if (resolving.isDone()) {
-        resolving = session.resolveUnknownWrites();
-      }
+      request.run();
+    }
+  }
+
+  private void issueRequest() {
+    if (++requestCount % REQUESTS_PER_MIXED_REQUEST == 0) {
+      mixedRows.issueRequest(client, /* isBlind= */ false);
+    }
+    if (session.getPendingCount() < MAX_PENDING_REQUESTS) {
+      CompletableFuture<?> unused = session.issueRequest();
+    }
+    if (resolving.isDone()) {
+      resolving = session.resolveUnknownWrites();
     }
   }
 
@@ -56,6 +81,7 @@ final class LoadClient implements AutoCloseable {
 
   void readAllRows() {
     Waits.waitUntil("every table is scanned", () -> session.readAllRows().join());
+    mixedRows.verifyRows(client);
   }
 
   /** Closes the client at once. Its pending writes must still receive correct outcomes. */

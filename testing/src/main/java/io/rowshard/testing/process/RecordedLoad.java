@@ -8,6 +8,7 @@ import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Violation;
 import io.rowshard.testing.history.Workload;
+import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ import java.util.function.Supplier;
  * Runs a workload on several clients, each with a thread of its own, and records the history.
  *
  * <p>The clients take their settings from the profiles in turn, and the first makes the final
- * reads. One more client is closed and replaced every few seconds with writes in flight.
+ * reads. One more client is closed and replaced every few seconds with writes in flight, and
+ * another sends only puts and deletes.
  */
 final class RecordedLoad implements AutoCloseable {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
@@ -56,6 +58,7 @@ final class RecordedLoad implements AutoCloseable {
   private final Supplier<ClientConfig.Builder> configFactory;
   private final List<Profile> profiles;
   private final Workload workload;
+  private final MixedRowLoad mixedRows;
   private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
   private final List<LoadClient> clients = new ArrayList<>();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -64,17 +67,20 @@ final class RecordedLoad implements AutoCloseable {
 
   /**
    * Starts {@code clientCount} lasting clients that, with the restarted one, share {@code
-   * requestsPerSecond}.
+   * requestsPerSecond}. The {@link MixedRowLoad} on {@code mixedTable} is additional.
    */
   RecordedLoad(
       Supplier<ClientConfig.Builder> configFactory,
       List<Profile> profiles,
-      Workload workload,
+      WorkloadConfig workloadConfig,
+      String mixedTable,
+      long seed,
       int clientCount,
       int requestsPerSecond) {
     this.configFactory = configFactory;
     this.profiles = profiles;
-    this.workload = workload;
+    workload = new Workload(workloadConfig, seed);
+    mixedRows = new MixedRowLoad(mixedTable, seed, recorder);
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
     for (int i = 0; i < clientCount; i++) {
       LoadClient client = connectClient(i);
@@ -83,6 +89,12 @@ final class RecordedLoad implements AutoCloseable {
           CompletableFuture.runAsync(
               () -> client.issueRequests(clientRate, () -> running), executor));
     }
+    LoadClient blindWriter = connectClient(0);
+    clients.add(blindWriter);
+    double blindRate = (double) requestsPerSecond / LoadClient.REQUESTS_PER_MIXED_REQUEST / 2;
+    tasks.add(
+        CompletableFuture.runAsync(
+            () -> blindWriter.issueBlindWrites(blindRate, () -> running), executor));
     tasks.add(CompletableFuture.runAsync(() -> runRestartingClient(clientRate), executor));
   }
 
@@ -145,6 +157,6 @@ final class RecordedLoad implements AutoCloseable {
             .deliveryTimeout(profile.deliveryTimeout())
             .bufferBytes(profile.bufferBytes())
             .build();
-    return new LoadClient(config, workload, recorder);
+    return new LoadClient(config, workload, recorder, mixedRows);
   }
 }

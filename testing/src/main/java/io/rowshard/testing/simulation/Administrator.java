@@ -6,6 +6,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.testing.history.Choices;
 import java.time.Duration;
 
 /**

@@ -10,6 +10,7 @@ import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.bytecode.MeteredThread;
 import io.rowshard.testing.history.CheckReport;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;

@@ -9,6 +9,7 @@ import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
+import io.rowshard.testing.history.Choices;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

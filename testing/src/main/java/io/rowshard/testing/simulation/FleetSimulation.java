@@ -11,6 +11,7 @@ import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.StorageConfig;
+import io.rowshard.testing.history.Choices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

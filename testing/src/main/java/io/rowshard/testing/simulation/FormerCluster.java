@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Violation;
 import io.rowshard.testing.history.Violation.Kind;

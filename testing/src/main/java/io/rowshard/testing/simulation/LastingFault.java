@@ -6,6 +6,7 @@ import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedProcess;
+import io.rowshard.testing.history.Choices;
 import java.time.Duration;
 import java.util.List;
 

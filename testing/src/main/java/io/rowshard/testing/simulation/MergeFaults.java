@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Choices;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

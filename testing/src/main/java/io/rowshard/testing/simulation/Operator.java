@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.BlockedRecovery;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.simulation.CommittedMetadata.MisplacedFiles;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;

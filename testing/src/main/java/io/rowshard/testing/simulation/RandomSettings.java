@@ -6,6 +6,7 @@ import io.rowshard.runtime.Disk;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.storage.StorageConfig;
+import io.rowshard.testing.history.Choices;
 import java.util.SplittableRandom;
 
 /**

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
+import io.rowshard.testing.history.Choices;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;

@@ -11,6 +11,7 @@ import io.rowshard.client.internal.ClientCore;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.testing.history.AsyncStore;
+import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;

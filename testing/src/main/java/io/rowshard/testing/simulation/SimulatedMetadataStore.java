@@ -11,6 +11,7 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.Choices;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
-package io.rowshard.testing.simulation.workload;
+package io.rowshard.testing.history;
 
-import static io.rowshard.testing.simulation.workload.WorkloadContext.NEVER;
+import static io.rowshard.testing.history.LinearizabilityChecker.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import io.rowshard.client.Append;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Mutation;
-import io.rowshard.testing.simulation.workload.LinearizabilityChecker.Call;
+import io.rowshard.testing.history.LinearizabilityChecker.Call;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

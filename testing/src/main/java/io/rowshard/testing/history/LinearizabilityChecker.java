@@ -1,4 +1,4 @@
-package io.rowshard.testing.simulation.workload;
+package io.rowshard.testing.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinearizabilityChecker {
   static final int MAX_CALL_COUNT = Long.SIZE;
+  static final long NEVER = Long.MAX_VALUE;
 
   /** A call together with its observed result. */
   interface Transition {
@@ -25,8 +26,7 @@ final class LinearizabilityChecker {
   /**
    * A call on the row.
    *
-   * @param endNanos {@link WorkloadContext#NEVER} for a write that may take effect late or not at
-   *     all
+   * @param endNanos {@link #NEVER} for a write that may take effect late or not at all
    * @param writer identifies the client of a write; null for a read
    */
   record Call(
@@ -36,7 +36,7 @@ final class LinearizabilityChecker {
       Transition transition,
       String description) {
     boolean isOptional() {
-      return endNanos == WorkloadContext.NEVER;
+      return endNanos == NEVER;
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.rowshard.testing.simulation;
+package io.rowshard.testing.history;
 
 import java.time.Duration;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.rowshard.testing.simulation.workload;
+package io.rowshard.testing.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
