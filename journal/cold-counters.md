@@ -48,6 +48,10 @@ after 500 ms, which closed its load and discarded the read-ahead. The slower the
 storage engine was rejected by argument: it does not know when a round has been used, and a waiting load would still lose its position in the queue.
 The cost is that a client that never retries holds a round's memory for those 2 s.
 
+That cost also hit a client that did retry. After its attempt had timed out it reconnected, and the load was kept for the closed connection. If that
+load had the server's one exclusive round, the retry and every other exclusive load waited for 2 s (seed 5007062 at `9502820b`, whose client had a
+delivery timeout of 1.1 s). A load now ends with its connection.
+
 `taskset -c 28-31 bin/rowshard-check stress BILLING_REPLAY --servers 3`, alternating, on a shared machine with a load average of 50 to 95. Those
 four cores cannot finish the replay within the delivery timeout. The second version also has the four commits up to `f065a8e`.
 

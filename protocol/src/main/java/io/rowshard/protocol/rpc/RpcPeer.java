@@ -21,6 +21,11 @@ public interface RpcPeer {
   /** Sets the task that runs after each response that may leave {@code minPendingBytes} unread. */
   void setBacklogListener(int minPendingBytes, Runnable listener);
 
+  boolean isConnected();
+
+  /** Replaces the task that runs when the caller closes the connection, or it fails. */
+  void setDisconnectListener(Runnable listener);
+
   /** Closes the connection, which leaves the outcome of all its calls indeterminate. */
   void close();
 }

@@ -218,7 +218,13 @@ public final class RpcServer {
       return connection.getPeerIdentity();
     }
 
-    void setDisconnectListener(Runnable listener) {
+    @Override
+    public boolean isConnected() {
+      return connected;
+    }
+
+    @Override
+    public void setDisconnectListener(Runnable listener) {
       disconnectListener = listener;
     }
   }

@@ -36,6 +36,10 @@ public final class ClientAccount {
     this.budget = budget;
   }
 
+  public RpcPeer getPeer() {
+    return peer;
+  }
+
   public Flow getWriteFlow() {
     return writeFlow;
   }

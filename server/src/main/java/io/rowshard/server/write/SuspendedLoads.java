@@ -7,7 +7,8 @@ import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.RangeStore;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,20 +32,26 @@ final class SuspendedLoads {
   private record Suspension(OpenLoad load, HeldRequest hold) {}
 
   private final EventLoop loop;
-  private final Map<Key, Suspension> suspensions = new HashMap<>();
+  private final Map<Key, Suspension> suspensions = new LinkedHashMap<>();
 
   SuspendedLoads(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Takes ownership of {@code load}, and closes it at once if the client has no request memory. */
+  /**
+   * Takes ownership of {@code load}, and closes it at once if the client has no request memory. A
+   * load also ends with its connection, since a retry on another one would wait for its memory.
+   */
   void suspendLoad(ClientAccount client, Range range, OpenLoad load) {
     closeLoad(client, range);
     HeldRequest hold =
-        HeldRequest.tryHold(
-            loop, client, load.batchBytes, TIMEOUT_NANOS, () -> closeLoad(client, range));
+        client.getPeer().isConnected()
+            ? HeldRequest.tryHold(
+                loop, client, load.batchBytes, TIMEOUT_NANOS, () -> closeLoad(client, range))
+            : null;
     if (hold != null) {
       suspensions.put(new Key(client, range), new Suspension(load, hold));
+      client.getPeer().setDisconnectListener(() -> closeLoads(client));
     } else {
       load.handle.close();
     }
@@ -59,6 +66,14 @@ final class SuspendedLoads {
     }
     suspension.hold.release();
     return suspension.load;
+  }
+
+  private void closeLoads(ClientAccount client) {
+    for (Key key : List.copyOf(suspensions.keySet())) {
+      if (key.client.equals(client)) {
+        closeLoad(client, key.range);
+      }
+    }
   }
 
   private void closeLoad(ClientAccount client, Range range) {

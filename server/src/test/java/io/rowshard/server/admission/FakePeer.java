@@ -56,6 +56,14 @@ final class FakePeer implements RpcPeer {
   }
 
   @Override
+  public boolean isConnected() {
+    return !isClosed;
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {}
+
+  @Override
   public void close() {
     isClosed = true;
   }

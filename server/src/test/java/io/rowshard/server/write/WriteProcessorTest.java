@@ -263,6 +263,29 @@ final class WriteProcessorTest {
   }
 
   @Test
+  void loadIsNotKeptForAClosedConnection() {
+    CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, INCREMENT, 2);
+    simulation.runUntil(() -> store.openLoadCount == 1);
+
+    simulation.getNetwork().resetConnections(client.getMachine());
+    simulation.runFor(Duration.ofSeconds(1)); // Includes the batch's refusal.
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(store.openLoadCount).isZero();
+  }
+
+  @Test
+  void loadOfARefusedBatchEndsWithItsConnection() {
+    assertThat(commitAndAwait(sendBatch(1, INCREMENT, 2))).containsExactly(RETRY, RETRY);
+    assertThat(store.openLoadCount).isOne();
+
+    simulation.getNetwork().resetConnections(client.getMachine());
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(store.openLoadCount).isZero();
+  }
+
+  @Test
   void compactionBacklogThrottlesOnlyItsRange() {
     store.compactionPressure = 0.5;
     assertThat(
