@@ -32,13 +32,16 @@ final class PackagedLibrariesIT {
       Path.of("../hbase/target/rowshard-hbase-" + VERSION + ".jar");
 
   @Test
-  void jarsHaveNoClassOutsideRowshardPackages() throws IOException {
+  void jarsHaveNoClassOfALibrary() throws IOException {
     assertThat(listClasses(CLIENT_JAR))
         .isNotEmpty()
         .allMatch(name -> name.startsWith("io.rowshard."));
+    // Only an interface in HBase's own package can extend one that is package-private there.
     assertThat(listClasses(ADAPTER_JAR))
-        .isNotEmpty()
-        .allMatch(name -> name.startsWith("io.rowshard.hbase."));
+        .filteredOn(name -> !name.startsWith("io.rowshard.hbase."))
+        .containsExactlyInAnyOrder(
+            "org.apache.hadoop.hbase.client.PublicAsyncRegistry",
+            "org.apache.hadoop.hbase.client.PublicConnectionRegistry");
   }
 
   @Test
