@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import io.rowshard.storage.entry.ColumnRanges;
+import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
@@ -14,7 +15,6 @@ import io.rowshard.storage.run.StoredCell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,17 +74,25 @@ final class CellResolver {
     TOO_LARGE
   }
 
-  /** Passes {@code consumer} at least the columns within {@code ranges} that have a live cell. */
+  /**
+   * Adds to {@code columns} at least those within {@code ranges} that have a live cell, unless one
+   * memtable has more than {@code maxCount}.
+   */
   Listing listColumns(
-      EntryKey key, ColumnRanges ranges, Cutoffs cutoffs, Consumer<Slice> consumer) {
+      EntryKey key, ColumnRanges ranges, Cutoffs cutoffs, int maxCount, List<Slice> columns) {
+    ColumnSet selection = ranges.toColumnSet();
     for (Memtable memtable : state.getMemtables()) {
-      byte[] version = memtable.read(key, state.engine.workspace());
+      byte[] version = memtable.readColumns(key, selection, state.engine.workspace());
       if (version == null) {
         continue;
       }
+      int maxSize = columns.size() + maxCount;
       for (VersionCursor cell = new VersionCursor().wrap(Slice.of(version)); cell.next(); ) {
-        if (!cell.hasFlag(Version.CELL_TOMBSTONE) && ranges.contains(cell.getName())) {
-          consumer.accept(new Slice().wrap(cell.getName()));
+        if (!cell.hasFlag(Version.CELL_TOMBSTONE)) {
+          columns.add(new Slice().wrap(cell.getName()));
+        }
+        if (columns.size() > maxSize) {
+          return Listing.TOO_LARGE;
         }
       }
       if (Version.hasFlag(Slice.of(version), Version.HIDES_OLDER)) {
@@ -97,7 +105,7 @@ final class CellResolver {
       for (LoadRound round : pinnedRounds) {
         ColumnListing listing = round.findListing(run, key, ranges);
         if (listing != null) {
-          listing.getColumns().forEach(consumer);
+          columns.addAll(listing.getColumns());
           return listing.isComplete() ? Listing.COMPLETE : Listing.TOO_LARGE;
         }
       }

@@ -98,7 +98,14 @@ final class ColumnLookup {
     }
   }
 
-  /** Like the other overload, for the columns of {@code needs}. */
+  /** Like the other overloads, for the columns that a compound mutation reads. */
+  void start(CompoundColumns compound, long cutoffMillis) {
+    resetColumns();
+    this.cutoffMillis = cutoffMillis;
+    compound.forEachReadColumn(this::addColumn);
+  }
+
+  /** Like the other overloads, for the columns of {@code needs}. */
   void start(SortedMap<Slice, Need> needs, long cutoffMillis) {
     resetColumns();
     this.cutoffMillis = cutoffMillis;

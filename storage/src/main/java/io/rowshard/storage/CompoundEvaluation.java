@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static com.google.common.primitives.Bytes.concat;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CompoundMutation;
@@ -10,6 +11,7 @@ import io.rowshard.protocol.client.CompoundMutation.Kind;
 import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.storage.CellResolver.Listing;
 import io.rowshard.storage.ColumnLookup.Column;
 import io.rowshard.storage.ColumnLookup.Need;
 import io.rowshard.storage.RangeStore.Result;
@@ -20,11 +22,11 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,50 +43,63 @@ final class CompoundEvaluation {
 
   private static final Result TOO_MANY_COLUMNS =
       new Result.Rejected(
-          "the delete covers more than %d columns, or too many with long names; delete narrower column ranges or the whole row"
+          "the delete covers more than %d columns, counting those deleted since the last flush, or too many with long names; delete narrower column ranges or the whole row"
               .formatted(Limits.MAX_EVALUATED_COLUMN_COUNT));
 
   private final MutationView mutation;
   private final CompoundMutation compound;
   private final Cutoffs cutoffs;
-  private final SortedMap<Slice, Cell> liveCells = new TreeMap<>(Slice::compare);
+  private final CompoundColumns columns;
 
-  /** The changed columns. Null stands for a deleted cell. */
-  private final SortedMap<Slice, @Nullable Cell> changes = new TreeMap<>(Slice::compare);
+  // By the index of the column. A changed column that is not live has been deleted.
+  private final Cell[] cells;
+  private final BitSet liveIndexes = new BitSet();
+  private final BitSet changedIndexes = new BitSet();
+  private final byte[][] results;
 
-  private final SortedMap<byte[], byte[]> results = new TreeMap<>(Arrays::compareUnsigned);
   private boolean isRowDeleted;
 
   /** What the steps have copied and visited, which bounds the time of this task. */
   private long workBytes;
 
-  CompoundEvaluation(MutationView mutation, Cutoffs cutoffs) {
+  private CompoundEvaluation(MutationView mutation, Cutoffs cutoffs, CompoundColumns columns) {
     this.mutation = mutation;
     this.cutoffs = cutoffs;
+    this.columns = columns;
     compound = mutation.getCompound();
-  }
-
-  /** Returns the columns whose cells {@code compound} depends on, apart from column ranges. */
-  static SortedMap<Slice, Need> listNeeds(CompoundMutation compound) {
-    SortedMap<Slice, Need> needs = new TreeMap<>(Slice::compare);
-    Check check = compound.check();
-    if (check != null) {
-      needs.put(
-          Slice.of(check.column()), check.comparison().readsValue() ? Need.VALUE : Need.COUNTER);
-    }
-    for (Step step : compound.steps()) {
-      if (step.kind() == Kind.APPEND) {
-        needs.put(Slice.of(step.column()), Need.VALUE);
-      } else if (step.kind() == Kind.INCREMENT
-          || (step.hasTimestamp() && !step.kind().hasColumnRange())) {
-        needs.putIfAbsent(Slice.of(step.column()), Need.COUNTER);
-      }
-    }
-    return needs;
+    cells = new Cell[columns.getCount()];
+    results = new byte[columns.getCount()][];
   }
 
   /** Appends the row's entry to {@code record} if the result is applied and the row changes. */
-  Result evaluate(
+  static Result evaluateMutation(
+      MutationView mutation,
+      Cutoffs cutoffs,
+      CellResolver resolver,
+      ColumnLookup lookup,
+      RedoRecord record,
+      int maxCopiedBytes) {
+    CompoundMutation compound = mutation.getCompound();
+    CompoundColumns columns = new CompoundColumns(compound, List.of());
+    ColumnRanges ranges = ColumnRanges.of(compound);
+    if (!ranges.isEmpty()) {
+      int maxCount = columns.countReadColumns() + Limits.MAX_EVALUATED_COLUMN_COUNT;
+      List<Slice> listedColumns = new ArrayList<>();
+      EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
+      Listing listing = resolver.listColumns(key, ranges, cutoffs, maxCount, listedColumns);
+      if (listing != Listing.COMPLETE) {
+        return listing == Listing.TOO_LARGE ? TOO_MANY_COLUMNS : new Result.NeedsLoad();
+      }
+      columns = new CompoundColumns(compound, listedColumns);
+      if (columns.countReadColumns() > maxCount) {
+        return TOO_MANY_COLUMNS;
+      }
+    }
+    return new CompoundEvaluation(mutation, cutoffs, columns)
+        .applySteps(resolver, lookup, record, maxCopiedBytes);
+  }
+
+  private Result applySteps(
       CellResolver resolver, ColumnLookup lookup, RedoRecord record, int maxCopiedBytes) {
     Result failure = readCells(resolver, lookup);
     if (failure != null) {
@@ -93,8 +108,8 @@ final class CompoundEvaluation {
     if (!testCondition()) {
       return new Result.Applied(CompoundResult.withoutCells(false).encode(), false);
     }
-    for (Step step : compound.steps()) {
-      String violation = applyStep(step);
+    for (int index = 0; index < compound.steps().size(); index++) {
+      String violation = applyStep(compound.steps().get(index), columns.getColumnIndex(index));
       if (violation == null) {
         violation =
             findExcess(
@@ -106,7 +121,7 @@ final class CompoundEvaluation {
         return new Result.Rejected(violation);
       }
     }
-    byte[] result = new CompoundResult(true, cutoffs.nowMillis(), results).encode();
+    byte[] result = new CompoundResult(true, cutoffs.nowMillis(), collectResults()).encode();
     long changedBytes = sumChangedBytes();
     String violation =
         findExcess("the total of the changed cells", changedBytes, Limits.MAX_MUTATION_BYTES);
@@ -129,40 +144,19 @@ final class CompoundEvaluation {
         : null;
   }
 
-  /** Fills {@link #liveCells} and returns null, or returns why it cannot. */
+  /** Fills {@link #cells} and returns null, or returns why it cannot. */
   private @Nullable Result readCells(CellResolver resolver, ColumnLookup lookup) {
     EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
-    SortedMap<Slice, Need> needs = listNeeds(compound);
-    ColumnRanges ranges = ColumnRanges.of(compound);
-    if (!ranges.isEmpty()) {
-      int maxCount = needs.size() + Limits.MAX_EVALUATED_COLUMN_COUNT;
-      CellResolver.Listing listing =
-          resolver.listColumns(
-              key,
-              ranges,
-              cutoffs,
-              column -> {
-                if (needs.size() <= maxCount) {
-                  needs.putIfAbsent(column, Need.COUNTER);
-                }
-              });
-      if (listing == CellResolver.Listing.TOO_LARGE || needs.size() > maxCount) {
-        return TOO_MANY_COLUMNS;
-      }
-      if (listing == CellResolver.Listing.NEEDS_LOAD) {
-        return new Result.NeedsLoad();
-      }
-    }
-    lookup.start(needs, cutoffs.rowMillis());
+    lookup.start(columns, cutoffs.rowMillis());
     if (!lookup.isComplete() && !resolver.resolveColumns(key, cutoffs, lookup)) {
       return new Result.NeedsLoad();
     }
     long neededBytes = 0;
-    for (int index = 0; index < lookup.getColumnCount(); index++) {
-      Column column = lookup.getColumn(index);
-      if (column.exists) {
-        liveCells.put(
-            column.name, new Cell(column.timestampMillis, column.valueLength, column.value));
+    for (int index = 0, readCount = 0; index < cells.length; index++) {
+      Column column = columns.isRead(index) ? lookup.getColumn(readCount++) : null;
+      if (column != null && column.exists) {
+        cells[index] = new Cell(column.timestampMillis, column.valueLength, column.value);
+        liveIndexes.set(index);
         neededBytes += column.need == Need.VALUE ? column.valueLength : 0;
       }
     }
@@ -179,47 +173,46 @@ final class CompoundEvaluation {
     if (check == null) {
       return true;
     }
-    Cell cell = liveCells.get(Slice.of(check.column()));
+    Cell cell = findCell(columns.getColumnIndex(compound.steps().size()));
     return cell == null
         ? check.comparison().holdsForAbsentCell()
         : check.comparison().holdsForCell(cell.valueLength, cell.value, check.operand());
   }
 
   /** Returns why the step fails, or null. */
-  private @Nullable String applyStep(Step step) {
-    Slice column = Slice.of(step.column());
-    Cell cell = liveCells.get(column);
+  private @Nullable String applyStep(Step step, int index) {
+    Cell cell = findCell(index);
     switch (step.kind()) {
       case PUT -> {
         if (!step.hasTimestamp()) {
-          setCell(column, cutoffs.nowMillis(), step.operand());
+          setCell(index, cutoffs.nowMillis(), step.operand());
         } else if (cell == null || cell.timestampMillis <= step.timestampMillis()) {
-          setCell(column, step.timestampMillis(), step.operand());
+          setCell(index, step.timestampMillis(), step.operand());
         }
       }
       case INCREMENT -> {
-        return incrementCell(step, cell);
+        return incrementCell(step, index, cell);
       }
       case APPEND -> {
-        return appendToCell(step, cell);
+        return appendToCell(step, index, cell);
       }
       case DELETE, DELETE_EXACT -> {
         if (!step.hasTimestamp() || (cell != null && matchesTimestamp(step, cell))) {
-          deleteCell(column);
+          deleteCell(index);
         }
       }
-      case DELETE_RANGE, DELETE_RANGE_EXACT -> deleteRange(step);
+      case DELETE_RANGE, DELETE_RANGE_EXACT -> deleteRange(step, index);
       case DELETE_ROW -> {
         isRowDeleted = true;
-        liveCells.clear();
-        changes.clear();
+        liveIndexes.clear();
+        changedIndexes.clear();
       }
     }
     return null;
   }
 
-  private @Nullable String incrementCell(Step step, @Nullable Cell cell) {
-    Slice column = Slice.of(step.column());
+  private @Nullable String incrementCell(Step step, int index, @Nullable Cell cell) {
+    Slice column = columns.getName(index);
     long sum = Longs.fromByteArray(step.operand());
     if (cell != null) {
       String violation =
@@ -230,38 +223,33 @@ final class CompoundEvaluation {
       sum += Longs.fromByteArray(cell.value);
     }
     byte[] value = Longs.toByteArray(sum);
-    setCell(column, cutoffs.nowMillis(), value);
-    results.put(step.column(), value);
+    setCell(index, cutoffs.nowMillis(), value);
+    results[index] = value;
     return null;
   }
 
-  private @Nullable String appendToCell(Step step, @Nullable Cell cell) {
-    Slice column = Slice.of(step.column());
+  private @Nullable String appendToCell(Step step, int index, @Nullable Cell cell) {
+    Slice column = columns.getName(index);
     byte[] value = concat(cell == null ? Bytes.EMPTY : cell.value, step.operand());
     workBytes += value.length;
-    setCell(column, cutoffs.nowMillis(), value);
+    setCell(index, cutoffs.nowMillis(), value);
     if (compound.returnsCells()) {
-      results.put(step.column(), value);
+      results[index] = value;
     }
     return CellChecks.findAppendViolation(column, value.length);
   }
 
-  private void deleteRange(Step step) {
-    if (ColumnRanges.isEmptyRange(step)) {
-      return;
+  private void deleteRange(Step step, int startIndex) {
+    int endIndex =
+        step.operand().length == 0 ? cells.length : columns.countColumnsBelow(step.operand());
+    for (int index = liveIndexes.nextSetBit(startIndex);
+        index >= 0 && index < endIndex;
+        index = liveIndexes.nextSetBit(index + 1)) {
+      workBytes += VISIT_BYTES;
+      if (!step.hasTimestamp() || matchesTimestamp(step, cells[index])) {
+        deleteCell(index);
+      }
     }
-    Slice start = Slice.of(step.column());
-    SortedMap<Slice, Cell> cells =
-        step.operand().length == 0
-            ? liveCells.tailMap(start)
-            : liveCells.subMap(start, Slice.of(step.operand()));
-    workBytes += (long) VISIT_BYTES * cells.size();
-    List<Slice> columns =
-        cells.entrySet().stream()
-            .filter(entry -> !step.hasTimestamp() || matchesTimestamp(step, entry.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    columns.forEach(this::deleteCell);
   }
 
   private static boolean matchesTimestamp(Step delete, Cell cell) {
@@ -270,43 +258,56 @@ final class CompoundEvaluation {
         : cell.timestampMillis <= delete.timestampMillis();
   }
 
-  private void setCell(Slice column, long timestampMillis, byte[] value) {
-    Cell cell = new Cell(timestampMillis, value.length, value);
-    liveCells.put(column, cell);
-    changes.put(column, cell);
+  private @Nullable Cell findCell(int index) {
+    return liveIndexes.get(index) ? cells[index] : null;
   }
 
-  private void deleteCell(Slice column) {
-    liveCells.remove(column);
-    changes.put(column, null);
+  private void setCell(int index, long timestampMillis, byte[] value) {
+    cells[index] = new Cell(timestampMillis, value.length, value);
+    liveIndexes.set(index);
+    changedIndexes.set(index);
+  }
+
+  private void deleteCell(int index) {
+    liveIndexes.clear(index);
+    changedIndexes.set(index);
+  }
+
+  private SortedMap<byte[], byte[]> collectResults() {
+    ImmutableSortedMap.Builder<byte[], byte[]> values =
+        ImmutableSortedMap.orderedBy(Arrays::compareUnsigned);
+    for (int index = 0; index < results.length; index++) {
+      if (results[index] != null) {
+        values.put(columns.getName(index).toByteArray(), results[index]);
+      }
+    }
+    return values.buildOrThrow();
   }
 
   private long sumChangedBytes() {
-    long byteCount = 0;
-    for (Map.Entry<Slice, @Nullable Cell> change : changes.entrySet()) {
-      Cell cell = change.getValue();
-      byteCount +=
-          Version.CELL_HEADER_BYTES
-              + change.getKey().getLength()
-              + (cell == null ? 0 : cell.valueLength);
-    }
-    return byteCount;
+    return changedIndexes.stream()
+        .mapToLong(
+            index ->
+                Version.CELL_HEADER_BYTES
+                    + columns.getName(index).getLength()
+                    + (liveIndexes.get(index) ? cells[index].valueLength : 0))
+        .sum();
   }
 
   private void encodeChanges(RedoRecord record) {
-    if (changes.isEmpty() && !isRowDeleted) {
+    if (changedIndexes.isEmpty() && !isRowDeleted) {
       return;
     }
     int flags = Version.EVALUATED | (isRowDeleted ? Version.HIDES_OLDER : 0);
     record.beginEntry(Namespace.ROW, mutation, flags, cutoffs.nowMillis());
-    for (Map.Entry<Slice, @Nullable Cell> change : changes.entrySet()) {
-      Cell cell = change.getValue();
+    for (int index : changedIndexes.stream().toArray()) {
+      Cell cell = findCell(index);
       if (cell == null) {
-        record.beginCell(Version.CELL_TOMBSTONE, change.getKey(), 0);
+        record.beginCell(Version.CELL_TOMBSTONE, columns.getName(index), 0);
       } else {
         int cellFlags = cell.timestampMillis == cutoffs.nowMillis() ? 0 : Version.CELL_TIMESTAMP;
         record
-            .beginCell(cellFlags, cell.timestampMillis, change.getKey(), cell.valueLength)
+            .beginCell(cellFlags, cell.timestampMillis, columns.getName(index), cell.valueLength)
             .append(cell.value, 0, cell.valueLength);
       }
     }

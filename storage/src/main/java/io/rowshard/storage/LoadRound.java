@@ -100,8 +100,10 @@ final class LoadRound {
     long bytesPerRequest = REQUEST_BYTES + (long) REQUEST_BYTES_PER_RUN * state.getRuns().size();
     long byteCount = mutation.getKeyLength();
     if (mutation.getType() == MutationType.COMPOUND) {
-      for (Slice column : CompoundEvaluation.listNeeds(mutation.getCompound()).keySet()) {
-        byteCount += bytesPerRequest + column.getLength();
+      CompoundColumns columns = new CompoundColumns(mutation.getCompound(), List.of());
+      for (int index = 0; index < columns.getCount(); index++) {
+        byteCount +=
+            columns.isRead(index) ? bytesPerRequest + columns.getName(index).getLength() : 0;
       }
       byteCount += hasColumnRanges(mutation) ? SHARED_LISTING_BYTES : 0;
     } else {
@@ -189,7 +191,7 @@ final class LoadRound {
     EntryKey rowKey = EntryKey.forMutation(Namespace.ROW, mutation);
     // Every cell counts as expired, so none is copied.
     if (mutation.getType() == MutationType.COMPOUND) {
-      lookup.start(CompoundEvaluation.listNeeds(mutation.getCompound()), Long.MAX_VALUE);
+      lookup.start(new CompoundColumns(mutation.getCompound(), List.of()), Long.MAX_VALUE);
     } else {
       lookup.start(mutation, Long.MAX_VALUE);
     }

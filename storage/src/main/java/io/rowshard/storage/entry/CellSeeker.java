@@ -15,7 +15,7 @@ import java.util.Arrays;
  *
  * <p>A hash table of millions of cells would take a cache miss for each, in one step of the event
  * loop. The index of a very long version is therefore <em>sparse</em>: the ascending offsets of
- * cells that are a scan window apart.
+ * cells that are a scan window apart. Column ranges use such an index for any version.
  */
 public final class CellSeeker {
   /** A scan copies this much at once, so a version up to this size needs one copy and no index. */
@@ -44,11 +44,11 @@ public final class CellSeeker {
 
   /** Reads every cell header of {@code version}, and returns its cell index. */
   public static int[] buildCellIndex(SeekableVersion version) {
+    if (hasSparseIndex(version.getLength())) {
+      return buildSparseIndex(version);
+    }
     CellSeeker cell = new CellSeeker();
     cell.setVersion(version);
-    if (cell.hasSparseIndex()) {
-      return cell.sampleOffsets();
-    }
     LongArrayList hashesAndOffsets = new LongArrayList();
     for (; cell.cellOffset < cell.versionLength; cell.skipCell()) {
       long hash = cell.readName(SCAN_WINDOW_BYTES).computeHash();
@@ -66,7 +66,36 @@ public final class CellSeeker {
     return slots;
   }
 
-  private boolean hasSparseIndex() {
+  /** Reads every cell header of {@code version}, and returns its sparse index. */
+  public static int[] buildSparseIndex(SeekableVersion version) {
+    CellSeeker cell = new CellSeeker();
+    cell.setVersion(version);
+    return cell.sampleOffsets();
+  }
+
+  /** Appends the header of {@code source}, and its cells in {@code columns}, to {@code target}. */
+  public void copyColumns(SeekableVersion source, ColumnSet columns, ByteBuilder target) {
+    setVersion(source);
+    cellIndex = needsCellIndex(source) ? source.getSparseIndex() : IntArrays.EMPTY_ARRAY;
+    source.copyTo(0, Version.HEADER_BYTES, target);
+    columns.visitRanges(
+        (start, end) -> {
+          int startOffset = findCeilingOffset(start);
+          int endOffset = end.isEmpty() ? versionLength : findCeilingOffset(end);
+          if (startOffset < endOffset) {
+            source.copyTo(startOffset, endOffset - startOffset, target);
+          }
+        });
+    clear();
+  }
+
+  private int findCeilingOffset(Slice name) {
+    boolean unusedIsFound = cellIndex.length == 0 ? scanTo(name) : searchSamples(name);
+    return cellOffset;
+  }
+
+  /** Returns whether the cell index of a version of this length is the sparse one. */
+  public static boolean hasSparseIndex(int versionLength) {
     return versionLength > MAX_HASHED_VERSION_BYTES;
   }
 
@@ -131,7 +160,7 @@ public final class CellSeeker {
     if (cellIndex.length == 0) {
       return scanTo(name);
     }
-    return hasSparseIndex() ? searchSamples(name) : lookUp(name);
+    return hasSparseIndex(versionLength) ? searchSamples(name) : lookUp(name);
   }
 
   /**

@@ -3,9 +3,12 @@ package io.rowshard.storage.entry;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Step;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The columns that the range deletes of one mutation cover. Immutable. */
 public record ColumnRanges(RangeSet<Name> names) {
@@ -26,7 +29,7 @@ public record ColumnRanges(RangeSet<Name> names) {
                 .toList()));
   }
 
-  public static boolean isEmptyRange(Step step) {
+  private static boolean isEmptyRange(Step step) {
     return step.operand().length > 0 && Arrays.compareUnsigned(step.column(), step.operand()) >= 0;
   }
 
@@ -39,6 +42,17 @@ public record ColumnRanges(RangeSet<Name> names) {
 
   public boolean isEmpty() {
     return names.isEmpty();
+  }
+
+  public ColumnSet toColumnSet() {
+    List<ByteString> bounds = new ArrayList<>();
+    for (Range<Name> range : names.asRanges()) {
+      bounds.add(ByteString.copyFrom(range.lowerEndpoint().bytes.toByteArray()));
+      if (range.hasUpperBound()) {
+        bounds.add(ByteString.copyFrom(range.upperEndpoint().bytes.toByteArray()));
+      }
+    }
+    return new ColumnSet(bounds);
   }
 
   public boolean contains(Slice column) {

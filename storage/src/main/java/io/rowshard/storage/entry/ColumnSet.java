@@ -45,6 +45,15 @@ public final class ColumnSet {
     }
   }
 
+  /** Returns sources that skip the other columns, if possible without reading them. */
+  public List<FragmentSource> restrictSources(List<FragmentSource> versions) {
+    return containsAll()
+        ? versions
+        : versions.stream()
+            .<FragmentSource>map(version -> new SelectedFragmentSource(version, this))
+            .toList();
+  }
+
   /** Appends {@code version} without the cells of other columns, and returns that copy. */
   Slice copySelectedCells(Slice version, ByteBuilder target) {
     int targetOffset = target.getLength();

@@ -45,15 +45,8 @@ public final class RowProjector {
 
   /** Returns the merger of a large row, whose fragments go to {@link #projectFragment}. */
   public FragmentMerger openMerger(List<FragmentSource> versions, long cutoffMillis) {
-    ColumnSet columns = projection.columns();
     return new FragmentMerger(
-        columns.containsAll()
-            ? versions
-            : versions.stream()
-                .<FragmentSource>map(version -> new SelectedFragmentSource(version, columns))
-                .toList(),
-        VersionMerger.Mode.COMPLETE,
-        cutoffMillis);
+        projection.columns().restrictSources(versions), VersionMerger.Mode.COMPLETE, cutoffMillis);
   }
 
   /** Returns the cells of the row's next merged fragment. */

@@ -9,4 +9,9 @@ public interface SeekableVersion {
 
   /** Returns the result of {@link CellSeeker#buildCellIndex}, which is computed at most once. */
   int[] getCellIndex();
+
+  /** Returns the result of {@link CellSeeker#buildSparseIndex}. */
+  default int[] getSparseIndex() {
+    return CellSeeker.buildSparseIndex(this);
+  }
 }

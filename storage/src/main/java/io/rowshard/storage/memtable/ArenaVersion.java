@@ -5,6 +5,8 @@ import io.rowshard.storage.entry.CellSeeker;
 import io.rowshard.storage.entry.SeekableVersion;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of any version in one arena, for one thread. It builds a version's cell index at
@@ -15,7 +17,8 @@ final class ArenaVersion implements SeekableVersion {
   private static final int INDEX_OVERHEAD_BYTES = 40;
 
   private final Arena arena;
-  private final Long2ObjectMap<int[]> cellIndexByAddress = new Long2ObjectOpenHashMap<>(0);
+  private final Long2ObjectMap<int[]> hashIndexByAddress = new Long2ObjectOpenHashMap<>(0);
+  private final Long2ObjectMap<int[]> sparseIndexByAddress = new Long2ObjectOpenHashMap<>(0);
   private long heapBytes;
   private long address;
   private int length;
@@ -35,16 +38,15 @@ final class ArenaVersion implements SeekableVersion {
     return heapBytes;
   }
 
-  /** Drops the cell index, if any, of a version that a merge has replaced. */
+  /** Drops the indexes, if any, of a version that a merge has replaced. */
   void dropCellIndex(long versionAddress) {
-    int[] index = cellIndexByAddress.remove(versionAddress);
-    if (index != null) {
-      heapBytes -= computeHeapBytes(index);
-    }
+    heapBytes -=
+        computeHeapBytes(hashIndexByAddress.remove(versionAddress))
+            + computeHeapBytes(sparseIndexByAddress.remove(versionAddress));
   }
 
-  private static long computeHeapBytes(int[] index) {
-    return INDEX_OVERHEAD_BYTES + (long) Integer.BYTES * index.length;
+  private static long computeHeapBytes(int @Nullable [] index) {
+    return index == null ? 0 : INDEX_OVERHEAD_BYTES + (long) Integer.BYTES * index.length;
   }
 
   @Override
@@ -59,10 +61,22 @@ final class ArenaVersion implements SeekableVersion {
 
   @Override
   public int[] getCellIndex() {
-    int[] index = cellIndexByAddress.get(address);
+    return CellSeeker.hasSparseIndex(length)
+        ? getSparseIndex()
+        : getIndex(hashIndexByAddress, CellSeeker::buildCellIndex);
+  }
+
+  @Override
+  public int[] getSparseIndex() {
+    return getIndex(sparseIndexByAddress, CellSeeker::buildSparseIndex);
+  }
+
+  private int[] getIndex(
+      Long2ObjectMap<int[]> indexByAddress, Function<SeekableVersion, int[]> builder) {
+    int[] index = indexByAddress.get(address);
     if (index == null) {
-      index = CellSeeker.buildCellIndex(this);
-      cellIndexByAddress.put(address, index);
+      index = builder.apply(this);
+      indexByAddress.put(address, index);
       heapBytes += computeHeapBytes(index);
     }
     return index;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.CellSeeker;
+import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.SeekableVersion;
 import io.rowshard.storage.entry.Slice;
@@ -167,6 +169,24 @@ public final class Memtable {
   public byte @Nullable [] read(EntryKey key, Workspace workspace) {
     VersionChain chain = findChain(key);
     return chain == null ? null : chain.read(workspace).toByteArray();
+  }
+
+  /** Like {@link #read}, but copies only {@code columns}. Only the writing thread may call this. */
+  public byte @Nullable [] readColumns(EntryKey key, ColumnSet columns, Workspace workspace) {
+    CellSeeker seeker = new CellSeeker();
+    workspace.clearVersions();
+    visitVersions(
+        key,
+        workspace,
+        version -> {
+          int offset = workspace.copies.getLength();
+          seeker.copyColumns(version, columns, workspace.copies);
+          workspace.versions.add(workspace.copies.slice(offset, new Slice()));
+          return false;
+        });
+    Slice merged =
+        workspace.merger.merge(workspace.versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE);
+    return merged == null ? null : merged.toByteArray();
   }
 
   /** Returns the key's current versions, or null if it has none. */

@@ -91,7 +91,9 @@ public final class ColumnListing {
             mergeStep(
                 loop,
                 new FragmentMerger(
-                    versions.stream().flatMap(List::stream).toList(),
+                    ranges
+                        .toColumnSet()
+                        .restrictSources(versions.stream().flatMap(List::stream).toList()),
                     VersionMerger.Mode.COMPLETE,
                     cutoffMillis),
                 ended));
@@ -154,14 +156,12 @@ public final class ColumnListing {
       return status;
     }
     for (VersionCursor cell = new VersionCursor().wrap(merger.takeFragment()); cell.next(); ) {
-      if (ranges.contains(cell.getName())) {
-        int length = cell.getValueLength();
-        byte[] value = length <= Long.BYTES ? cell.getValue().toByteArray() : Bytes.EMPTY;
-        cells.put(
-            Slice.of(cell.getName().toByteArray()),
-            new StoredCell(cell.getTimestampMillis(), length, value));
-        remainingBytes -= CELL_BYTES + cell.getName().getLength();
-      }
+      int length = cell.getValueLength();
+      byte[] value = length <= Long.BYTES ? cell.getValue().toByteArray() : Bytes.EMPTY;
+      cells.put(
+          Slice.of(cell.getName().toByteArray()),
+          new StoredCell(cell.getTimestampMillis(), length, value));
+      remainingBytes -= CELL_BYTES + cell.getName().getLength();
     }
     return status;
   }

@@ -4,9 +4,12 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import io.rowshard.client.Delete;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -65,6 +68,52 @@ final class BoundedStepScenarioTest {
     Row row = scenario.readRow();
     assertThat(IntStream.range(0, columnCount).mapToLong(index -> row.getLong("counter" + index)))
         .containsOnly((long) incrementsPerColumn);
+  }
+
+  @ParameterizedTest(name = "seed={0} isFlushed={1}")
+  @CsvSource({"1, false", "2, true"})
+  void deleteOfAColumnRangeReadsOnlyThatRange(long seed, boolean isFlushed) {
+    Scenario scenario = createScenario(seed);
+    Simulation simulation = scenario.simulation;
+    Put put = new Put(TABLE, KEY);
+    for (int index = 0; index < 100_000; index++) {
+      put.add(Ints.toByteArray(index), Ints.toByteArray(simulation.getRandom().nextInt()));
+    }
+    scenario.save(put);
+    if (isFlushed) {
+      scenario.flushTable();
+    }
+    scenario.save(createRangeDelete(0)); // Builds or reads the row's index.
+
+    long startNanos = simulation.getNowNanos();
+    IntStream.range(1, 20)
+        .mapToObj(index -> scenario.client.write(createRangeDelete(index * 5_000)))
+        .toList()
+        .forEach(simulation::await);
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(20));
+    assertThat(scenario.readRow().getColumns()).hasSize(1 + 100_000 - 20 * 10);
+  }
+
+  private static Delete createRangeDelete(int startIndex) {
+    return new Delete(TABLE, KEY)
+        .addRange(Ints.toByteArray(startIndex), Ints.toByteArray(startIndex + 10));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = 1)
+  void rowMutationsWithManyStepsDoNotStallTheirServer(long seed) {
+    Scenario scenario = createScenario(seed);
+    RowMutations mutations = new RowMutations(TABLE, KEY);
+    for (int index = 0; index < 20_000; index++) {
+      mutations.add(new Increment(TABLE, KEY).add(Ints.toByteArray(index), 1));
+    }
+
+    scenario.save(mutations);
+
+    // A step takes 10 ms with one sort, and 28 ms with a sorted map for each kind of state.
+    assertThat(scenario.getOwner().getMachine().getLongestStep()).isLessThan(Duration.ofMillis(20));
   }
 
   /** The former owners refuse each of thousands of waiting ranges with a redirect. */
