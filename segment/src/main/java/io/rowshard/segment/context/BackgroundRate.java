@@ -78,6 +78,12 @@ final class BackgroundRate {
     return bytesPerSecond * (WINDOW_SECONDS + loopDelayNanos / NANOS_PER_SECOND);
   }
 
+  /** The same for large foreground reads. They have no rate, so delayed appends do not lower it. */
+  long getReadWindowBytes() {
+    return (long)
+        (INITIAL_BYTES_PER_SECOND * (WINDOW_SECONDS / 2 + loopDelayNanos / NANOS_PER_SECOND));
+  }
+
   /** Returns the time until the next operation may start, or 0. */
   long getDelayNanos(long nowNanos) {
     adjustRate(nowNanos);

@@ -55,6 +55,7 @@ public final class IoScheduler {
 
   private final EventLoop loop;
   private final BackgroundRate rate;
+  private final ReadWindow readWindow;
   private final Map<IoClass, ClassQueue> queues = new EnumMap<>(IoClass.class);
 
   /** Foreground and background operations, oldest first. */
@@ -71,11 +72,21 @@ public final class IoScheduler {
   IoScheduler(EventLoop loop) {
     this.loop = loop;
     this.rate = new BackgroundRate(loop.getMonotonicNanos());
+    readWindow = new ReadWindow(loop, rate::getReadWindowBytes);
   }
 
-  /** Runs the blocking {@code task} now: an append, a fence, or a read that a client waits for. */
+  /** Runs the blocking {@code task} now: an append, a fence, or a short read. */
   public <T> CompletableFuture<T> submitForeground(Pool pool, Callable<T> task) {
     return trackOperation(loop.submit(pool, task));
+  }
+
+  /** Runs the blocking {@code task}, a read that a client waits for, in its turn. */
+  public <T> CompletableFuture<T> submitRead(int byteCount, Callable<T> task) {
+    if (byteCount <= ReadWindow.MAX_SMALL_READ_BYTES) {
+      return submitForeground(Pool.READ, task);
+    }
+    measureLoopDelay();
+    return readWindow.scheduleRead(byteCount, () -> submitForeground(Pool.READ, task));
   }
 
   /** Runs the blocking {@code task}, which transfers about {@code byteCount} bytes, in its turn. */

@@ -12,7 +12,6 @@ import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Disk;
-import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.AlignedBufferPool;
@@ -126,7 +125,7 @@ public final class RunReplicaStore implements Scrubber.Store {
     return recordCorruption(
         name,
         request.getForeground()
-            ? context.scheduler().submitForeground(Pool.READ, task)
+            ? context.scheduler().submitRead(length, task)
             : context
                 .scheduler()
                 .submit(request.getRepair() ? IoClass.REPAIR : IoClass.MERGE, length, task));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -14,6 +15,7 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.segment.context.ReadWindow;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.GroupPayload;
 import io.rowshard.segment.format.ReplicaName;
@@ -34,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * one fails, or, for a foreground read, in addition when one is late.
  */
 final class RunReader {
-  /** The transfer time allowed before a read counts as late: 100 MB/s. */
-  private static final int NANOS_PER_BYTE = 10;
+  /** The least transfer time allowed before a read counts as late: 100 MB/s. */
+  private static final int MIN_NANOS_PER_BYTE = 10;
 
   // The highest results of rankReplica for a live server that was only late, and that has failed.
   static final int LATE_RANK = 3;
@@ -49,8 +51,11 @@ final class RunReader {
   private final Suspects failedServers;
   private final ShardReader shardReader;
 
-  /** An estimate for the recent foreground calls. */
+  /** An estimate for the recent small foreground calls. */
   private long medianLatencyNanos;
+
+  /** The same for large ones, which wait in a {@link ReadWindow} in proportion to their length. */
+  private double medianNanosPerByte;
 
   RunReader(
       SegmentContext context,
@@ -134,11 +139,25 @@ final class RunReader {
    * time would multiply the reads of holders that are all busy.
    */
   long getHedgeNanos(int length) {
-    return context.config().hedgeNanos() + 3 * medianLatencyNanos + (long) length * NANOS_PER_BYTE;
+    return context.config().hedgeNanos()
+        + 3 * medianLatencyNanos
+        + (long) (length * getLateNanosPerByte(length));
+  }
+
+  private double getLateNanosPerByte(int length) {
+    return MIN_NANOS_PER_BYTE
+        + (length > ReadWindow.MAX_SMALL_READ_BYTES ? 3 * medianNanosPerByte : 0);
   }
 
   /** Equal steps in both directions converge on the median, which one slow holder cannot raise. */
-  private void recordLatency(long latencyNanos) {
+  private void recordLatency(long latencyNanos, int length) {
+    if (length > ReadWindow.MAX_SMALL_READ_BYTES) {
+      double maxStep = getLateNanosPerByte(length) / 8;
+      medianNanosPerByte +=
+          Doubles.constrainToRange(
+              (double) latencyNanos / length - medianNanosPerByte, -maxStep, maxStep);
+      return;
+    }
     long stepNanos = getHedgeNanos(0) / 32;
     medianLatencyNanos +=
         Longs.constrainToRange(latencyNanos - medianLatencyNanos, -stepNanos, stepNanos);
@@ -193,7 +212,7 @@ final class RunReader {
           request,
           content -> {
             if (request.getForeground()) {
-              recordLatency(context.getNowNanos() - startNanos);
+              recordLatency(context.getNowNanos() - startNanos, request.getLength());
             }
             onContent(serverId, content, local);
           },

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Put;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.server.ServerConfig;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.StorageConfig;
 import io.rowshard.testing.bytecode.MeteredThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,13 +79,48 @@ final class DiskBandwidthScenarioTest {
     assertNoRepeatedWork();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = 1)
+  void longScansDoNotDelayLiveWrites(long seed) {
+    StorageConfig smallCache = StorageConfig.forMemory(8 << 20);
+    startCluster(seed, server -> server.storage(smallCache), "scanned", "live");
+    Load scanned = new Load("scanned", 16 << 10);
+    ClientCore writer = scanned.createClient();
+    for (int i = 0; i < 4_000; i++) {
+      scanned.writeRow(writer, () -> {});
+      simulation.runUntil(() -> writer.getMetrics().getBufferedBytes() < 1 << 20);
+    }
+    simulation.await(writer.flush());
+    simulation.await(writer.getAdmin().flushTable("scanned"));
+    long bandwidth = 125 << 20;
+    setBandwidth(bandwidth);
+    Load live = new Load("live", 1 << 10);
+    for (int i = 0; i < RANGE_COUNT * 2; i++) {
+      scanned.scanRepeatedly(scanned.createClient(), new byte[] {(byte) (i * 256 / RANGE_COUNT)});
+    }
+    for (int i = 0; i < 8; i++) {
+      live.startOpenLoopClient(ofMillis(20));
+    }
+
+    simulation.runFor(ofSeconds(1));
+    long startBytes = cluster.collectCounts().get("rowshard.storage.run.read.bytes");
+    simulation.runFor(ofSeconds(2));
+    long readBytes = cluster.collectCounts().get("rowshard.storage.run.read.bytes") - startBytes;
+
+    assertThat(live.getLatency(0.99)).isLessThan(LINGER.plusMillis(100));
+    assertThat(readBytes).isGreaterThan(SERVER_COUNT * bandwidth);
+    assertNoRepeatedWork();
+  }
+
   private void startCluster(long seed, long memoryBytes, String... tables) {
+    startCluster(seed, server -> server.memoryBytes(memoryBytes), tables);
+  }
+
+  private void startCluster(long seed, Consumer<ServerConfig.Builder> overrides, String... tables) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     cluster =
         new SimulatedCluster(
-            simulation,
-            new SimulatedCluster.Settings(
-                coordinator -> {}, server -> server.memoryBytes(memoryBytes)));
+            simulation, new SimulatedCluster.Settings(coordinator -> {}, overrides));
     for (int i = 0; i < SERVER_COUNT; i++) {
       cluster.addServer("");
     }
@@ -143,6 +182,15 @@ final class DiskBandwidthScenarioTest {
       for (int i = 0; i < outstandingCount; i++) {
         writeRepeatedly(client);
       }
+    }
+
+    /** Scans the range of {@code startKey} for a column that no row has. */
+    void scanRepeatedly(ClientCore client, byte[] startKey) {
+      var unused =
+          client
+              .scanPage(table, startKey, new byte[0], ReadOptions.DEFAULT.withColumns("absent"))
+              .thenRun(
+                  () -> simulation.schedule(Duration.ZERO, () -> scanRepeatedly(client, startKey)));
     }
 
     Duration getLatency(double quantile) {
