@@ -13,6 +13,12 @@ import java.util.function.Consumer;
  */
 @SuppressWarnings("ImmutableEnumChecker") // The method references have no state.
 enum StressScenario {
+  BATCHED_GETS(
+      TableReads::getSmallRowsInBatches,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0),
+      atMost("other_get_p99_ms", 100)),
   BILLING_REPLAY(
       BillingReplay::replayEvents,
       atMost("probe_p99_ms", 100),
@@ -30,6 +36,17 @@ enum StressScenario {
   BURSTS_THROTTLE(
       run -> FullBuffers.writeBursts(run, FullBuffers.Fault.THROTTLE),
       atMost("failed_in_unaffected_ranges", 0)),
+  COLUMN_RANGE_DELETES(
+      CompoundWrites::deleteColumnRanges,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0)),
+  FILTERED_SCANS(
+      TableReads::scanWithFilter,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0),
+      atMost("other_get_p99_ms", 100)),
   FLEET_OUTAGE(ClusterOutage::interruptFleet, atMost("failed", 0), atMost("normal_after_s", 10)),
   IDLE(
       run -> run.measureWithProbe(() -> Waits.sleep(ClosedLoop.DURATION)),
@@ -37,6 +54,17 @@ enum StressScenario {
       atMost("probe_failed", 0)),
   LARGE_CELL_APPENDS(
       LargeCellAppends::appendToCells, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  LARGE_CELL_CONDITIONS(
+      CompoundWrites::testLargeCells,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0)),
+  LARGE_ROW_BATCHES(
+      TableReads::getLargeRowsInBatches,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0),
+      atMost("other_get_p99_ms", 100)),
   LARGE_ROW_READS(LargeRowReads::readRows, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
   MANY_RANGES_OUTAGE(ClusterOutage::interruptManyRanges, atMost("max_latency_ms", 31_000)),
   NEW_COUNTER_COLUMNS(
@@ -44,8 +72,24 @@ enum StressScenario {
       atMost("probe_p99_ms", 100),
       atMost("probe_failed", 0),
       atMost("failed", 0)),
+  PREFIX_DELETES(
+      PrefixDeletes::fillAndDeletePrefixes,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0)),
+  REVERSE_SCANS(
+      TableReads::scanInReverse,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0),
+      atMost("other_get_p99_ms", 100)),
   SHORT_LIVED_CLIENTS(
       ShortLivedClients::runJobs, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
+  SNAPSHOT_CHURN(
+      SnapshotChurn::createAndRestoreSnapshots,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0)),
   SUSTAINED_OVERLOAD(SustainedOverload::offerTripleLoad, atLeast("overload_percent_of_peak", 90)),
   TABLE_CHURN(
       TableChurn::createAndDropTables, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
@@ -59,6 +103,11 @@ enum StressScenario {
       atMost("probe_p99_ms", 100),
       atMost("probe_failed", 0),
       atMost("failed", 0)),
+  WIDE_ROW_MUTATIONS(
+      CompoundWrites::applyManySteps,
+      atMost("probe_p99_ms", 100),
+      atMost("probe_failed", 0),
+      atMost("failed_iterations", 0)),
   WIDE_PUTS(WidePuts::overwriteRows, atMost("probe_p99_ms", 100), atMost("probe_failed", 0)),
   ;
 
