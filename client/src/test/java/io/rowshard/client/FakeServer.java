@@ -51,6 +51,7 @@ final class FakeServer {
   final List<ReceivedRequest> requests = new ArrayList<>();
   int mapRequestCount;
   int creditRequestCount;
+  CreditRequest lastCreditRequest;
   int acknowledgementCount;
   int windowBytes = Integer.MAX_VALUE;
 
@@ -156,6 +157,7 @@ final class FakeServer {
 
   private void handleCreditRequest(CreditRequest request, Responder<CreditResponse> responder) {
     creditRequestCount++;
+    lastCreditRequest = request;
     pollCredit(
         request,
         responder,

@@ -214,6 +214,34 @@ class OutageTest {
   }
 
   @Test
+  void refusedRangeJoinsTheWaitingCreditRequestOfYoungerRows() {
+    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    FakeServer owner = test.getServer(1);
+    owner.windowBytes = 1_000;
+    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    owner.requests.clear();
+    owner.replyDelay = ofMillis(50);
+    owner.admission = batch -> WriteOutcome.RETRY;
+    byte[] refusedKey = encode("%03d".formatted(1 + SERVER_COUNT));
+    var refusedWrite = client.write(new Put("wide", refusedKey).add("c", new byte[1]));
+    test.simulation.runUntil(() -> !owner.requests.isEmpty());
+    var youngerWrite = writeWithoutCredit();
+    var unused = client.flush();
+    test.simulation.runUntil(() -> owner.creditRequestCount == 1);
+    assertThat(owner.lastCreditRequest.getWaitsForRange()).isFalse();
+    assertThat(owner.lastCreditRequest.getRangeIdsCount()).isEqualTo(1);
+
+    test.simulation.runFor(ofMillis(100));
+
+    assertThat(owner.lastCreditRequest.getRangeIdsCount()).isEqualTo(2);
+    assertThat(owner.lastCreditRequest.getWaitsForRange()).isFalse();
+    owner.admission = batch -> null;
+    owner.maxCreditBytes = 50_000;
+    test.await(refusedWrite);
+    test.await(youngerWrite);
+  }
+
+  @Test
   void stalledClientSendsNoAcknowledgementUntilItIsIdle() {
     test.await(client.write(createIncrement("a")));
     var write = writeWithoutCredit();

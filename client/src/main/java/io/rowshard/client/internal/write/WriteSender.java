@@ -128,7 +128,7 @@ final class WriteSender {
         }
       }
       if (server.isRetryDue(nowNanos)) {
-        requestCredit(server, /* waitsForRange= */ true, nowNanos);
+        requestCredit(server, /* waitsForRange= */ !server.awaitsCredit(), nowNanos);
       }
       if (canSend) {
         lingeringServers.add(server);
