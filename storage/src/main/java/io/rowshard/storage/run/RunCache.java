@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Indexes, single entries and data blocks have separate budgets, so that a scan evicts neither a
  * Bloom filter nor a counter. Thread-safe, because a run's writer adds to it.
  *
- * <p>Each cache is a strict LRU: it is deterministic in the simulator, and the entries of a new run
- * are always admitted in favor of the once popular entries of the runs that it replaces.
+ * <p>Eviction is by recency: it is deterministic in the simulator, and the entries of a new run are
+ * always admitted in favor of the once popular entries of the runs that it replaces.
  */
 public final class RunCache {
   /** A decoded section that is neither a block nor the checkpoint. */
@@ -41,9 +41,9 @@ public final class RunCache {
   static final long WHOLE_VERSION = -1;
 
   /** The heap that a cache node, its key and the array headers take. */
-  private static final int NODE_OVERHEAD_BYTES = 200;
+  static final int NODE_OVERHEAD_BYTES = 200;
 
-  private final Cache<SectionId, Index> indexes;
+  private final IndexCache indexes;
   final Cache<SectionId, byte[]> blocks;
 
   /**
@@ -56,7 +56,7 @@ public final class RunCache {
   private final AtomicLong lastRunId = new AtomicLong();
 
   public RunCache(long capacityBytes) {
-    indexes = createCache(capacityBytes / 2, (id, index) -> index.getMemoryBytes());
+    indexes = new IndexCache(capacityBytes / 2);
     blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
     entries =
         createCache(
@@ -80,16 +80,19 @@ public final class RunCache {
 
   /** Returns the section at {@code offset}, unless a corrupt run gave that offset another type. */
   <T extends Index> @Nullable T peekIndex(long runId, long offset, Class<T> type) {
-    Index index = indexes.getIfPresent(new SectionId(runId, offset));
-    return type.isInstance(index) ? type.cast(index) : null;
+    return findHandle(runId, offset).getIndex(type);
+  }
+
+  IndexCache.Handle findHandle(long runId, long offset) {
+    return indexes.findHandle(new SectionId(runId, offset));
   }
 
   void putIndex(long runId, long offset, Index index) {
-    indexes.put(new SectionId(runId, offset), index);
+    indexes.putIndex(new SectionId(runId, offset), index);
   }
 
   void evictIndex(long runId, long offset) {
-    indexes.invalidate(new SectionId(runId, offset));
+    indexes.evictIndex(new SectionId(runId, offset));
   }
 
   /** Caches and returns a copy of {@code bytes} if they are small, and otherwise a view of them. */

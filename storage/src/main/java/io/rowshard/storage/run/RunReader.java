@@ -51,6 +51,9 @@ final class RunReader {
   /** Stays in memory once read, without its intervals. */
   private @Nullable RunFooter footer;
 
+  private IndexCache.Handle intervalsHandle = IndexCache.Handle.EVICTED;
+  private IndexCache.Handle directoryHandle = IndexCache.Handle.EVICTED;
+
   RunReader(
       RunContext context,
       FileInfo file,
@@ -87,9 +90,13 @@ final class RunReader {
   }
 
   @Nullable KeyIntervals peekIntervals() {
-    return summary.derivedFooter() != null
-        ? KeyIntervals.ALL_KEYS
-        : context.cache().peekIndex(runId, getFooterOffset(), KeyIntervals.class);
+    if (intervalsHandle.isEvicted()) {
+      if (summary.derivedFooter() != null) {
+        return KeyIntervals.ALL_KEYS;
+      }
+      intervalsHandle = context.cache().findHandle(runId, getFooterOffset());
+    }
+    return intervalsHandle.getIndex(KeyIntervals.class);
   }
 
   CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
@@ -133,11 +140,14 @@ final class RunReader {
   }
 
   @Nullable SectionIndex peekDirectory() {
-    return footer == null ? null : peekIndex(footer.getDirectoryOffset());
+    if (directoryHandle.isEvicted() && footer != null) {
+      directoryHandle = context.cache().findHandle(runId, footer.getDirectoryOffset());
+    }
+    return directoryHandle.getIndex(SectionIndex.class);
   }
 
   @Nullable SectionIndex peekPartition(SectionIndex directory, int index) {
-    return peekIndex(directory.getOffset(index));
+    return directory.peekSection(index, context.cache(), runId);
   }
 
   private @Nullable SectionIndex peekIndex(long offset) {

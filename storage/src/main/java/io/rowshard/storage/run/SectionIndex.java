@@ -7,6 +7,8 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable list of sections by their last key: {@code headerLength:u32 header entry*}, where
@@ -34,11 +36,17 @@ final class SectionIndex implements RunCache.Index {
 
   private static final int VALUE_BYTES = Long.BYTES + Integer.BYTES + 1;
 
+  /** A reference, and the handle that it retains after an eviction. */
+  private static final int HANDLE_BYTES = 28;
+
   private final byte[] array;
   private final Slice header;
 
   /** The offset of each entry, and of the end of the last. */
   private final int[] entryOffsets;
+
+  /** Of the listed sections that are indexes. Confined to the event loop. */
+  private IndexCache.Handle @Nullable [] handles;
 
   private SectionIndex(byte[] array, Slice header, int[] entryOffsets) {
     this.array = array;
@@ -86,7 +94,19 @@ final class SectionIndex implements RunCache.Index {
 
   @Override
   public int getMemoryBytes() {
-    return array.length + Integer.BYTES * entryOffsets.length;
+    return array.length + (Integer.BYTES + HANDLE_BYTES) * entryOffsets.length;
+  }
+
+  /** Returns the listed section {@code index} of run {@code runId}, if it is a cached index. */
+  @Nullable SectionIndex peekSection(int index, RunCache cache, long runId) {
+    if (handles == null) {
+      handles = new IndexCache.Handle[getCount()];
+      Arrays.fill(handles, IndexCache.Handle.EVICTED);
+    }
+    if (handles[index].isEvicted()) {
+      handles[index] = cache.findHandle(runId, getOffset(index));
+    }
+    return handles[index].getIndex(SectionIndex.class);
   }
 
   Slice getLastKey(int index) {
