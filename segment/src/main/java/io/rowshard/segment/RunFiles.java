@@ -85,6 +85,12 @@ public interface RunFiles {
   boolean needsRepair(FileInfo file);
 
   /**
+   * Returns a number that changes whenever {@link #needsRepair} must be called again for a file for
+   * which it was false. Read it before that call.
+   */
+  long getHealthVersion();
+
+  /**
    * Returns whether {@code file} lacks an intact replica on a server that keeps it. Any other file
    * that {@link #needsRepair} only spans too few racks, and can wait.
    */

@@ -57,6 +57,8 @@ class RunFilesTest {
     assertThat(cluster.servers).allMatch(server -> server.process.getLiveBufferCount() == 0);
   }
 
+  private long healthVersion = -1;
+
   @Test
   void abandonsAPausedReplicaOnceAndThenAvoidsIt() {
     cluster.getServer(3).process.pause();
@@ -187,12 +189,23 @@ class RunFilesTest {
   }
 
   @Test
+  void healthVersionOfAnIntactFileChangesOnlyWithTheCheckInterval() {
+    FileInfo file = write(CONTENT);
+    long firstVersion = files.getHealthVersion();
+
+    assertThat(needsRepairWithin(file, ofSeconds(10))).isFalse();
+
+    assertThat(files.getHealthVersion()).isEqualTo(firstVersion + 5);
+  }
+
+  @Test
   void asksForRepairWhenAHolderIsDecommissioned() {
     FileInfo file = write(CONTENT);
+    assertThat(needsRepairWithin(file, ofSeconds(1))).isFalse();
 
     cluster.getServer(file.getServerIds(2)).publish(info -> info.setState(State.DECOMMISSIONING));
 
-    assertThat(files.needsRepair(file)).isTrue();
+    assertThat(needsRepairWithin(file, Duration.ofMillis(1))).isTrue();
   }
 
   @Test
@@ -293,7 +306,14 @@ class RunFilesTest {
     holder.getDisk().flipBit(holder.getFileName(file.getFileId()), 100_000);
   }
 
+  /** Calls {@code needsRepair} only after a change of the health version, as a range does. */
   private boolean needsRepairWithin(FileInfo file, Duration timeout) {
-    return simulation.tryRunUntil(() -> files.needsRepair(file), timeout);
+    return simulation.tryRunUntil(
+        () -> {
+          long previousVersion = healthVersion;
+          healthVersion = files.getHealthVersion();
+          return healthVersion != previousVersion && files.needsRepair(file);
+        },
+        timeout);
   }
 }

@@ -82,6 +82,9 @@ final class RangeCompactor {
   /** A purge must merge the runs up to this one, which ends a sorted run. */
   private @Nullable Run lastUnpurgedRun;
 
+  /** The inputs of the last maintenance, if it found no work and none has arisen since. */
+  private @Nullable MaintenanceInputs settledInputs;
+
   private @Nullable Merge dueMerge;
   private int overdueRunCount;
   private @Nullable CompletableFuture<Void> idle;
@@ -100,9 +103,29 @@ final class RangeCompactor {
 
   /** Does the periodic checks, which depend on time or on other servers. */
   void maintainRuns() {
-    if (isClosed) {
-      return;
+    MaintenanceInputs inputs =
+        isClosed ? null : MaintenanceInputs.read(state, scheduler.getRunBudget());
+    if (inputs != null && !inputs.equals(settledInputs)) {
+      findDueWork();
+      settledInputs = isSettled() ? inputs : null;
     }
+  }
+
+  private boolean isSettled() {
+    return !hasWork()
+        && failures.isEmpty()
+        && (state.isInSnapshot
+            || (estimator.isComplete() && state.getRuns().stream().allMatch(state::isMeasured)));
+  }
+
+  private boolean hasWork() {
+    return dueMerge != null
+        || !running.isEmpty()
+        || lastUnpurgedRun != null
+        || getRepairBacklogRunCount() + uncodedRuns.size() + untrimmedRuns.size() > 0;
+  }
+
+  private void findDueWork() {
     RunFiles files = state.runContext.files();
     damagedRuns.clear();
     misplacedRuns.clear();
@@ -222,12 +245,10 @@ final class RangeCompactor {
             : CompactionPolicy.countOverdueRuns(
                 summarizeRange(run -> inputRuns.contains(run) || failures.containsKey(run)),
                 config);
-    boolean hasWork =
-        merge != null
-            || !running.isEmpty()
-            || lastUnpurgedRun != null
-            || getRepairBacklogRunCount() + uncodedRuns.size() + untrimmedRuns.size() > 0;
-    scheduler.setActive(this, hasWork && !isClosed);
+    if (hasWork()) {
+      settledInputs = null;
+    }
+    scheduler.setActive(this, hasWork() && !isClosed);
     if (state.getRuns().size() < runCount) {
       onRunsChanged.run();
     }

@@ -38,6 +38,10 @@ final class RunEstimator {
     this.onChange = onChange;
   }
 
+  boolean isComplete() {
+    return estimates.size() == state.getRuns().size();
+  }
+
   boolean isLoading() {
     return !loadingRuns.isEmpty();
   }

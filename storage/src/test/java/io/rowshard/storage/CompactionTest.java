@@ -366,6 +366,20 @@ class CompactionTest {
   }
 
   @Test
+  void unchangedRunsAreCheckedRarelyButRepairedPromptly() {
+    flushRandomRows();
+    fixture.simulation.runFor(Duration.ofMinutes(10));
+    assertThat(fixture.files.repairCheckCount).isBetween(20L, 30L);
+
+    for (int repairCount = 0; repairCount < 3; repairCount++) {
+      List<RunInfo> damaged = fixture.store.getRuns();
+      fixture.files.damagedFileIds.add(damaged.get(0).getFile().getFileId());
+      fixture.simulation.runFor(Duration.ofSeconds(5));
+      assertThat(fixture.store.getRuns()).doesNotContainAnyElementsOf(damaged);
+    }
+  }
+
+  @Test
   void repairsTheRunsWithTheLeastRedundancyFirst() {
     for (int flushCount = 0; flushCount < 8; flushCount++) {
       flushRandomRows();

@@ -35,6 +35,7 @@ final class InMemoryRunFiles implements RunFiles {
   long maxLatencyNanos = 2_000_000;
   boolean isClusterFull;
   int openWriterCount;
+  long repairCheckCount;
   long readCount;
   long readBytes;
   long pendingReadBytes;
@@ -128,7 +129,13 @@ final class InMemoryRunFiles implements RunFiles {
 
   @Override
   public boolean needsRepair(FileInfo file) {
+    repairCheckCount++;
     return isDamaged(file) || misplacedFileIds.contains(file.getFileId());
+  }
+
+  @Override
+  public long getHealthVersion() {
+    return List.of(damagedFileIds, misplacedFileIds).hashCode();
   }
 
   @Override

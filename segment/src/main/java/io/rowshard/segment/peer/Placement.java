@@ -54,6 +54,7 @@ public final class Placement {
   private final SilentRacks silentRacks;
   private final Int2LongMap downSinceNanos = new Int2LongOpenHashMap();
   private int localServerId;
+  private long serversVersion;
   private @Nullable View view;
 
   public Placement(SegmentContext context, ClusterMap map) {
@@ -69,7 +70,13 @@ public final class Placement {
     view = null;
   }
 
+  /** Returns a number that rises with each change of the servers. */
+  public long getServersVersion() {
+    return serversVersion;
+  }
+
   public void onServersChanged() {
+    serversVersion++;
     view = null;
     downSinceNanos.keySet().removeIf(this::isLive);
   }
@@ -130,14 +137,17 @@ public final class Placement {
 
   /** Returns whether {@code replicas} span fewer racks than are available. */
   public boolean isMisplaced(List<SegmentReplica> replicas) {
-    return countRacks(replicas) < getTopology().getTargetRackCount();
+    return spansTooFewRacks(Replicas.listServerIds(replicas));
+  }
+
+  public boolean spansTooFewRacks(List<Integer> serverIds) {
+    return getTopology().countRacks(serverIds) < getTopology().getTargetRackCount();
   }
 
   /** Returns whether a file is misplaced, and a run that is written now would span more racks. */
   public boolean canIncreaseRackCount(List<Integer> serverIds) {
-    int rackCount = getTopology().countRacks(serverIds);
-    return rackCount < getTopology().getTargetRackCount()
-        && rackCount < countRacks(chooseRunReplicas(0, IntList.of()));
+    return spansTooFewRacks(serverIds)
+        && getTopology().countRacks(serverIds) < countRacks(chooseRunReplicas(0, IntList.of()));
   }
 
   public List<Integer> getLateServerIds() {

@@ -41,7 +41,7 @@ final class ReplicaHealthMonitor {
     LongSet checkedFileIds = new LongOpenHashSet(0);
     LongList nextBatch = new LongArrayList();
     long incarnation;
-    long intervalEndNanos;
+    long intervalIndex;
     OptionalLong freeBytes = OptionalLong.empty();
   }
 
@@ -49,6 +49,7 @@ final class ReplicaHealthMonitor {
   private final Peers peers;
   private final Placement placement;
   private final Int2ObjectMap<Holder> holders = new Int2ObjectOpenHashMap<>();
+  private long changeCount;
 
   ReplicaHealthMonitor(SegmentContext context, Peers peers, Placement placement) {
     this.context = context;
@@ -56,8 +57,25 @@ final class ReplicaHealthMonitor {
     this.placement = placement;
   }
 
+  /** See {@link RunFiles#getHealthVersion}. No term of the sum ever decreases. */
+  long getVersion() {
+    return changeCount + placement.getServersVersion() + getIntervalIndex();
+  }
+
+  /** Records an event, or an answer that may change without one. */
+  void advanceVersion() {
+    changeCount++;
+  }
+
+  private long getIntervalIndex() {
+    return context.getNowNanos() / context.config().checkIntervalNanos();
+  }
+
   /** Returns false while no copy could be written, however damaged the file is. */
   boolean needsRepair(FileInfo file) {
+    if (placement.spansTooFewRacks(file.getServerIdsList())) {
+      advanceVersion(); // The choice of new holders depends on recent failures.
+    }
     return (isDamaged(file) || placement.canIncreaseRackCount(file.getServerIdsList()))
         && placement.hasDiskSpaceForRun();
   }
@@ -132,6 +150,7 @@ final class ReplicaHealthMonitor {
   }
 
   void reportDamage(long fileId, int serverId) {
+    advanceVersion();
     long retentionNanos = DAMAGE_RETENTION_INTERVALS * context.config().checkIntervalNanos();
     getHolder(serverId).damageExpiryNanos.put(fileId, context.getNowNanos() + retentionNanos);
   }
@@ -141,9 +160,9 @@ final class ReplicaHealthMonitor {
     Holder holder = holders.computeIfAbsent(serverId, id -> new Holder());
     long nowNanos = context.getNowNanos();
     long incarnation = placement.getIncarnation(serverId);
-    if (holder.incarnation != incarnation || nowNanos >= holder.intervalEndNanos) {
+    if (holder.incarnation != incarnation || holder.intervalIndex != getIntervalIndex()) {
       holder.incarnation = incarnation;
-      holder.intervalEndNanos = nowNanos + context.config().checkIntervalNanos();
+      holder.intervalIndex = getIntervalIndex();
       holder.checkedFileIds = new LongOpenHashSet(0);
       holder.damageExpiryNanos.values().removeIf((long expiryNanos) -> expiryNanos <= nowNanos);
     }
@@ -153,6 +172,7 @@ final class ReplicaHealthMonitor {
   /** Starts the check of one replica or shard, if it is due. */
   void requestCheck(long fileId, int serverId) {
     if (!placement.isLive(serverId)) {
+      advanceVersion(); // The delay before a repair is running.
       return;
     }
     Holder holder = getHolder(serverId);
@@ -177,6 +197,9 @@ final class ReplicaHealthMonitor {
           Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
               .forEach(fileId -> reportDamage(fileId, serverId));
         },
-        failure -> batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId)));
+        failure -> {
+          advanceVersion();
+          batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId));
+        });
   }
 }

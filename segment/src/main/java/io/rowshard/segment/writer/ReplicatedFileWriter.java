@@ -131,6 +131,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     }
 
     @Override
+    public long getHealthVersion() {
+      return healthMonitor.getVersion();
+    }
+
+    @Override
     public boolean isDamaged(FileInfo file) {
       return Replicas.isCoded(file)
           ? shardRepairPolicy.isDamaged(file)

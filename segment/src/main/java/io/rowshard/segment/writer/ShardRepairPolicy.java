@@ -49,8 +49,11 @@ final class ShardRepairPolicy {
     if (!defects.lost.isEmpty() || shardPlacement.isMisplaced(file)) {
       return placement.hasDiskSpaceForRun();
     }
-    return !defects.due.isEmpty()
-        && shardPlacement.hasEnoughServers()
+    if (defects.due.isEmpty()) {
+      return false;
+    }
+    healthMonitor.advanceVersion(); // The choice of new holders depends on recent failures.
+    return shardPlacement.hasEnoughServers()
         && !shardPlacement.chooseReplacements(file, defects.due::get).isEmpty();
   }
 
