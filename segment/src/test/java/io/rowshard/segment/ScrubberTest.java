@@ -2,6 +2,7 @@ package io.rowshard.segment;
 
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -23,12 +24,12 @@ import org.junit.jupiter.api.Test;
 /** The store has 10 TB, which would take 55 days at the configured rate. */
 class ScrubberTest implements Scrubber.Store {
   private static final int FILE_COUNT = 10_000;
-  private static final long FILE_BYTES = 1_000_000_000;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedMachine machine = simulation.addMachine("server");
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private final Set<ReplicaName> scrubbedNames = new HashSet<>();
+  private long fileBytes = 1_000_000_000;
 
   @Test
   void passOverALargeStoreTakesTwelveDays() {
@@ -38,6 +39,16 @@ class ScrubberTest implements Scrubber.Store {
     assertThat(scrubbedNames).hasSizeLessThan(FILE_COUNT);
     simulation.runFor(ofDays(1).plusMinutes(1));
     assertThat(scrubbedNames).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void smallFilesAreReadAtABoundedOperationRate() {
+    fileBytes = 4_096;
+    startScrubber();
+
+    simulation.runFor(ofSeconds(40));
+
+    assertThat(scrubbedNames).hasSizeBetween(630, 650);
   }
 
   @Test
@@ -85,13 +96,13 @@ class ScrubberTest implements Scrubber.Store {
 
   @Override
   public long getFileBytes(ReplicaName name) {
-    return FILE_BYTES;
+    return fileBytes;
   }
 
   @Override
   public CompletableFuture<Long> verifyPart(ReplicaName name, long offset) {
     scrubbedNames.add(name);
-    return CompletableFuture.completedFuture(FILE_BYTES - offset);
+    return CompletableFuture.completedFuture(fileBytes - offset);
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class IoScheduler {
   }
 
   /** The cost of an operation that transfers less. */
-  private static final long MIN_COST_BYTES = 32 << 10;
+  public static final long MIN_COST_BYTES = 32 << 10;
 
   private record Operation(long costBytes, Supplier<CompletableFuture<?>> starter) {}
 

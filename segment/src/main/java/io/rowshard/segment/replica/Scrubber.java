@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.context.IoScheduler;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.context.SegmentMetrics;
 import io.rowshard.segment.format.ReplicaName;
@@ -123,7 +124,8 @@ public final class Scrubber {
   /** Counts {@code byteCount} as scrubbed, and returns the delay before the next part. */
   private long advanceSchedule(long byteCount) {
     deadlineNanos += (long) (byteCount * maxNanosPerByte);
-    long delayNanos = SECONDS.toNanos(byteCount) / context.config().scrubBytesPerSecond();
+    long costBytes = byteCount == 0 ? 0 : Math.max(byteCount, IoScheduler.MIN_COST_BYTES);
+    long delayNanos = SECONDS.toNanos(costBytes) / context.config().scrubBytesPerSecond();
     return Math.min(
         context.scheduler().isCongested() ? CONGESTION_FACTOR * delayNanos : delayNanos,
         Math.max(0, deadlineNanos - context.getNowNanos()));
