@@ -6,6 +6,7 @@ import java.util.List;
 /** Derives the options of a node's JVM from its settings. */
 final class JavaOptions {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  private static final long MAX_NEW_SIZE_MEBIBYTES = 160;
 
   private JavaOptions() {}
 
@@ -28,6 +29,13 @@ final class JavaOptions {
       options.add("-XX:+UseG1GC");
       options.add("-XX:MaxGCPauseMillis=20");
       options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
+      if (role == NodeRole.SERVER) {
+        // Much of a pause scans the connections' cards, however small the young generation is. G1
+        // would shrink it in vain, and pause every second.
+        long newSizeMebibytes =
+            Math.min(MAX_NEW_SIZE_MEBIBYTES, getServerHeapMebibytes(memoryMebibytes) / 4);
+        options.add("-XX:NewSize=" + newSizeMebibytes + "m");
+      }
     }
     options.add("-XX:+ExitOnOutOfMemoryError");
     // A busy disk would stall safepoints on the counters' file, and their sampler wakes every 50
@@ -46,10 +54,14 @@ final class JavaOptions {
     return (values.get(Settings.MEMORY) >> 20) * 3 / 4;
   }
 
+  private static long getServerHeapMebibytes(long memoryMebibytes) {
+    return Math.max(128, memoryMebibytes * 4 / 10);
+  }
+
   private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {
     // The heap holds the block cache and the sessions. Memtables and network buffers are direct
     // and bound themselves, so the limit on direct memory only catches a leak.
-    long heapMebibytes = Math.max(128, memoryMebibytes * 4 / 10);
+    long heapMebibytes = getServerHeapMebibytes(memoryMebibytes);
     options.add("-Xms" + heapMebibytes + "m");
     options.add("-Xmx" + heapMebibytes + "m");
     options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, memoryMebibytes) + "m");
