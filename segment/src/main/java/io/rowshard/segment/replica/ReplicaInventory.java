@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Tells owners and the coordinator which of their files this server holds intact. */
 public final class ReplicaInventory {
+  private static final int LISTED_RUNS_PER_INTERVAL = 10_000;
+
   private final SegmentContext context;
   private final long incarnation;
   private final LocalDisk disk;
@@ -42,12 +44,14 @@ public final class ReplicaInventory {
 
   /**
    * Lists the directory periodically. That finds deleted files long before the scrub reaches them.
+   * The interval grows with the number of files, which bounds the listings' share of the CPU.
    */
   public void scheduleListing() {
+    int intervalCount = 1 + runs.getRunCount() / LISTED_RUNS_PER_INTERVAL;
     context
         .loop()
         .schedule(
-            context.config().checkIntervalNanos(),
+            intervalCount * context.config().checkIntervalNanos(),
             () ->
                 context
                     .loop()

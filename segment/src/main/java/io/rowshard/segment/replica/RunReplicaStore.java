@@ -83,6 +83,10 @@ public final class RunReplicaStore implements Scrubber.Store {
     return name.tag() * BLOCK_BYTES;
   }
 
+  int getRunCount() {
+    return runs.size();
+  }
+
   boolean hasRun(long fileId) {
     return runs.containsKey(fileId);
   }
