@@ -89,6 +89,6 @@ final class IndexCache {
   }
 
   private static long getWeightBytes(Index index) {
-    return RunCache.NODE_OVERHEAD_BYTES + index.getMemoryBytes();
+    return (long) RunCache.NODE_OVERHEAD_BYTES + index.getMemoryBytes();
   }
 }
