@@ -33,7 +33,7 @@ final class CertificateExpiryTest {
   @TempDir private Path directory;
 
   @Test
-  void expiredNodesAreReportedAndLoseTheirRangesUntilRenewed() throws IOException {
+  void expiredNodesAreReportedAndLoseTheirRangesUntilRenewed() throws Exception {
     try (LocalCluster cluster =
         TestPorts.buildCluster(LocalCluster.builder(directory).serverCount(3).enableTls())) {
       cluster.start();
@@ -42,6 +42,7 @@ final class CertificateExpiryTest {
               .filter(node -> !node.isActive())
               .findAny()
               .orElseThrow();
+      checkReloadDuringArchiveCreation(cluster, coordinator);
 
       Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
       List<String> flags = List.of("--tls-dir=" + directory.resolve("tls/expiring"));
@@ -104,6 +105,28 @@ final class CertificateExpiryTest {
         client.admin().moveRange("t", ROW_KEY, address);
       }
     }
+  }
+
+  /** An idle node opens no connection, so only its periodic reload can read the new files. */
+  private void checkReloadDuringArchiveCreation(LocalCluster cluster, LocalNode node)
+      throws Exception {
+    // The archive's input is a FIFO, so its creation never ends.
+    Path prefix = directory.resolve("archive");
+    assertThat(new ProcessBuilder("mkfifo", prefix + ".classes").start().waitFor()).isZero();
+    issueNodeCertificate(Duration.ofDays(1));
+    node.kill();
+    node.start(
+        Map.of("JAVA_TOOL_OPTIONS", "-Drowshard.class.archive=" + prefix),
+        List.of("--tls-dir=" + directory.resolve("tls/expiring")));
+    assertThat(cluster.startNode(node)).isTrue();
+
+    Instant expiry = issueNodeCertificate(Duration.ofDays(2));
+
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT, () -> Files.readString(node.getLogFile()).contains("expiry=" + expiry)))
+        .as("the node has reloaded its certificate")
+        .isTrue();
   }
 
   /** Replaces the identity of the two expiring nodes, and returns its expiry. */

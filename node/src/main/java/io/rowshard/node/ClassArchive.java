@@ -45,8 +45,14 @@ final class ClassArchive {
     temporaryFile = Path.of(pathPrefix + ".jsa.new");
   }
 
-  /** Creates a missing archive, or deletes one that the JVM has rejected. This blocks. */
-  static void maintainArchive(NodeRole role) throws InterruptedException {
+  /** Creates a missing archive, or deletes one that the JVM has rejected, on a daemon thread. */
+  static void startMaintenance(NodeRole role) {
+    Thread thread = new Thread(() -> maintainArchive(role), "class-archive");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private static void maintainArchive(NodeRole role) {
     String pathPrefix = System.getProperty("rowshard.class.archive");
     if (pathPrefix == null) {
       return;
@@ -60,7 +66,7 @@ final class ClassArchive {
       } else if (!System.getProperty("java.vm.info").contains("sharing")) {
         Files.delete(archive.archiveFile);
       }
-    } catch (IOException e) {
+    } catch (IOException | InterruptedException e) {
       LOG.warn(
           "Cannot update {}, so this node will start more slowly: {}",
           archive.archiveFile,

@@ -73,7 +73,7 @@ public final class NodeLauncher {
                     launcher.prepareStop();
                     log.close();
                   }));
-      ClassArchive.maintainArchive(role);
+      ClassArchive.startMaintenance(role);
       while (true) {
         Thread.sleep(TlsCredentials.RELOAD_INTERVAL.toMillis());
         if (credentials != null) {
