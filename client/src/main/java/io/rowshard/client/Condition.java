@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.protocol.client.Comparison;
 
 /**
- * A test of one cell, which the server makes atomically with a mutation of that row.
+ * A test of one cell, which the server makes atomically with a mutation of that row, or for each
+ * row of a {@linkplain ReadOptions#withoutRowsWhere scan}.
  *
  * <p>Comparisons have the cell on the left, and order values as unsigned bytes. All of them, even
  * {@code isNotEqual}, are false for an absent cell. A {@code String} column is encoded as UTF-8.

@@ -47,9 +47,18 @@ public final class ReadOptions {
   private final int columnLimit;
   private final boolean isReversed;
   private final long rowLimit;
+  private final ImmutableList<Condition> exclusions;
 
   private ReadOptions() {
-    this(null, false, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE, false, Long.MAX_VALUE);
+    this(
+        null,
+        false,
+        Long.MIN_VALUE,
+        Long.MAX_VALUE,
+        Integer.MAX_VALUE,
+        false,
+        Long.MAX_VALUE,
+        ImmutableList.of());
   }
 
   private ReadOptions(
@@ -59,7 +68,8 @@ public final class ReadOptions {
       long endMillis,
       int columnLimit,
       boolean isReversed,
-      long rowLimit) {
+      long rowLimit,
+      ImmutableList<Condition> exclusions) {
     this.columnRanges = columnRanges;
     this.isKeysOnly = isKeysOnly;
     this.startMillis = startMillis;
@@ -67,6 +77,7 @@ public final class ReadOptions {
     this.columnLimit = columnLimit;
     this.isReversed = isReversed;
     this.rowLimit = rowLimit;
+    this.exclusions = exclusions;
   }
 
   /** Like {@link #withColumns(List)}, with the names in UTF-8. */
@@ -98,13 +109,14 @@ public final class ReadOptions {
         endMillis,
         columnLimit,
         isReversed,
-        rowLimit);
+        rowLimit,
+        exclusions);
   }
 
   /** Returns each cell with its column and timestamp, but with an empty value. */
   public ReadOptions withKeysOnly() {
     return new ReadOptions(
-        columnRanges, true, startMillis, endMillis, columnLimit, isReversed, rowLimit);
+        columnRanges, true, startMillis, endMillis, columnLimit, isReversed, rowLimit, exclusions);
   }
 
   /**
@@ -115,27 +127,68 @@ public final class ReadOptions {
     checkArgument(
         startMillis <= endMillis, "startMillis=%s is after endMillis=%s", startMillis, endMillis);
     return new ReadOptions(
-        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, isReversed, rowLimit);
+        columnRanges,
+        isKeysOnly,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isReversed,
+        rowLimit,
+        exclusions);
   }
 
   /** Returns only the first {@code columnLimit} selected cells of each row. */
   public ReadOptions withColumnLimit(int columnLimit) {
     checkArgument(columnLimit > 0, "columnLimit=%s must be positive", columnLimit);
     return new ReadOptions(
-        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, isReversed, rowLimit);
+        columnRanges,
+        isKeysOnly,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isReversed,
+        rowLimit,
+        exclusions);
   }
 
   /** Makes a scan return the same {@code [startKey, endKey)} in descending order. */
   public ReadOptions withReversed() {
     return new ReadOptions(
-        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, true, rowLimit);
+        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, true, rowLimit, exclusions);
   }
 
   /** Ends a scan after {@code rowLimit} rows. */
   public ReadOptions withRowLimit(long rowLimit) {
     checkArgument(rowLimit >= 0, "rowLimit=%s must not be negative", rowLimit);
     return new ReadOptions(
-        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, isReversed, rowLimit);
+        columnRanges,
+        isKeysOnly,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isReversed,
+        rowLimit,
+        exclusions);
+  }
+
+  /**
+   * Makes a scan omit the rows for which {@code condition} holds, in addition to those of earlier
+   * calls. It tests the row as the other options return it, so its column must be selected.
+   */
+  public ReadOptions withoutRowsWhere(Condition condition) {
+    return new ReadOptions(
+        columnRanges,
+        isKeysOnly,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isReversed,
+        rowLimit,
+        ImmutableList.<Condition>builder().addAll(exclusions).add(condition).build());
+  }
+
+  public List<Condition> getExclusions() {
+    return exclusions;
   }
 
   /** Returns the selected columns, in the order in which they were added, or null if all are. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.rowshard.client.Condition;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.hbase.ConditionalWrite.ColumnCheck;
 import io.rowshard.hbase.ConditionalWrite.FilterCheck;
 import java.io.IOException;
@@ -31,9 +32,11 @@ final class ActionBatch {
   private final RowshardClient client;
   private final TableCall call;
   private final String table;
+  private final boolean isBlocking;
   private final Map<ReadPlan.Selection, GetGroup> getGroups = new HashMap<>();
 
-  private ActionBatch(RowshardClient client, TableCall call) {
+  private ActionBatch(RowshardClient client, TableCall call, boolean isBlocking) {
+    this.isBlocking = isBlocking;
     this.client = client;
     this.call = call;
     table = call.getTableName().getNameAsString();
@@ -45,9 +48,16 @@ final class ActionBatch {
    */
   static List<CompletableFuture<Outcome>> startActions(
       List<? extends Row> actions, RowshardClient client, TableCall call) {
-    ActionBatch batch = new ActionBatch(client, call);
+    ActionBatch batch = new ActionBatch(client, call, /* isBlocking= */ false);
     var prepared = actions.stream().map(batch::prepareOrFail).toList();
     return prepared.stream().map(call::startAction).toList();
+  }
+
+  /** Executes one action. A get waits on this thread, which saves a handoff and a timer. */
+  static Outcome executeAction(Row action, RowshardClient client, TableCall call)
+      throws IOException {
+    ActionBatch batch = new ActionBatch(client, call, /* isBlocking= */ true);
+    return call.awaitAction(call.startAction(batch.prepareOrFail(action)));
   }
 
   private Supplier<CompletableFuture<Outcome>> prepareOrFail(Row action) {
@@ -171,10 +181,21 @@ final class ActionBatch {
       if (rows == null) {
         rows =
             rowKeys.size() == 1
-                ? client.getAsync(table, rowKeys.get(0), options).thenApply(List::of)
+                ? readRow(rowKeys.get(0)).thenApply(List::of)
                 : client.getAllAsync(table, rowKeys, options);
       }
       return rows;
+    }
+
+    private CompletableFuture<Optional<io.rowshard.client.Row>> readRow(byte[] rowKey) {
+      if (!isBlocking || !call.coversClientTimeout()) {
+        return client.getAsync(table, rowKey, options);
+      }
+      try {
+        return completedFuture(client.get(table, rowKey, options));
+      } catch (RowshardException e) {
+        return failedFuture(e);
+      }
     }
   }
 }

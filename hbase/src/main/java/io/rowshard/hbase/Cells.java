@@ -45,11 +45,11 @@ final class Cells {
   static List<Cell> toCells(Row row) {
     List<byte[]> columns = row.getColumns();
     List<byte[]> values = row.getValues();
+    long[] timestampsMillis = row.getTimestamps();
     List<Cell> cells = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       cells.add(
-          createCell(
-              row.getKey(), columns.get(index), row.getTimestamps()[index], values.get(index)));
+          createCell(row.getKey(), columns.get(index), timestampsMillis[index], values.get(index)));
     }
     // Rowshard orders "a1:" before "a:"; HBase orders family a first.
     cells.sort(CellComparator.getInstance());

@@ -1,9 +1,15 @@
 package io.rowshard.hbase;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableRangeSet;
+import io.rowshard.client.Condition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.filter.BinaryComparator;
 import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
 import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.ColumnRangeFilter;
@@ -14,6 +20,7 @@ import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
 import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.PageFilter;
 import org.apache.hadoop.hbase.filter.PrefixFilter;
+import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
 import org.apache.hadoop.hbase.filter.WhileMatchFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +86,46 @@ record FilterPushdown(
     return needsAllCells
         ? createForRows(rows, false)
         : new FilterPushdown(rows, qualifiers, isKeysOnly, columnLimit, rowLimit, acceptsEveryRow);
+  }
+
+  /**
+   * Returns conditions of which each implies that {@code filter} rejects a row. There are none if
+   * another filter could hide a cell from a column test, or count the rows that it rejects.
+   */
+  static List<Condition> findExclusions(@Nullable Filter filter) {
+    List<Condition> exclusions = new ArrayList<>();
+    for (Filter conjunct : filter == null ? List.<Filter>of() : Filters.getConjuncts(filter)) {
+      if (conjunct.getClass() == SingleColumnValueFilter.class) {
+        addExclusions((SingleColumnValueFilter) conjunct, exclusions);
+      } else if (conjunct.getClass() != PrefixFilter.class
+          && conjunct.getClass() != MultiRowRangeFilter.class) {
+        return List.of();
+      }
+    }
+    return exclusions;
+  }
+
+  private static void addExclusions(SingleColumnValueFilter test, List<Condition> exclusions) {
+    byte[] family = requireNonNullElse(test.getFamily(), HConstants.EMPTY_BYTE_ARRAY);
+    byte[] column =
+        Cells.toColumn(
+            family, requireNonNullElse(test.getQualifier(), HConstants.EMPTY_BYTE_ARRAY));
+    if (test.getFilterIfMissing()) {
+      exclusions.add(Condition.isAbsent(column));
+    }
+    if (test.getComparator().getClass() == BinaryComparator.class) {
+      byte[] value = test.getComparator().getValue().clone();
+      exclusions.add(
+          switch (test.getCompareOperator()) {
+            case LESS -> Condition.isGreaterOrEqual(column, value);
+            case LESS_OR_EQUAL -> Condition.isGreater(column, value);
+            case EQUAL -> Condition.isNotEqual(column, value);
+            case NOT_EQUAL -> Condition.isEqual(column, value);
+            case GREATER_OR_EQUAL -> Condition.isLess(column, value);
+            case GREATER -> Condition.isLessOrEqual(column, value);
+            case NO_OP -> Condition.isPresent(column);
+          });
+    }
   }
 
   private static FilterPushdown createForRows(

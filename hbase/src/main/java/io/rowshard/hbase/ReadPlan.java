@@ -3,6 +3,7 @@ package io.rowshard.hbase;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import io.rowshard.client.Condition;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowKeys;
@@ -68,6 +69,7 @@ final class ReadPlan {
   private final boolean isTimeRangeOnServer;
   private final boolean acceptsEveryRow;
   private final Selection selection;
+  private final boolean filterSeesSelection;
 
   ReadPlan(Scan scan, boolean isExistenceCheck, Schema schema) throws IOException {
     this.schema = schema;
@@ -90,10 +92,11 @@ final class ReadPlan {
             && (selectsColumns || !filtersQualifiers)
             && scan.getRowOffsetPerColumnFamily() <= 0;
     acceptsEveryRow = isSelectionExact && pushdown.acceptsEveryRow();
+    filterSeesSelection = isSelectionExact && scan.getMaxResultsPerColumnFamily() < 0;
     int columnLimit = Integer.MAX_VALUE;
     if (isExistenceCheck && acceptsEveryRow) {
       columnLimit = 1;
-    } else if (isSelectionExact && scan.getMaxResultsPerColumnFamily() < 0) {
+    } else if (filterSeesSelection) {
       columnLimit = haveColumnOrder(families) ? pushdown.columnLimit() : columnLimit;
     } else if (acceptsEveryRow && families.size() == 1) {
       columnLimit = Math.max(1, scan.getMaxResultsPerColumnFamily());
@@ -109,6 +112,17 @@ final class ReadPlan {
 
   Selection getSelection() {
     return selection;
+  }
+
+  /** Returns the options of {@code scan}, from which this plan was made, without a row limit. */
+  ReadOptions createScanOptions(Scan scan) {
+    ReadOptions options = selection.toOptions();
+    if (filterSeesSelection) {
+      for (Condition exclusion : FilterPushdown.findExclusions(scan.getFilter())) {
+        options = options.withoutRowsWhere(exclusion);
+      }
+    }
+    return scan.isReversed() ? options.withReversed() : options;
   }
 
   /** Returns the row keys that the filter can accept. */

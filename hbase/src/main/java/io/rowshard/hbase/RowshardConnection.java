@@ -207,6 +207,7 @@ public final class RowshardConnection implements Connection {
         getConfiguration(),
         client,
         schemas,
+        /* clientTimeoutMillis= */ settings.operationTimeoutMillis(),
         settings.operationTimeoutMillis(),
         settings.maxCellBytes());
   }

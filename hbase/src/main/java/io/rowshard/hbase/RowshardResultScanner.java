@@ -40,8 +40,7 @@ final class RowshardResultScanner implements ResultScanner {
     this.client = client;
     table = schema.name().getNameAsString();
     plan = new ReadPlan(scan, /* isExistenceCheck= */ false, schema);
-    ReadOptions ascending = plan.getSelection().toOptions();
-    options = scan.isReversed() ? ascending.withReversed() : ascending;
+    options = plan.createScanOptions(scan);
     RangeSet<Bytes> keys = plan.getRows().subRangeSet(getBounds(scan));
     keyRanges = (scan.isReversed() ? keys.asDescendingSetOfRanges() : keys.asRanges()).iterator();
     batchSize = scan.getBatch() > 0 ? scan.getBatch() : Integer.MAX_VALUE;

@@ -269,9 +269,7 @@ final class RowshardTable implements Table {
   public void close() {}
 
   private Outcome executeAction(Row action) throws IOException {
-    TableCall call = context.startCall();
-    return call.awaitAction(
-        ActionBatch.startActions(List.of(action), context.client(), call).get(0));
+    return ActionBatch.executeAction(action, context.client(), context.startCall());
   }
 
   private Object[] executeAll(List<? extends Row> actions) throws IOException {

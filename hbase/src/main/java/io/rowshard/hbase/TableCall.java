@@ -24,13 +24,20 @@ final class TableCall {
 
   private final TableName name;
   private final Schemas schemas;
+  private final int clientTimeoutMillis;
   private final int timeoutMillis;
   private final int maxCellBytes;
   private final long deadlineNanos;
   private @Nullable CompletableFuture<Schema> cachedSchema;
   private @Nullable CompletableFuture<Schema> currentSchema;
 
-  TableCall(TableName name, Schemas schemas, int timeoutMillis, int maxCellBytes) {
+  TableCall(
+      TableName name,
+      Schemas schemas,
+      int clientTimeoutMillis,
+      int timeoutMillis,
+      int maxCellBytes) {
+    this.clientTimeoutMillis = clientTimeoutMillis;
     this.maxCellBytes = maxCellBytes;
     this.name = name;
     this.schemas = schemas;
@@ -79,6 +86,11 @@ final class TableCall {
     return getRemainingNanos() > 0
         ? action.get()
         : CompletableFuture.failedFuture(new HBaseIOException(describeTimeout("was not sent")));
+  }
+
+  /** Returns whether a call of the client that starts now times out by this call's deadline. */
+  boolean coversClientTimeout() {
+    return MILLISECONDS.toNanos(clientTimeoutMillis) <= getRemainingNanos() + OUTCOME_GRACE_NANOS;
   }
 
   <T> T awaitAction(CompletableFuture<T> action) throws IOException {

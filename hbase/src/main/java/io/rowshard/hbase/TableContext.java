@@ -13,24 +13,27 @@ record TableContext(
     Configuration configuration,
     RowshardClient client,
     Schemas schemas,
+    int clientTimeoutMillis,
     int timeoutMillis,
     int maxCellBytes) {
   /** The client's own timeout still applies, so this can only shorten it. Zero or less is unset. */
   TableContext withTimeout(long millis) {
     return millis <= 0 || millis >= timeoutMillis
         ? this
-        : new TableContext(name, configuration, client, schemas, (int) millis, maxCellBytes);
+        : new TableContext(
+            name, configuration, client, schemas, clientTimeoutMillis, (int) millis, maxCellBytes);
   }
 
   /** Zero or less is unset. */
   TableContext withMaxCellBytes(int bytes) {
     return bytes <= 0
         ? this
-        : new TableContext(name, configuration, client, schemas, timeoutMillis, bytes);
+        : new TableContext(
+            name, configuration, client, schemas, clientTimeoutMillis, timeoutMillis, bytes);
   }
 
   TableCall startCall() {
-    return new TableCall(name, schemas, timeoutMillis, maxCellBytes);
+    return new TableCall(name, schemas, clientTimeoutMillis, timeoutMillis, maxCellBytes);
   }
 
   ResultScanner openScanner(Scan scan) throws IOException {

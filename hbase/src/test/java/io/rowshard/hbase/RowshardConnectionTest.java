@@ -20,11 +20,14 @@ import java.net.URL;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.Cell;
@@ -59,7 +62,11 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.filter.BinaryComparator;
+import org.apache.hadoop.hbase.filter.Filter;
+import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.apache.hadoop.hbase.filter.PrefixFilter;
+import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
 import org.apache.hadoop.hbase.filter.ValueFilter;
 import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
@@ -196,6 +203,43 @@ final class RowshardConnectionTest {
     assertUnsupported(() -> table.put(new Put(validPut).setTTL(1)), "cell time to live");
     mutator.close();
     assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  /** A disjunction is never sent to servers, so HBase's own class evaluates it. */
+  @Test
+  void serversApplyColumnValueFiltersAsHBaseDoes() throws IOException {
+    Table table = connection.getTable(createTable("filtered"));
+    List<Put> puts = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      Put put = new Put(Bytes.toBytes(index)).addColumn(FAMILY, FAMILY, Bytes.toBytes(index % 2));
+      puts.add(index < 2 ? put : put.addColumn(FAMILY, KEY, new byte[index % 4]));
+    }
+    // These rows take several pages each, so only the client can test them.
+    puts.get(5).addColumn(FAMILY, Bytes.toBytes("a"), new byte[3 << 20]);
+    puts.get(7).addColumn(FAMILY, Bytes.toBytes("a"), new byte[3 << 20]);
+    table.put(puts);
+    Filter isOdd =
+        new SingleColumnValueFilter(FAMILY, FAMILY, CompareOperator.EQUAL, Bytes.toBytes(1));
+
+    for (CompareOperator operator : EnumSet.complementOf(EnumSet.of(CompareOperator.NO_OP))) {
+      for (boolean rejectsMissing : new boolean[] {false, true}) {
+        var test = new SingleColumnValueFilter(FAMILY, KEY, operator, new byte[1]);
+        test.setFilterIfMissing(rejectsMissing);
+        for (Filter filter : List.of(test, new FilterList(isOdd, test))) {
+          Scan scan = new Scan().setReversed(rejectsMissing).setScanMetricsEnabled(true);
+          Filter disjunction =
+              new FilterList(FilterList.Operator.MUST_PASS_ONE, filter, new PrefixFilter(KEY));
+          try (ResultScanner expected = table.getScanner(new Scan(scan).setFilter(disjunction));
+              ResultScanner actual = table.getScanner(scan.setFilter(filter))) {
+            assertThat(Stream.of(actual.next(20)).map(Result::getRow))
+                .as("%s", filter)
+                .containsExactlyElementsOf(
+                    Stream.of(expected.next(20)).map(Result::getRow).toList());
+            assertThat(actual.getScanMetrics().countOfRowsFiltered).hasValue(0);
+          }
+        }
+      }
+    }
   }
 
   @Test

@@ -60,5 +60,8 @@ public final class Limits {
   /** The credit that a backlog gets at least. A smaller request would cost more than its rows. */
   public static final int MIN_CREDIT_BYTES = 16 << 10;
 
+  /** Bounds the work of a scan for each row. */
+  public static final int MAX_EXCLUSION_COUNT = 16;
+
   private Limits() {}
 }

@@ -103,7 +103,8 @@ final class Flush implements RunWriteJob.Plan {
             startKey,
             namespace.getUpperBound(Bytes.EMPTY),
             Direction.ASCENDING,
-            Integer.MAX_VALUE));
+            Integer.MAX_VALUE,
+            /* columns= */ null));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.RowExclusions;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
@@ -82,6 +83,7 @@ final class PageScan {
   private final Direction direction;
   private final Projection projection;
   private final RowProjector projector;
+  private final RowExclusions exclusions;
   private final Slice rowKeyView = new Slice();
   private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
 
@@ -113,6 +115,7 @@ final class PageScan {
     direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
     projection = Projection.parse(request.getSelection());
     projector = new RowProjector(projection);
+    exclusions = new RowExclusions(request.getExclusionsList());
     config = state.engine.config();
     Cutoffs cutoffs = state.clock.readCutoffs();
     cutoffMillis = cutoffs.rowMillis();
@@ -123,7 +126,9 @@ final class PageScan {
     List<EntrySource> sources = new ArrayList<>();
     for (MemtableSnapshot memtable : memtables) {
       isInline &= !memtable.needsBackgroundSort();
-      sources.add(new MemtableSource(memtable, start, end, direction, config.getLargeEntryBytes()));
+      sources.add(
+          new MemtableSource(
+              memtable, start, end, direction, config.getLargeEntryBytes(), projection.columns()));
     }
     cursor = new MergingCursor(sources, direction);
     page = state.engine.allocator().buffer((int) inputBytes + config.blockBytes());
@@ -182,7 +187,7 @@ final class PageScan {
         intervalsByRun.stream().filter(intervals -> intervals.contains(origin)).count();
     // A selection discards most of its input, so the latency of its fetches is most of its time.
     int maxFetchBytes =
-        projection.keepsWholeRows()
+        projection.keepsWholeRows() && exclusions.isEmpty()
             ? config.ioBytes()
             : config.ioBytes() * Math.max(1, SELECTION_FETCH_FACTOR / Math.max(1, runs.size()));
     for (int index = 0; index < runs.size(); index++) {
@@ -299,7 +304,8 @@ final class PageScan {
   }
 
   private void addRow(Slice cells) {
-    if (cells.isEmpty()) {
+    if (cells.isEmpty()
+        || exclusions.excludesRow(column -> RowProjector.findValue(cells, column))) {
       return;
     }
     Slice rowKey = EntryKey.sliceRowKey(cursor.getKey(), rowKeyView);

@@ -76,7 +76,9 @@ final class RowGet {
         retained.add(memtable.retain());
         versions.add(completedFuture(chain.openFragments()));
       } else {
-        Slice version = Slice.of(chain.read(state.engine.workspace()).toByteArray());
+        Slice version =
+            Slice.of(
+                chain.readColumns(projection.columns(), state.engine.workspace()).toByteArray());
         addSmallVersion(completedFuture(version));
         copiedBytes += version.getLength();
         hidesRuns = Version.hasFlag(version, Version.HIDES_OLDER);

@@ -360,6 +360,7 @@ public final class ClientCore {
     if (rowLimit == 0) {
       return () -> CompletableFuture.completedFuture(new RowPage(List.of(), null));
     }
+    var exclusions = SelectionEncoder.encodeExclusions(options);
     return prepareRead(
         "scan",
         table,
@@ -372,6 +373,7 @@ public final class ClientCore {
                     start,
                     end,
                     selection,
+                    exclusions,
                     options.isReversed(),
                     rowLimit,
                     byteLimit,

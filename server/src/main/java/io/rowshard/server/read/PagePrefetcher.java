@@ -41,6 +41,7 @@ final class PagePrefetcher {
           && request.getEndKey().equals(actual.getEndKey())
           && request.getReversed() == actual.getReversed()
           && request.getSelection().equals(actual.getSelection())
+          && request.getExclusionsList().equals(actual.getExclusionsList())
           && request.getRowLimit() <= actual.getRowLimit()
           && request.getByteLimit() <= actual.getByteLimit();
     }

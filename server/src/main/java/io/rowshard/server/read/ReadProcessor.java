@@ -183,6 +183,13 @@ public final class ReadProcessor {
     if (parseSelection(request.getSelection(), responder) == null) {
       return;
     }
+    if (request.getExclusionsCount() > Limits.MAX_EXCLUSION_COUNT) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "the scan has %d exclusions, and the limit is %d"
+              .formatted(request.getExclusionsCount(), Limits.MAX_EXCLUSION_COUNT));
+      return;
+    }
     byte[] startKey = request.getStartKey().toByteArray();
     int byteLimit = Math.min(request.getByteLimit(), MAX_PAGE_BYTES);
     ScanRequest limitedRequest = request.toBuilder().setByteLimit(byteLimit).build();

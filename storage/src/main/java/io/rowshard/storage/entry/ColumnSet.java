@@ -8,7 +8,10 @@ import java.util.List;
 
 /** A set of column names, as disjoint ranges. Immutable. */
 public final class ColumnSet {
-  static final ColumnSet ALL = new ColumnSet(List.of(ByteString.EMPTY));
+  public static final ColumnSet ALL = new ColumnSet(List.of(ByteString.EMPTY));
+
+  /** A search compares the name of at least one cell in this many. */
+  private static final int MAX_STRIDE = 32;
 
   /** A column is in the set if an odd number of these are at most its name. */
   private final byte[][] bounds;
@@ -25,6 +28,10 @@ public final class ColumnSet {
 
   public boolean containsAll() {
     return bounds.length == 1 && bounds[0].length == 0;
+  }
+
+  int getRangeCount() {
+    return (bounds.length + 1) / 2;
   }
 
   boolean contains(Slice column) {
@@ -55,24 +62,51 @@ public final class ColumnSet {
   }
 
   /** Appends {@code version} without the cells of other columns, and returns that copy. */
-  Slice copySelectedCells(Slice version, ByteBuilder target) {
+  public Slice copySelectedCells(Slice version, ByteBuilder target) {
     int targetOffset = target.getLength();
     target.append(Version.sliceHeader(version));
-    int cellOffset = version.getOffset() + Version.HEADER_BYTES;
-    int boundCount = 0;
-    for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
-      if (boundCount < bounds.length && cell.getName().compare(bounds[boundCount]) >= 0) {
-        boundCount = countBoundsUpTo(cell.getName(), boundCount + 1);
-      }
-      int endOffset = cell.getValue().getEndOffset();
+    Slice name = new Slice();
+    int offset = version.getOffset() + Version.HEADER_BYTES;
+    for (int boundCount = 0; offset < version.getEndOffset(); ) {
+      boundCount = countBoundsUpTo(Version.sliceName(version.getArray(), offset, name), boundCount);
+      int endOffset =
+          boundCount == bounds.length
+              ? version.getEndOffset()
+              : findCell(version, offset, bounds[boundCount], name);
       if (boundCount % 2 == 1) {
-        target.append(version.getArray(), cellOffset, endOffset - cellOffset);
-      } else if (boundCount == bounds.length) {
-        break;
+        target.append(version.getArray(), offset, endOffset - offset);
       }
-      cellOffset = endOffset;
+      offset = endOffset;
     }
-    return target.slice(targetOffset, new Slice());
+    return target.slice(targetOffset, name);
+  }
+
+  /**
+   * Returns the offset of the first cell after the one at {@code cellOffset} whose name is at least
+   * {@code bound}, or the end of {@code version}. Skipping a cell costs a fraction of comparing its
+   * name, so the comparisons gallop.
+   */
+  private static int findCell(Slice version, int cellOffset, byte[] bound, Slice name) {
+    byte[] array = version.getArray();
+    int endOffset = version.getEndOffset();
+    int offset = Version.skipCell(array, cellOffset);
+    for (int stride = 1; offset < endOffset; ) {
+      int probeOffset = offset;
+      int nextOffset = Version.skipCell(array, offset);
+      for (int count = 1; count < stride && nextOffset < endOffset; count++) {
+        probeOffset = nextOffset;
+        nextOffset = Version.skipCell(array, nextOffset);
+      }
+      if (Version.sliceName(array, probeOffset, name).compare(bound) < 0) {
+        offset = nextOffset;
+        stride = Math.min(2 * stride, MAX_STRIDE);
+      } else if (probeOffset == offset) {
+        break;
+      } else {
+        stride = 1;
+      }
+    }
+    return offset;
   }
 
   /**

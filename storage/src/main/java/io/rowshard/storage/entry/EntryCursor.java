@@ -67,10 +67,11 @@ public final class EntryCursor {
     EntryCursor entries = new EntryCursor().wrap(block, 0, length);
     VersionCursor cell = new VersionCursor();
     while (entries.nextChecked()) {
-      if (!EntryKey.isValid(entries.key) || !Version.isValid(entries.value)) {
+      boolean isPrepared = Version.isValidWithoutSuffix(entries.value);
+      if (!EntryKey.isValid(entries.key) || !(isPrepared || Version.isValid(entries.value))) {
         throw new IOException("entry that ends at offset " + entries.nextOffset + " is malformed");
       }
-      if (Version.hasFlag(entries.value, Version.HAS_CELL_FLAGS)) {
+      if (!isPrepared) {
         for (cell.wrap(entries.value); cell.next(); ) {
           cell.clearSuffixFlag();
         }

@@ -26,6 +26,11 @@ public interface EntrySource {
    */
   EntryCursor getEntry();
 
+  /** Returns how many bytes were examined to produce the current entry's value. */
+  default int getInputBytes() {
+    return getEntry().getValue().getLength();
+  }
+
   /** Opens the value of the current entry, which is large. Called on the event loop. */
   CompletableFuture<FragmentSource> openFragments();
 

@@ -154,9 +154,8 @@ public final class MergingCursor {
   public long getInputBytes() {
     long byteCount = 0;
     for (int index = 0; index < consumed.size(); index++) {
-      EntryCursor entry = consumed.get(index).source.getEntry();
-      byteCount +=
-          EntryCursor.HEADER_BYTES + entry.getKey().getLength() + entry.getValue().getLength();
+      Input input = consumed.get(index);
+      byteCount += EntryCursor.HEADER_BYTES + input.key.getLength() + input.source.getInputBytes();
     }
     return byteCount;
   }

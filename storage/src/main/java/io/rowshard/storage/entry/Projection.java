@@ -28,9 +28,10 @@ public record Projection(
 
   /** Returns whether each live cell of {@link #columns} is returned as it is. */
   boolean keepsWholeColumns() {
-    return !isKeysOnly
-        && startMillis == Long.MIN_VALUE
-        && endMillis == Long.MAX_VALUE
-        && columnLimit == Integer.MAX_VALUE;
+    return !isKeysOnly && !hasTimeRange() && columnLimit == Integer.MAX_VALUE;
+  }
+
+  boolean hasTimeRange() {
+    return startMillis != Long.MIN_VALUE || endMillis != Long.MAX_VALUE;
   }
 }

@@ -2,7 +2,9 @@ package io.rowshard.storage.entry;
 
 import io.rowshard.protocol.client.ResponseCells;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the versions of a row into the {@link ResponseCells} of a {@link Projection}. Columns are
@@ -27,7 +29,9 @@ public final class RowProjector {
   /** Returns the cells of a row whose {@code versions} are newest first. */
   public Slice projectRow(List<Slice> versions, long cutoffMillis) {
     cellCount = 0;
-    Slice row = merger.merge(selectColumns(versions), VersionMerger.Mode.COMPLETE, cutoffMillis);
+    int cellLimit = projection.hasTimeRange() ? Integer.MAX_VALUE : projection.columnLimit();
+    Slice row =
+        merger.merge(selectColumns(versions), VersionMerger.Mode.COMPLETE, cutoffMillis, cellLimit);
     return row == null ? result.wrap(Bytes.EMPTY, 0, 0) : projectFragment(row);
   }
 
@@ -58,6 +62,20 @@ public final class RowProjector {
             : Version.HEADER_BYTES - Long.BYTES;
     return result.wrap(
         version.getArray(), version.getOffset() + skippedBytes, version.getLength() - skippedBytes);
+  }
+
+  /** Returns the value of {@code column} in a result of this class, or null if it has none. */
+  public static byte @Nullable [] findValue(Slice cells, byte[] column) {
+    byte[] array = cells.getArray();
+    Slice name = new Slice();
+    for (int offset = cells.getOffset() + Long.BYTES; offset < cells.getEndOffset(); ) {
+      int order = Version.sliceName(array, offset, name).compare(column);
+      offset = Version.skipCell(array, offset);
+      if (order >= 0) {
+        return order == 0 ? Arrays.copyOfRange(array, name.getEndOffset(), offset) : null;
+      }
+    }
+    return null;
   }
 
   /** Returns whether the row has reached the column limit. */

@@ -84,12 +84,37 @@ public final class Version {
         + ((flagsAndNameLength & CELL_TIMESTAMP) == 0 ? 0 : Long.BYTES);
   }
 
+  /** Returns the offset after the cell at {@code cellOffset}. */
+  static int skipCell(byte[] array, int cellOffset) {
+    return cellOffset
+        + CELL_HEADER_BYTES
+        + getBytesBeforeValue(Bytes.getUnsignedShort(array, cellOffset))
+        + Bytes.getInt(array, cellOffset + Short.BYTES);
+  }
+
+  /** Points {@code view} at the name of the cell at {@code cellOffset}. */
+  static Slice sliceName(byte[] array, int cellOffset, Slice view) {
+    int flagsAndNameLength = Bytes.getUnsignedShort(array, cellOffset);
+    int nameLength = flagsAndNameLength & NAME_LENGTH_MASK;
+    int valueOffset = cellOffset + CELL_HEADER_BYTES + getBytesBeforeValue(flagsAndNameLength);
+    return view.wrap(array, valueOffset - nameLength, nameLength);
+  }
+
   /** Returns whether {@code version} is well framed, with only known cell flags. */
   static boolean isValid(Slice version) {
+    return isValid(version, CELL_FLAGS_MASK);
+  }
+
+  /** Returns whether {@code version} is valid, and has no {@link #CELL_SUFFIX}. */
+  static boolean isValidWithoutSuffix(Slice version) {
+    return isValid(version, CELL_FLAGS_MASK & ~CELL_SUFFIX);
+  }
+
+  private static boolean isValid(Slice version, int allowedFlags) {
     if (version.getLength() < HEADER_BYTES) {
       return false;
     }
-    int allowedBits = NAME_LENGTH_MASK | (hasFlag(version, HAS_CELL_FLAGS) ? CELL_FLAGS_MASK : 0);
+    int allowedBits = NAME_LENGTH_MASK | (hasFlag(version, HAS_CELL_FLAGS) ? allowedFlags : 0);
     byte[] array = version.getArray();
     long offset = (long) version.getOffset() + HEADER_BYTES;
     while (offset + CELL_HEADER_BYTES <= version.getEndOffset()) {

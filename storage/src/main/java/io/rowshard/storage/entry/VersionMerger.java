@@ -54,6 +54,11 @@ public final class VersionMerger {
    * @param cutoffMillis cells with an older timestamp are dropped
    */
   public @Nullable Slice merge(List<Slice> versions, Mode mode, long cutoffMillis) {
+    return merge(versions, mode, cutoffMillis, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #merge(List, Mode, long)}, but may omit the cells after {@code cellLimit}. */
+  @Nullable Slice merge(List<Slice> versions, Mode mode, long cutoffMillis, int cellLimit) {
     if (versions.isEmpty()) {
       return null;
     }
@@ -65,26 +70,28 @@ public final class VersionMerger {
     if (needsNoMerge && isExpired) {
       return null;
     }
-    Slice merged = needsNoMerge ? newest : mergeCells(versions, mode, cutoffMillis);
+    Slice merged = needsNoMerge ? newest : mergeCells(versions, mode, cutoffMillis, cellLimit);
     boolean isNeeded =
         merged.getLength() > Version.HEADER_BYTES
             || (mode == Mode.PARTIAL && !isExpired && Version.hasFlag(merged, Version.HIDES_OLDER));
     return isNeeded ? merged : null;
   }
 
-  private Slice mergeCells(List<Slice> versions, Mode mode, long cutoffMillis) {
+  private Slice mergeCells(List<Slice> versions, Mode mode, long cutoffMillis, int cellLimit) {
     long timestampMillis = Version.getTimestampMillis(versions.get(0));
     reserveOutput(versions);
     int flags = openCursors(versions) & ~Version.HAS_CELL_FLAGS;
     Version.appendHeader(output, 0, timestampMillis);
-    while (!cursors.isEmpty()) {
+    for (int cellCount = 0; !cursors.isEmpty() && cellCount < cellLimit; skipColumn()) {
       findLeastColumn();
       int index = findCurrentIndex();
-      if (mode.keepsCell(column.get(index), cutoffMillis)
-          && appendColumn(index, mode, timestampMillis) != 0) {
-        flags |= Version.HAS_CELL_FLAGS;
+      if (mode.keepsCell(column.get(index), cutoffMillis)) {
+        flags |= appendColumn(index, mode, timestampMillis) == 0 ? 0 : Version.HAS_CELL_FLAGS;
+        cellCount++;
       }
-      skipColumn();
+    }
+    while (!cursors.isEmpty()) {
+      cursors.remove(cursors.size() - 1).clear();
     }
     output.getArray()[0] = (byte) flags;
     return output.slice(0, result);

@@ -1,11 +1,11 @@
 package io.rowshard.storage.memtable;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.CellSeeker;
+import io.rowshard.storage.entry.CellWindows;
 import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.SeekableVersion;
@@ -16,6 +16,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class Memtable {
   public static final class Workspace {
     private final ByteBuilder header = new ByteBuilder();
     private final ByteBuilder copies = new ByteBuilder();
+    private final ByteBuilder windows = new ByteBuilder();
     private final Slice view = new Slice();
     private final List<Slice> slicePool = new ArrayList<>();
     private final List<Slice> versions = new ArrayList<>();
@@ -53,7 +56,8 @@ public final class Memtable {
 
     /** Expires nothing, because a later suffix may extend a cell and so renew it. */
     private Slice mergeVersions() {
-      return requireNonNull(merger.merge(versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE));
+      Slice merged = merger.merge(versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE);
+      return merged == null ? Version.sliceHeader(versions.get(0)) : merged;
     }
   }
 
@@ -76,6 +80,9 @@ public final class Memtable {
   private final IntArrayList chainBytes = new IntArrayList();
 
   private final List<MemtableSnapshot> snapshots = new ArrayList<>();
+
+  /** Of the long versions that a selection has read. Readers add them, so writes pay nothing. */
+  private final Map<Long, CellWindows> windowsByAddress = new ConcurrentHashMap<>();
 
   private int referenceCount = 1;
   private long memoryBytes;
@@ -202,7 +209,20 @@ public final class Memtable {
     return keys.find(key.getBytes(), key.getHash());
   }
 
+  /** Returns the merge of a chain, in its canonical encoding. */
   Slice readChain(long headAddress, Workspace workspace) {
+    copyChain(headAddress, ColumnSet.ALL, workspace);
+    return workspace.mergeVersions();
+  }
+
+  /** Returns the cells of a chain that are in {@code columns}, as one version. */
+  Slice readColumns(long headAddress, ColumnSet columns, Workspace workspace) {
+    copyChain(headAddress, columns, workspace);
+    Slice newest = workspace.versions.get(0);
+    return workspace.versions.size() == 1 ? newest : workspace.mergeVersions();
+  }
+
+  private void copyChain(long headAddress, ColumnSet columns, Workspace workspace) {
     checkRetained();
     workspace.clearVersions();
     int maxCopiedBytes = MAX_MERGED_VERSION_BYTES;
@@ -214,9 +234,32 @@ public final class Memtable {
         maxCopiedBytes = Math.max(maxCopiedBytes, merged.getLength());
       }
       readHeader(address, workspace);
-      copyVersion(address, workspace);
+      if (columns.containsAll()) {
+        copyVersion(address, workspace);
+      } else {
+        Slice cells = copyWindows(address + RECORD_HEADER_BYTES, columns, workspace);
+        workspace.versions.add(columns.copySelectedCells(cells, workspace.copies));
+      }
     }
-    return workspace.mergeVersions();
+  }
+
+  /** Returns at least {@code columns} of the version whose record header was just read. */
+  private Slice copyWindows(long versionAddress, ColumnSet columns, Workspace workspace) {
+    ByteBuilder target = workspace.windows.clear();
+    boolean isLong = workspace.versionLength >= CellWindows.MIN_VERSION_BYTES;
+    CellWindows windows = isLong ? windowsByAddress.get(versionAddress) : null;
+    if (windows != null) {
+      windows.copyWindows(
+          (offset, byteCount, bytes) -> arena.copy(versionAddress + offset, byteCount, bytes),
+          columns,
+          target);
+    } else {
+      arena.copy(versionAddress, workspace.versionLength, target);
+      if (isLong) {
+        windowsByAddress.put(versionAddress, new CellWindows(target.slice(0, new Slice())));
+      }
+    }
+    return target.slice(0, new Slice());
   }
 
   /** Merges the latest writes, and each next version that is at most twice as large as those. */

@@ -3,6 +3,7 @@ package io.rowshard.storage.memtable;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.Direction;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntrySource;
@@ -19,6 +20,7 @@ public final class MemtableSource implements EntrySource {
   private final Slice endKey;
   private final Direction direction;
   private final int largeEntryBytes;
+  private final @Nullable ColumnSet columns;
   private final Memtable.Workspace workspace = new Memtable.Workspace();
   private final ByteBuilder entryBytes = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
@@ -35,13 +37,16 @@ public final class MemtableSource implements EntrySource {
    * Creates a source whose first {@link #next} sorts the memtable's new keys.
    *
    * @param largeEntryBytes the size from which a value is left to {@link #openFragments}
+   * @param columns those that a scan selects, or null for the canonical encoding of a flush
    */
   public MemtableSource(
       MemtableSnapshot snapshot,
       byte[] startKey,
       byte[] endKey,
       Direction direction,
-      int largeEntryBytes) {
+      int largeEntryBytes,
+      @Nullable ColumnSet columns) {
+    this.columns = columns;
     this.direction = direction;
     this.snapshot = snapshot;
     keys = snapshot.getKeys();
@@ -62,10 +67,19 @@ public final class MemtableSource implements EntrySource {
     }
     int id = sortedIds[direction == Direction.ASCENDING ? startIndex++ : --endIndex];
     chain = snapshot.getChain(id);
-    Slice version = chain.byteCount() < largeEntryBytes ? chain.read(workspace) : new Slice();
+    Slice version = chain.byteCount() < largeEntryBytes ? readVersion(chain) : new Slice();
     EntryCursor.append(entryBytes.clear(), keys.sliceKey(id, key), version);
     entry.wrap(entryBytes.getArray(), 0, entryBytes.getLength()).next();
     return Status.READY;
+  }
+
+  private Slice readVersion(VersionChain versions) {
+    return columns == null ? versions.read(workspace) : versions.readColumns(columns, workspace);
+  }
+
+  @Override
+  public int getInputBytes() {
+    return entry.getValue().isEmpty() ? 0 : requireNonNull(chain).byteCount();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.rowshard.storage.memtable;
 
+import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.SingleFragmentSource;
 import io.rowshard.storage.entry.Slice;
@@ -17,6 +18,11 @@ public record VersionChain(Memtable memtable, long headAddress, int byteCount) {
   /** Returns all the versions as one, valid until {@code workspace} is used again. */
   public Slice read(Memtable.Workspace workspace) {
     return memtable.readChain(headAddress, workspace);
+  }
+
+  /** As {@link #read}, for a response: only {@code columns}, and one version is not re-encoded. */
+  public Slice readColumns(ColumnSet columns, Memtable.Workspace workspace) {
+    return memtable.readColumns(headAddress, columns, workspace);
   }
 
   /** Returns a source that uses the memtable only in its first {@code next}. */

@@ -52,6 +52,10 @@ final class IndexCache {
     this.capacityBytes = capacityBytes;
   }
 
+  synchronized long getFreeBytes() {
+    return capacityBytes - usedBytes;
+  }
+
   synchronized Handle findHandle(SectionId id) {
     return handles.getOrDefault(id, Handle.EVICTED);
   }

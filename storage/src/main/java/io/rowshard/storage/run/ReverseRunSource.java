@@ -73,7 +73,7 @@ final class ReverseRunSource implements EntrySource {
         EntryCursor.append(
             decoded.clear(), partition.getLastKey(--fetchedStartIndex), Slice.of(Bytes.EMPTY));
         openPreviousBlock(decoded.slice(0, new Slice()));
-      } else {
+      } else if (!tryOpenCachedBlock(partition)) {
         return Status.NEEDS_FETCH;
       }
     }
@@ -94,13 +94,19 @@ final class ReverseRunSource implements EntrySource {
   private void decodePreviousBlock(SectionIndex blocks) throws IOException {
     long offset = blocks.getOffset(blockIndex - 1);
     int fetchedOffset = (int) (offset - blocks.getOffset(fetchedStartIndex));
-    try {
-      Sections.decodeBlock(
-          fetched.getArray(), fetchedOffset, blocks.getLength(blockIndex - 1), decoded);
-    } catch (IOException e) {
-      throw reader.describeCorruption(offset, e);
-    }
+    Slice section =
+        new Slice().wrap(fetched.getArray(), fetchedOffset, blocks.getLength(blockIndex - 1));
+    reader.decodeBlock(blocks, blockIndex - 1, section, FOREGROUND, decoded);
     openPreviousBlock(decoded.slice(0, new Slice()));
+  }
+
+  private boolean tryOpenCachedBlock(SectionIndex blocks) {
+    byte[] cached = reader.peekBlock(blocks, blockIndex - 1);
+    if (cached != null) {
+      fetchedStartIndex--;
+      openPreviousBlock(Slice.of(cached));
+    }
+    return cached != null;
   }
 
   private void openPreviousBlock(Slice entries) {
@@ -150,7 +156,11 @@ final class ReverseRunSource implements EntrySource {
               partition = blocks;
               blockIndex = findEndIndex(blocks);
               fetchedStartIndex = blockIndex;
-              return fetchBlocks(blocks);
+              return hasKeysBefore(blocks, blockIndex)
+                      && !blocks.isLarge(blockIndex - 1)
+                      && tryOpenCachedBlock(blocks)
+                  ? completedFuture(0)
+                  : fetchBlocks(blocks);
             });
   }
 

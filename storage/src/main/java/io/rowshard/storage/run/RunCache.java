@@ -46,6 +46,9 @@ public final class RunCache {
   private final IndexCache indexes;
   final Cache<SectionId, byte[]> blocks;
 
+  /** Has only the memory that {@link #indexes} do not need. */
+  final ScanCache scans;
+
   /**
    * A key's version in one run; {@link HeapVersion#NONE} records a false positive of the Bloom
    * filter.
@@ -57,6 +60,7 @@ public final class RunCache {
 
   public RunCache(long capacityBytes) {
     indexes = new IndexCache(capacityBytes / 2);
+    scans = new ScanCache(indexes::getFreeBytes);
     blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
     entries =
         createCache(
@@ -89,6 +93,7 @@ public final class RunCache {
 
   void putIndex(long runId, long offset, Index index) {
     indexes.putIndex(new SectionId(runId, offset), index);
+    scans.trim();
   }
 
   void evictIndex(long runId, long offset) {

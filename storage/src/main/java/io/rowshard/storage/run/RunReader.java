@@ -232,6 +232,30 @@ final class RunReader {
         });
   }
 
+  /** Returns a block if a get or scan has cached it. Thread-safe. */
+  byte @Nullable [] peekBlock(SectionIndex partition, int index) {
+    RunCache.SectionId id = getSectionId(partition, index);
+    byte[] scanned = context.cache().scans.peekBlock(id);
+    return scanned != null ? scanned : context.cache().blocks.getIfPresent(id);
+  }
+
+  /** Decodes a block of a longer read into {@code target}. Thread-safe. */
+  void decodeBlock(
+      SectionIndex partition, int index, Slice section, Priority priority, ByteBuilder target)
+      throws IOException {
+    try {
+      Sections.decodeBlock(section.getArray(), section.getOffset(), section.getLength(), target);
+    } catch (IOException e) {
+      throw describeCorruption(partition.getOffset(index), e);
+    }
+    if (priority == Priority.FOREGROUND) {
+      context
+          .cache()
+          .scans
+          .offerBlock(getSectionId(partition, index), target.slice(0, new Slice()));
+    }
+  }
+
   CompletableFuture<byte[]> readCheckpoint(Priority priority) {
     return loadFooter(priority)
         .thenCompose(

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a run in {@code [startKey, endKey)}. Each fetch reads consecutive blocks of one
- * partition, which are decompressed one at a time. Only a foreground fetch of a single block uses
- * the block cache, so long scans and compactions leave it alone.
+ * partition, which are decompressed one at a time. In the foreground, cached blocks need no fetch.
+ * A fetch of a single block fills the block cache, and a longer one the {@link ScanCache}.
  */
 final class RunSource implements EntrySource {
   private final RunReader reader;
@@ -111,14 +111,24 @@ final class RunSource implements EntrySource {
         decodeNextBlock(requireNonNull(partition));
       } else if (isFullyFetched) {
         return Status.EXHAUSTED;
-      } else if (partition != null
-          && nextBlockIndex < partition.getCount()
-          && partition.isLarge(nextBlockIndex)) {
+      } else if (partition == null || nextBlockIndex == partition.getCount()) {
+        return Status.NEEDS_FETCH;
+      } else if (partition.isLarge(nextBlockIndex)) {
         openLargeEntry(partition);
-      } else {
+      } else if (!tryOpenCachedBlock(partition)) {
         return Status.NEEDS_FETCH;
       }
     }
+  }
+
+  private boolean tryOpenCachedBlock(SectionIndex blocks) {
+    byte[] cached =
+        priority == Priority.FOREGROUND ? reader.peekBlock(blocks, nextBlockIndex) : null;
+    if (cached != null) {
+      claimBlock(blocks);
+      openNextBlock(blocks, cached, cached.length);
+    }
+    return cached != null;
   }
 
   @Override
@@ -154,12 +164,8 @@ final class RunSource implements EntrySource {
 
   private void decodeNextBlock(SectionIndex blocks) throws IOException {
     int length = blocks.getLength(nextBlockIndex);
-    try {
-      Sections.decodeBlock(fetched.getArray(), nextBlockOffset, length, block);
-    } catch (IOException e) {
-      throw reader.describeCorruption(blocks.getOffset(nextBlockIndex), e);
-    }
     Slice section = new Slice().wrap(fetched.getArray(), nextBlockOffset, length);
+    reader.decodeBlock(blocks, nextBlockIndex, section, priority, block);
     nextBlockOffset += length;
     openNextBlock(blocks, block.getArray(), block.getLength());
     if (Sections.hasCodec(section, Codec.ZSTD)) {
@@ -200,7 +206,11 @@ final class RunSource implements EntrySource {
               isLastPartition = partitionIndex + 1 == directory.getCount();
               nextBlockIndex = blocks.find(startKey);
               fetchedEndIndex = nextBlockIndex;
-              return fetchBlocks(blocks);
+              return nextBlockIndex < blocks.getCount()
+                      && !blocks.isLarge(nextBlockIndex)
+                      && tryOpenCachedBlock(blocks)
+                  ? completedFuture(0)
+                  : fetchBlocks(blocks);
             });
   }
 

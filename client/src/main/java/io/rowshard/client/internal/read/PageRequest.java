@@ -1,6 +1,8 @@
 package io.rowshard.client.internal.read;
 
 import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.ScanRequest;
+import java.util.List;
 
 /**
  * The first page of {@code [startKey, endKey)} in a scan's direction.
@@ -14,6 +16,7 @@ public record PageRequest(
     byte[] startKey,
     byte[] endKey,
     CellSelection selection,
+    List<ScanRequest.Exclusion> exclusions,
     boolean isReversed,
     int rowLimit,
     int byteLimit,

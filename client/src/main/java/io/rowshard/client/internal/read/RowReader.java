@@ -13,7 +13,9 @@ import io.rowshard.client.internal.read.ReadWindows.Destination;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Keys;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.client.RowExclusions;
 import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
@@ -138,10 +140,20 @@ public final class RowReader {
         .setStartKey(ByteString.copyFrom(startsInRange ? scan.startKey() : rangeStartKey))
         .setEndKey(ByteString.copyFrom(scan.endKey()))
         .setSelection(scan.selection())
+        .addAllExclusions(selectServerExclusions(scan))
         .setReversed(scan.isReversed())
         .setRowLimit(scan.rowLimit())
         .setByteLimit(Math.min(scan.byteLimit(), context.tuning().maxScanPageBytes()))
         .setScanId(scan.scanId());
+  }
+
+  /** Returns the exclusions that fit in a request. {@link #createPage} applies all of them. */
+  private static List<ScanRequest.Exclusion> selectServerExclusions(PageRequest scan) {
+    int maxBytes = Limits.MAX_SELECTION_BYTES / Limits.MAX_EXCLUSION_COUNT;
+    return scan.exclusions().stream()
+        .filter(exclusion -> exclusion.getSerializedSize() <= maxBytes)
+        .limit(Limits.MAX_EXCLUSION_COUNT)
+        .toList();
   }
 
   private CompletableFuture<RowPage> finishPage(
@@ -173,6 +185,11 @@ public final class RowReader {
         scan.isReversed()
             ? Arrays.compareUnsigned(nextKey, scan.startKey()) > 0
             : nextKey.length > 0 && Keys.isInRange(nextKey, nextKey, scan.endKey());
-    return new RowPage(rows, hasMore ? nextKey : null);
+    RowExclusions exclusions = new RowExclusions(scan.exclusions());
+    List<Row> included =
+        exclusions.isEmpty()
+            ? rows
+            : rows.stream().filter(row -> !exclusions.excludesRow(row::getValue)).toList();
+    return new RowPage(included, hasMore ? nextKey : null);
   }
 }

@@ -7,7 +7,9 @@ import io.rowshard.client.ReadOptions;
 import io.rowshard.client.ReadOptions.ColumnRange;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.client.Comparison;
 import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.ScanRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +41,18 @@ public final class SelectionEncoder {
         selection.getSerializedSize(),
         Limits.MAX_SELECTION_BYTES);
     return selection;
+  }
+
+  public static List<ScanRequest.Exclusion> encodeExclusions(ReadOptions options) {
+    return options.getExclusions().stream()
+        .map(
+            condition ->
+                ScanRequest.Exclusion.newBuilder()
+                    .setColumn(ByteString.copyFrom(condition.getColumn()))
+                    .setComparison(Comparison.valueOf(condition.getOperator()).ordinal())
+                    .setOperand(ByteString.copyFrom(condition.getValue()))
+                    .build())
+        .toList();
   }
 
   /** Keeps the bounds at which the number of ranges that cover a column leaves or reaches zero. */
