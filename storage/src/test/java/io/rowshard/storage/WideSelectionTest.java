@@ -129,6 +129,7 @@ class WideSelectionTest {
   }
 
   @Test
+  @SuppressWarnings("EnumOrdinal") // The ordinal of a comparison is its ID on the wire.
   void scanOmitsExcludedRows() {
     fixture.apply(TestMutation.put("lacking", "other", "1"));
     fixture.apply(TestMutation.put("low", "speed", "1"));

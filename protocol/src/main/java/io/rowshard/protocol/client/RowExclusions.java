@@ -18,6 +18,7 @@ public final class RowExclusions {
   private final List<Exclusion> exclusions = new ArrayList<>(0);
 
   /** Ignores a comparison of a later release, which the client then applies. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal of a comparison is its ID on the wire.
   public RowExclusions(List<ScanRequest.Exclusion> encoded) {
     for (ScanRequest.Exclusion exclusion : encoded) {
       if (Integer.compareUnsigned(exclusion.getComparison(), Comparison.values().length) < 0) {

@@ -43,6 +43,7 @@ public final class SelectionEncoder {
     return selection;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The ordinal of a comparison is its ID on the wire.
   public static List<ScanRequest.Exclusion> encodeExclusions(ReadOptions options) {
     return options.getExclusions().stream()
         .map(
