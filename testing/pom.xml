@@ -14,8 +14,9 @@
   <description>The history checker, the cluster simulation and the real-process fault suite.</description>
 
   <properties>
-    <!-- Each concurrent simulation takes a few hundred MiB, and each injected bug has its own compiled code. -->
-    <test.jvmOptions>-Xmx10g -XX:ReservedCodeCacheSize=2g</test.jvmOptions>
+    <!-- Each concurrent simulation takes a few hundred MiB, and each injected bug has its own compiled code.
+         Optimizing each copy with C2 costs more CPU time than it saves. -->
+    <test.jvmOptions>-Xmx10g -XX:ReservedCodeCacheSize=2g -XX:TieredStopAtLevel=1</test.jvmOptions>
   </properties>
 
   <dependencies>
