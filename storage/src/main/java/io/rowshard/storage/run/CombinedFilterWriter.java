@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.Unpooled;
@@ -11,7 +12,10 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -39,6 +43,11 @@ public final class CombinedFilterWriter {
 
   /** For each run, the partition after the last one that may have keys of the namespace. */
   private final int[] endPartitions;
+
+  /** The indexes of the runs with a next partition, by the last key of that partition. */
+  private final Queue<Integer> unfinishedRuns =
+      new PriorityQueue<>(
+          Comparator.comparing(this::getNextLastKey, Slice::compare).thenComparing(naturalOrder()));
 
   private List<SectionIndex> directories = List.of();
   private long fileBytes;
@@ -74,6 +83,7 @@ public final class CombinedFilterWriter {
                 nextPartitions[index] = directory.find(firstKey);
                 // Before format version 3, one partition could span both namespaces.
                 endPartitions[index] = Math.min(directory.find(endKey) + 1, directory.getCount());
+                enqueueIfUnfinished(index);
               }
               return writeRemainingGroups();
             });
@@ -83,7 +93,7 @@ public final class CombinedFilterWriter {
     if (isCancelled.getAsBoolean()) {
       return failedFuture(new IOException("writing the filter was cancelled"));
     }
-    if (findEarliestRun() < 0) {
+    if (unfinishedRuns.isEmpty()) {
       return writer
           .finish(Unpooled.EMPTY_BUFFER)
           .thenApply(file -> new CombinedFilter(context, file, runs, groups));
@@ -111,26 +121,21 @@ public final class CombinedFilterWriter {
   private Slice advancePartitions() {
     Slice lastKey = new Slice();
     for (int count = Math.max(MIN_GROUP_PARTITION_COUNT, 2 * runs.size()); count > 0; count--) {
-      int runIndex = findEarliestRun();
-      if (runIndex < 0) {
+      Integer runIndex = unfinishedRuns.poll();
+      if (runIndex == null) {
         break;
       }
       lastKey = getNextLastKey(runIndex);
       nextPartitions[runIndex]++;
+      enqueueIfUnfinished(runIndex);
     }
     return lastKey;
   }
 
-  /** Returns the index of the run whose next partition ends first, or -1 if none has one. */
-  private int findEarliestRun() {
-    int earliest = -1;
-    for (int index = 0; index < runs.size(); index++) {
-      if (nextPartitions[index] < endPartitions[index]
-          && (earliest < 0 || getNextLastKey(index).compare(getNextLastKey(earliest)) < 0)) {
-        earliest = index;
-      }
+  private void enqueueIfUnfinished(int runIndex) {
+    if (nextPartitions[runIndex] < endPartitions[runIndex]) {
+      unfinishedRuns.add(runIndex);
     }
-    return earliest;
   }
 
   private Slice getNextLastKey(int runIndex) {
