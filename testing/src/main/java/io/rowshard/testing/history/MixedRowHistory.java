@@ -119,18 +119,20 @@ public final class MixedRowHistory {
     return unverifiedRows.values().stream().map(row -> row.key).toList();
   }
 
-  /** Reads the row a last time and, if that succeeds, checks its history. */
-  public CompletableFuture<?> verifyRow(byte[] key, Function<byte[], CompletableFuture<Row>> get) {
+  /** Reads the row a last time. If that succeeds, the caller continues with {@link #verifyRow}. */
+  public CompletableFuture<?> recordLastRead(
+      byte[] key, Function<byte[], CompletableFuture<Row>> get) {
     StartedCall call;
     synchronized (this) {
       call = startCall(requireNonNull(unverifiedRows.get(Longs.fromByteArray(key))));
     }
-    return recordRead(call, get).thenRun(() -> checkRow(call.row));
+    return recordRead(call, get);
   }
 
-  private synchronized void checkRow(RowCalls row) {
-    List<Call> calls = List.copyOf(row.calls.values());
-    long key = Longs.fromByteArray(row.key);
+  /** Checks the row's history. The search is long, so it must not run in a client's callback. */
+  public synchronized void verifyRow(byte[] rowKey) {
+    long key = Longs.fromByteArray(rowKey);
+    List<Call> calls = List.copyOf(requireNonNull(unverifiedRows.get(key)).calls.values());
     if (!LinearizabilityChecker.isLinearizable(calls)) {
       recorder.recordViolation(
           new Violation(

@@ -69,9 +69,14 @@ final class MixedRowLoad {
   private boolean tryVerifyRows(RowshardClient client, List<byte[]> keys) {
     List<CompletableFuture<Boolean>> reads =
         keys.stream()
-            .map(key -> observeCall(history.verifyRow(key, rowKey -> readRow(client, rowKey))))
+            .map(key -> observeCall(history.recordLastRead(key, rowKey -> readRow(client, rowKey))))
             .toList();
-    return reads.stream().map(CompletableFuture::join).reduce(true, Boolean::logicalAnd);
+    for (int index = 0; index < keys.size(); index++) {
+      if (reads.get(index).join()) {
+        history.verifyRow(keys.get(index));
+      }
+    }
+    return reads.stream().allMatch(CompletableFuture::join);
   }
 
   private CompletableFuture<Row> readRow(RowshardClient client, byte[] key) {

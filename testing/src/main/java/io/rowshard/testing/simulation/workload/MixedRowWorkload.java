@@ -67,11 +67,12 @@ public final class MixedRowWorkload implements TableWorkload {
   @Override
   public boolean verifyTable(ClientCore client) {
     for (byte[] key : history.listUnverifiedRowKeys()) {
-      CompletableFuture<?> check =
-          history.verifyRow(key, rowKey -> finalReader.readRow(client, TABLE, rowKey));
-      if (!context.simulation().await(context.observeCall(check, unused -> {}, failure -> {}))) {
+      CompletableFuture<?> read =
+          history.recordLastRead(key, rowKey -> finalReader.readRow(client, TABLE, rowKey));
+      if (!context.simulation().await(context.observeCall(read, unused -> {}, failure -> {}))) {
         return false;
       }
+      history.verifyRow(key);
     }
     return true;
   }
