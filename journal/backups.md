@@ -23,6 +23,9 @@ Three traps shaped the code:
 - A directory that is not shared would leave each server with a piece of the backup. Servers create no directory, and the command writes the manifest only after listing every part itself.
 - A downloaded run is unreferenced until its range is imported. The server keeps its writer open under a lease, and the coordinator refuses a file that may have been collected.
 
+An independent audit found a fourth. `accept-loss` removes runs from a snapshot, so a repeated `backup create` replaced the intact manifest with one
+that lacked them, and a resumed restore skipped the range. Such a snapshot is now marked, and both jobs refuse it. `snapshot restore` does not, because it may be the only copy of the rest.
+
 ## Measurements
 
 Four servers of 2 GiB, the backup directory and SeaweedFS 4.18 shared one virtual disk and 32 cores with other work. The snapshot had 3.11 GB of random values.

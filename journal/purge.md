@@ -27,10 +27,16 @@ The merge leaves one sorted run for all time windows, whose space the expiry rul
 The first version emptied a purged outcome's payload, assuming that `resolve` needs only the kind. It also needs to know whether a
 condition held, and 4 of the first 150 simulated seeds could not resolve a write. The outcome now keeps that bit.
 
+An independent audit found that snapshots were matched by table name alone. After `snapshot restore monday people renamed`, a purge of `renamed`
+succeeded while `monday` held the same runs. A restore now adds the new name to every snapshot table with the source's data. A list of origins in the
+restored table was rejected, because that record is pruned after a drop.
+
 ## Evidence
 
 `SecretSearch` decodes files without the product's readers. `PurgeWorkload` searches all disks after each successful purge under faults,
 `PurgeScenarioTest` scripts the rare cases, and `ClientApiTest` searches every file of a real cluster. The last two first find the deleted rows.
+
+On five real servers under load, with a SIGKILL of a server and the active coordinator, a purge left none of 15,000 deleted values in the 518 files of all nodes.
 
 ## Measurements
 

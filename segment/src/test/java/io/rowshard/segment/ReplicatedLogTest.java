@@ -4,12 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.ServerInfo.State;
 import io.rowshard.segment.TestCluster.Server;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -279,6 +281,22 @@ class ReplicatedLogTest {
     cluster.servers.forEach(Server::restart);
 
     log.assertRecoverable(cluster.getServer(2));
+  }
+
+  @Test
+  void retiredReplicaThatNoScanHasDeletedIsReported() {
+    log.commitGroups(1);
+    SegmentService service = holders.get(1).service;
+    RetiredFiles retiredFiles = RetiredFiles.newBuilder().setLastLogId(Integer.MAX_VALUE).build();
+    service.stopRecycling();
+
+    assertThat(cluster.simulation.await(service.listUndeletedFiles(retiredFiles)))
+        .isNotEmpty()
+        .hasSize(service.listFiles().length);
+
+    Arrays.stream(service.listFiles()).forEach(service::deleteFile);
+    cluster.simulation.runFor(ofMillis(100));
+    assertThat(cluster.simulation.await(service.listUndeletedFiles(retiredFiles))).isEmpty();
   }
 
   @Test

@@ -366,7 +366,8 @@ public final class LogReplicaStore implements Scrubber.Store {
   }
 
   private void recycleFile(ReplicaName name) {
-    if (!canKeepFreeFile() || disk.isFull()) {
+    // A purge's listing of the directory could miss a file that is being renamed.
+    if (!recyclableFileIds.contains(name.fileId()) || !canKeepFreeFile() || disk.isFull()) {
       deleteFile(name);
       return;
     }

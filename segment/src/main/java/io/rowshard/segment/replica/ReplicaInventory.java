@@ -111,8 +111,8 @@ public final class ReplicaInventory {
   }
 
   /**
-   * Lists the retired files that have left the index but not yet the directory. All other deletions
-   * are then durable.
+   * Lists the retired files in the directory, except the runs in the index. All other deletions are
+   * then durable. A log replica may have entered the index after the garbage scan.
    */
   public CompletableFuture<List<String>> listUndeletedFiles(RetiredFiles retiredFiles) {
     return context
@@ -131,7 +131,7 @@ public final class ReplicaInventory {
         .thenApply(
             names ->
                 names.stream()
-                    .filter(name -> !isIndexed(name.fileId()))
+                    .filter(name -> !runs.hasRun(name.fileId()))
                     .map(ReplicaName::toString)
                     .toList());
   }
