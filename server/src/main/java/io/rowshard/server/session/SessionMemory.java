@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Shares the session pool among high-water marks, outcomes, and the ranges being restored.
@@ -51,9 +52,13 @@ public final class SessionMemory {
     // The cap lets an outcome of any size be admitted.
     long addedBytes =
         Math.min(RetainedOutcome.computeMemoryBytes(dataBytes), getMaxOutcomeBytes() / 4);
-    long requiredBytes = 2 * (range.getOutcomeBytes(id) + addedBytes);
-    return evictUntilFree(requiredBytes)
-        && evictUntil(() -> outcomeBytes + requiredBytes <= getMaxOutcomeBytes());
+    // The requirement falls if the session's own outcomes are evicted.
+    LongSupplier requiredBytes = () -> 2 * (range.getOutcomeBytes(id) + addedBytes);
+    return requiredBytes.getAsLong() <= pool.getFreeBytes() + outcomeBytes
+        && evictUntil(
+            () ->
+                requiredBytes.getAsLong()
+                    <= Math.min(pool.getFreeBytes(), getMaxOutcomeBytes() - outcomeBytes));
   }
 
   /**

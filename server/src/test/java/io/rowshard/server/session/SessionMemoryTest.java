@@ -96,6 +96,21 @@ final class SessionMemoryTest {
   }
 
   @Test
+  void evictionOfTheRequestersOwnOutcomesSparesThoseOfOthers() throws IOException {
+    RangeSessions range = addRange(new byte[0]);
+    assertThat(tryAddOutcome(range, CLIENT, 8)).isTrue();
+    SessionId requester = createSessionId();
+    assertThat(tryAddOutcome(range, requester, 100_000)).isTrue();
+    simulation.runFor(MIN_RETENTION);
+
+    assertThat(tryAddOutcome(range, requester, 100_000)).isTrue();
+
+    assertThat(range.findOutcome(requester, 1).outcome()).isEqualTo(WriteOutcome.UNKNOWN);
+    assertThat(range.findOutcome(CLIENT, 1).outcome()).isEqualTo(WriteOutcome.SAVED);
+    assertThat(range.hasAllOutcomes(DEADLINE_MILLIS)).isTrue();
+  }
+
+  @Test
   void evictionKeepsTheMarkAndRaisesTheFloorOfTheSessionAndThenOfTheRange() throws IOException {
     RangeSessions range = addRange(new byte[0]);
     assertThat(tryAddOutcome(range, CLIENT, 10_000)).isTrue();
