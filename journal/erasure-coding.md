@@ -20,7 +20,8 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
   the mean, or a new server would get a shard of every file. Owners learn it from their checks of replicas; in the map, each change would be a commit and reach every client.
 - **Without a holder, repair replicates.** The delay of 10 minutes covers a reboot. At first that also held for a whole rack. But with three racks it triples
   the data of the other two, which fills any cluster that is over a third full, and refuses writes even after the rack returns. An absent rack now waits for
-  `declare-lost`, and its files have no redundancy meanwhile.
+  `declare-lost`, and its files have no redundancy meanwhile. That rule also kept the only machine of a rack from ever being replaced (seed 6036123 at
+  `adfeb853`), so it now needs two shards of the file in the rack.
 - **A new coded file has no replica on its owner,** and a decommission waits only for committed files. A scripted test removed four holders during a delayed commit, and
   lost the run. The writer now fails when a holder leaves, and the coordinator closes the log rather than commit a file that needs such holders.
 - **Read responses have a checksum.** A copy verifies the run's sections, but a shard repair cannot: one bit that flipped in transit was stored under a valid block checksum.

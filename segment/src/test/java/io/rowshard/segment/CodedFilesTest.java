@@ -162,6 +162,20 @@ class CodedFilesTest {
   }
 
   @Test
+  void fileThatLacksTheOnlyMachineOfARackIsCopiedAfterTheLongDelay() {
+    setRacks(serverId -> "rack-" + serverId);
+    FileInfo file = write(CONTENT);
+    cluster.servers.stream()
+        .filter(server -> !file.getServerIdsList().contains(server.serverId))
+        .forEach(server -> server.publish(info -> info.setLive(false)));
+    stopServer(getHolder(file, file.getServerIds(0) == owner.serverId ? 1 : 0));
+
+    assertThat(needsRepairAfter(file, ofMinutes(9))).isFalse();
+    assertThat(needsRepairAfter(file, ofMinutes(2))).isTrue();
+    assertThat(files.createShardRepair(file)).isNull();
+  }
+
+  @Test
   void shardsSpreadOverAllServersWithAtMostThreeInARack() {
     setRacks(serverId -> serverId <= 6 ? "large" : "rack-" + serverId % 2);
     Set<Integer> holderIds = new HashSet<>();

@@ -329,7 +329,7 @@ public final class Placement {
     return servers;
   }
 
-  Topology getTopology() {
+  public Topology getTopology() {
     return getView().topology;
   }
 

@@ -65,6 +65,19 @@ final class ShardRepairPolicy {
     return holders.isEmpty() ? shardPlacement.chooseReplacements(file, defects.lost::get) : holders;
   }
 
+  /**
+   * Replicas of every coded file would triple the data of two remaining racks. A rack with a single
+   * shard counts as a machine, whose loss needs no operator.
+   */
+  private boolean awaitsRack(FileInfo file, int serverId) {
+    return placement.isInAbsentRack(serverId)
+        && file.getServerIdsList().stream()
+            .anyMatch(
+                otherId ->
+                    otherId != serverId
+                        && placement.getTopology().areInSameRack(serverId, otherId));
+  }
+
   /** Also starts the checks that are due. */
   private Defects findDefects(FileInfo file) {
     BitSet lost = new BitSet(SHARD_COUNT);
@@ -77,8 +90,7 @@ final class ShardRepairPolicy {
           index,
           placement.needsEvacuation(serverId, config.shardRepairDelayNanos())
               || healthMonitor.isDamaged(file.getShardIds(index), serverId));
-      // Replicas of every coded file would triple the data of two remaining racks.
-      lost.set(index, overdue.get(index) && !placement.isInAbsentRack(serverId));
+      lost.set(index, overdue.get(index) && !awaitsRack(file, serverId));
       due.set(
           index,
           overdue.get(index) || placement.needsEvacuation(serverId, config.repairDelayNanos()));
