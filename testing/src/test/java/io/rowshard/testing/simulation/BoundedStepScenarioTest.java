@@ -12,6 +12,7 @@ import io.rowshard.client.Row;
 import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
 import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.StorageConfig;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.Collections;
@@ -162,6 +163,38 @@ final class BoundedStepScenarioTest {
 
     // A step that is quadratic in a server's 2,000 ranges takes 20 ms, and a linear one 4 ms.
     assertThat(scenario.getOwner().getMachine().getLongestStep()).isLessThan(Duration.ofMillis(10));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = 1)
+  void combinedFilterOfHundredsOfRunsDoesNotStallItsServer(long seed) {
+    // No merge is due, and each run has several partitions.
+    StorageConfig storage =
+        StorageConfig.builder(16 << 10)
+            .loadBytes(4 << 20)
+            .minFanIn(1_000)
+            .maxFanIn(1_000)
+            .blockBytes(64)
+            .partitionBytes(64)
+            .build();
+    Scenario scenario =
+        new Scenario(
+            seed,
+            Collections.nCopies(3, ""),
+            server -> server.memoryBytes(1L << 30).storage(storage));
+    for (int runIndex = 0; runIndex < 300; runIndex++) {
+      for (int rowIndex = 0; rowIndex < 4; rowIndex++) {
+        byte[] key = Ints.toByteArray(rowIndex * 2_000 + runIndex * 2);
+        scenario.save(new Put(TABLE, key).add("value", new byte[64]));
+      }
+      scenario.flushTable();
+    }
+
+    for (int index = 1; scenario.getCount("storage.filter.files") == 0; index += 2) {
+      scenario.save(new Increment(TABLE, Ints.toByteArray(index + 2_000)).add("count", 1));
+    }
+
+    scenario.cluster.verifyStepsAreBounded(Duration.ofMillis(2));
   }
 
   private static Scenario createScenario(long seed) {
