@@ -61,6 +61,9 @@ gained nothing there: 0.43-0.54 s before, 0.50-0.58 s after.
   holder's lack of progress, which made the window unnecessary. The hedge is now [relative](single-server-failure.md#decisions).
 - **Half of `max-log-size`** shortened the median reads but no stall, and rows per CPU second fell from 8,603 to 7,652. That run also had a
   newer client. The default stays.
+- **Loading a replica to answer its fence,** so that the replay finds it cached. After a crash of all holders every unsealed replica is fenced at once, and each load takes
+  the file's 8 MiB. In one of eight runs of `FAULTS_DURING_RECOVERIES`, two servers with `memory=512MiB` had 14 and 16 loads waiting for a cold event loop,
+  and ran out of heap, also at the next start. A fence now streams the file and keeps two LSNs, which costs a second read of the replicas that are replayed.
 
 ## Not built
 

@@ -164,6 +164,17 @@ class LogRecoveryTest {
     assertThat(cluster.sumCounter("recovery.loads")).isEqualTo(5);
   }
 
+  /** All fences of a restart arrive at once, so loads for them could exceed the heap. */
+  @Test
+  void fencesRestartedHoldersWithoutLoadingAReplica() {
+    log.commitGroups(3);
+    holders.forEach(Server::restart);
+
+    assertThat(simulation.await(newOwner.service.fenceLog(log.close()))).isEqualTo(4);
+    assertThat(cluster.sumCounter("recovery.loads")).isZero();
+    log.assertRecoverable(newOwner);
+  }
+
   @Test
   void fencesAnOwnerThatMissedTheFenceOnTwoReplicas() {
     simulation.getNetwork().block(newOwner.machine, holders.get(0).machine);

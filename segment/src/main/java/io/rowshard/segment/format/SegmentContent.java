@@ -16,6 +16,9 @@ import java.util.List;
 public final class SegmentContent {
   private static final int READ_BYTES = 1 << 20;
 
+  /** The LSNs of a replica's valid prefix. Both are 0 if it has no group. */
+  public record Extent(long firstLsn, long lastLsn) {}
+
   private interface GroupVisitor {
     /** Borrows {@code payload}. */
     void visit(long lsn, GroupPayload payload);
@@ -42,8 +45,8 @@ public final class SegmentContent {
     return content;
   }
 
-  /** Returns the last LSN of the valid prefix, or 0. Blocks. */
-  public static long readLastLsn(
+  /** Like {@link #read}, but keeps no group in memory. */
+  public static Extent readExtent(
       Disk.File file, ReplicaName name, AlignedBufferPool buffers, ByteBufAllocator allocator)
       throws IOException {
     return readGroups(file, name, buffers, allocator, (lsn, payload) -> {});
@@ -77,8 +80,8 @@ public final class SegmentContent {
     groups.add(new GroupPayload(payloads.readSlice(length), payload.checksum()));
   }
 
-  /** Visits consecutive groups up to the first invalid one, and returns the last valid LSN or 0. */
-  private static long readGroups(
+  /** Visits consecutive groups up to the first invalid one, and returns their LSNs. */
+  private static Extent readGroups(
       Disk.File file,
       ReplicaName name,
       AlignedBufferPool buffers,
@@ -86,6 +89,7 @@ public final class SegmentContent {
       GroupVisitor visitor)
       throws IOException {
     Cursor cursor = new Cursor(file, buffers.acquire((int) Math.min(READ_BYTES, file.getLength())));
+    long firstLsn = 0;
     long lastLsn = 0;
     try {
       while (cursor.fillBuffer()) {
@@ -103,9 +107,10 @@ public final class SegmentContent {
         } finally {
           payload.release();
         }
+        firstLsn = lastLsn == 0 ? header.lsn() : firstLsn;
         lastLsn = header.lsn();
       }
-      return lastLsn;
+      return new Extent(firstLsn, lastLsn);
     } finally {
       buffers.release(cursor.buffer);
     }

@@ -244,13 +244,12 @@ public final class LogReplicaStore implements Scrubber.Store {
     if (acknowledged != null && !request.getVerify()) {
       return CompletableFuture.completedFuture(describeAcknowledgedGroups(acknowledged));
     }
-    return loadContent(replica.name)
+    return findExtent(replica.name)
         .thenApply(
-            content ->
-                acknowledged != null && content.getLastLsn() >= acknowledged.getLastLsn()
+            extent ->
+                acknowledged != null && extent.lastLsn() >= acknowledged.getLastLsn()
                     ? describeAcknowledgedGroups(acknowledged)
-                    : createResponse(
-                        State.LOWER_BOUND, content.getFirstLsn(), content.getLastLsn()));
+                    : createResponse(State.LOWER_BOUND, extent.firstLsn(), extent.lastLsn()));
   }
 
   public CompletableFuture<ByteBuf> read(ReadSegmentRequest request) throws IOException {
@@ -409,20 +408,18 @@ public final class LogReplicaStore implements Scrubber.Store {
 
   /** Blocks. */
   private void verifyGroups(ReplicaName name, long expectedLsn) throws IOException {
-    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
-      long lastLsn = SegmentContent.readLastLsn(file, name, disk.buffers, context.allocator());
-      if (lastLsn < expectedLsn) {
-        throw new IOException(
-            "%s is valid up to lsn=%d, expected %d".formatted(name, lastLsn, expectedLsn));
-      }
+    long lastLsn = cache.readExtent(name).lastLsn();
+    if (lastLsn < expectedLsn) {
+      throw new IOException(
+          "%s is valid up to lsn=%d, expected %d".formatted(name, lastLsn, expectedLsn));
     }
   }
 
-  private CompletableFuture<SegmentContent> loadContent(ReplicaName name) {
+  private CompletableFuture<SegmentContent.Extent> findExtent(ReplicaName name) {
     return cache
-        .load(name)
+        .findExtent(name)
         .whenComplete(
-            (content, failure) -> {
+            (extent, failure) -> {
               if (failure != null) {
                 markCorrupt(name, failure);
               }

@@ -7,7 +7,10 @@ import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
 import io.rowshard.segment.format.SegmentContent;
+import io.rowshard.segment.format.SegmentContent.Extent;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,7 @@ final class SegmentCache {
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<List<CompletableFuture<SegmentContent>>> loads =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<CompletableFuture<Extent>> extents = new Long2ObjectOpenHashMap<>();
   private long cachedBytes;
 
   SegmentCache(SegmentContext context, LocalDisk disk) {
@@ -37,6 +41,39 @@ final class SegmentCache {
     return contents.containsKey(name.fileId());
   }
 
+  /**
+   * Finds a replica's valid groups without loading them, because a restart fences all unsealed
+   * replicas at once, and together they can exceed the heap.
+   */
+  CompletableFuture<Extent> findExtent(ReplicaName name) {
+    long fileId = name.fileId();
+    SegmentContent cached = contents.get(fileId);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(
+          new Extent(cached.getFirstLsn(), cached.getLastLsn()));
+    }
+    CompletableFuture<Extent> extent = extents.get(fileId);
+    if (extent == null) {
+      extent = context.scheduler().submitForeground(Pool.REPLICA, () -> readExtent(name));
+      extents.put(fileId, extent);
+      context
+          .loop()
+          .observe(
+              extent,
+              found -> context.loop().schedule(RETENTION_NANOS, () -> extents.remove(fileId)),
+              failure -> extents.remove(fileId));
+    }
+    return extent;
+  }
+
+  /** Bypasses the cache. Blocks. */
+  Extent readExtent(ReplicaName name) throws IOException {
+    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+      return SegmentContent.readExtent(file, name, disk.buffers, context.allocator());
+    }
+  }
+
+  /** A running load is not counted in the cache's size, so callers must bound their number. */
   CompletableFuture<SegmentContent> load(ReplicaName name) {
     SegmentContent cached = contents.getAndMoveToLast(name.fileId());
     if (cached != null) {

@@ -221,13 +221,14 @@ final class FaultRun implements AutoCloseable {
   void waitUntilAvailable() {
     Waits.retryUntilSuccess(
         "every range answers a get",
-        () ->
-            listAllRanges()
-                .forEach(
-                    range ->
-                        client.get(
-                            range.table(),
-                            Bytes.concat(range.location().startKey(), new byte[1]))));
+        () -> {
+          cluster.checkNoProcessFailed();
+          listAllRanges()
+              .forEach(
+                  range ->
+                      client.get(
+                          range.table(), Bytes.concat(range.location().startKey(), new byte[1])));
+        });
     waitForWrites();
   }
 
