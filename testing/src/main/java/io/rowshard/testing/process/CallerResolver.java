@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * table, so it runs on a thread of its own and serves all connections that wait for it.
  */
 final class CallerResolver implements AutoCloseable {
+  /** A read of the socket table is no snapshot, and can omit an entry while others change. */
+  private static final int MAX_LOOKUP_COUNT = 5;
+
   private record Request(PortPair ports, CompletableFuture<String> name) {}
 
   private final Supplier<Map<Long, String>> processNames;
@@ -42,14 +45,18 @@ final class CallerResolver implements AutoCloseable {
 
   private void resolveRequests() {
     List<Request> batch = new ArrayList<>();
-    if (requests.drainTo(batch) == 0) {
-      return;
+    requests.drainTo(batch);
+    for (int count = 0; count < MAX_LOOKUP_COUNT && !batch.isEmpty(); count++) {
+      Map<Long, String> names = processNames.get();
+      Map<PortPair, Long> owners = SocketOwners.findOwners(names.keySet(), FaultProxy.HOST);
+      for (Request request : batch) {
+        Long owner = owners.get(request.ports());
+        if (owner != null) {
+          request.name().complete(names.getOrDefault(owner, ""));
+        }
+      }
+      batch.removeIf(request -> request.name().isDone());
     }
-    Map<Long, String> names = processNames.get();
-    Map<PortPair, Long> owners = SocketOwners.findOwners(names.keySet());
-    for (Request request : batch) {
-      Long owner = owners.get(request.ports());
-      request.name().complete(owner == null ? "" : names.getOrDefault(owner, ""));
-    }
+    batch.forEach(request -> request.name().complete(""));
   }
 }

@@ -1,8 +1,11 @@
 package io.rowshard.testing.process;
 
 import com.google.common.base.Splitter;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -22,8 +25,13 @@ final class SocketOwners {
 
   private SocketOwners() {}
 
-  /** Returns the process ID for each TCP connection that one of {@code processIds} holds. */
-  static Map<PortPair, Long> findOwners(Collection<Long> processIds) {
+  /**
+   * Returns the process ID for each TCP connection to {@code remoteHost}, an IPv4 address, that one
+   * of {@code processIds} holds. A connection to another host can have the same two ports.
+   */
+  static Map<PortPair, Long> findOwners(Collection<Long> processIds, String remoteHost) {
+    ByteBuffer address = ByteBuffer.wrap(InetAddresses.forString(remoteHost).getAddress());
+    String hostSuffix = "%08X:".formatted(address.order(ByteOrder.nativeOrder()).getInt());
     Map<String, Long> ownersByLink = new HashMap<>();
     for (long processId : processIds) {
       readDescriptorLinks(processId).forEach(link -> ownersByLink.put(link, processId));
@@ -33,7 +41,7 @@ final class SocketOwners {
       for (String line : readSocketTable(table)) {
         List<String> fields = FIELD_SPLITTER.splitToList(line);
         Long owner = ownersByLink.get("socket:[" + fields.get(INODE_FIELD) + "]");
-        if (owner != null) {
+        if (owner != null && fields.get(REMOTE_ADDRESS_FIELD).contains(hostSuffix)) {
           owners.put(
               new PortPair(
                   parsePort(fields.get(LOCAL_ADDRESS_FIELD)),

@@ -578,7 +578,7 @@ class ClientApiTest {
   }
 
   private static Set<SocketOwners.PortPair> listOwnSockets() {
-    return SocketOwners.findOwners(List.of(ProcessHandle.current().pid())).keySet();
+    return SocketOwners.findOwners(List.of(ProcessHandle.current().pid()), "127.0.0.1").keySet();
   }
 
   private Row getRow() {
