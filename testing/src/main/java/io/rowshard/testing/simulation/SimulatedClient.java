@@ -51,6 +51,10 @@ final class SimulatedClient {
   private final List<TableWorkload> tableWorkloads;
   private final HistoryRecorder recorder;
   private final Choices choices;
+
+  /** The sessions of the current process. All but the last are closing or closed. */
+  private final List<WorkloadClient> processClients = new ArrayList<>();
+
   private Session session;
   private long meanIntervalNanos;
   private @Nullable Throwable lastFailure;
@@ -130,6 +134,7 @@ final class SimulatedClient {
   void restart() {
     session.client.recordCrash();
     session.process.kill();
+    processClients.clear();
     session = startSession(machine.startProcess());
     scheduleBurst(session);
   }
@@ -145,7 +150,7 @@ final class SimulatedClient {
 
   /** Pauses the process, and returns the action that resumes it. */
   Runnable pause(Duration maxDuration) {
-    session.client.recordPause(maxDuration);
+    processClients.forEach(client -> client.recordPause(maxDuration));
     session.process.pause();
     return session.process::resume;
   }
@@ -160,11 +165,11 @@ final class SimulatedClient {
     ClientCore core =
         SimulatedCluster.createClient(
             process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
-    return new Session(
-        process,
-        core,
+    WorkloadClient client =
         new WorkloadClient(
-            new CoreStore(core), workload, recorder, deliveryTimeout.plus(OUTCOME_SLACK)));
+            new CoreStore(core), workload, recorder, deliveryTimeout.plus(OUTCOME_SLACK));
+    processClients.add(client);
+    return new Session(process, core, client);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
