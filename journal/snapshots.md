@@ -26,6 +26,8 @@ Time in a snapshot is recorded as an expiry pause of the table. A restore theref
   took a replay of such a key for a new event. A snapshot now stores the source's key cutoff at its completion.
 - **Failover.** A snapshot's ranges waited for the dead owner's log, in which they have no record, and counted toward the new owners' shares of the replay.
   They now open at once, and are spread separately. The gain was not measured.
+- **A delayed request.** In 1 of 50,000 seeds, a `CAPTURE` of a failed attempt arrived after the next attempt's, and replaced its unsent capture. That attempt
+  waited forever, and blocked all snapshots. An owner now refuses an ID below the latest.
 - **A weak simulation.** 40 seeds with all faults missed `SNAPSHOT_WITHOUT_HOLD`. With the fault `DELAYED_CAPTURE`, 2 of 20 find it.
 
 ## Measurements

@@ -1,5 +1,6 @@
 package io.rowshard.protocol.cluster;
 
+import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.protocol.proto.RetiredFilesOrBuilder;
 
 /** A file ID holds the ID of the log that created the file above a counter of that log. */
@@ -16,9 +17,25 @@ public final class FileIds {
     return (int) (fileId >>> COUNTER_BITS);
   }
 
+  /** Returns the files that either sweep has retired. */
+  public static RetiredFiles mergeRetiredFiles(RetiredFiles first, RetiredFiles second) {
+    RetiredFiles later = first.getLastLogId() > second.getLastLogId() ? first : second;
+    RetiredFiles.Builder merged = later.toBuilder();
+    for (int logId : later.getRetainedFileIdsMap().keySet()) {
+      merged.putRetainedFileIds(
+          logId, Math.max(getRetainedFileId(logId, first), getRetainedFileId(logId, second)));
+    }
+    return merged.build();
+  }
+
+  /** Returns the lowest file ID of a log that is not retired. */
+  private static long getRetainedFileId(int logId, RetiredFilesOrBuilder retiredFiles) {
+    return logId > retiredFiles.getLastLogId()
+        ? 0
+        : retiredFiles.getRetainedFileIdsOrDefault(logId, Long.MAX_VALUE);
+  }
+
   public static boolean isRetired(long fileId, RetiredFilesOrBuilder retiredFiles) {
-    int logId = getLogId(fileId);
-    return logId <= retiredFiles.getLastLogId()
-        && fileId < retiredFiles.getRetainedFileIdsOrDefault(logId, Long.MAX_VALUE);
+    return fileId < getRetainedFileId(getLogId(fileId), retiredFiles);
   }
 }

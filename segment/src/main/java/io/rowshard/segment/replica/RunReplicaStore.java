@@ -179,7 +179,8 @@ public final class RunReplicaStore implements Scrubber.Store {
 
   /** Keeps a delayed request, or a former owner, from writing purged data to this disk again. */
   public void refuseWrites(RetiredFiles retiredFiles) {
-    this.retiredFiles = retiredFiles;
+    // The request of an earlier sweep may arrive last.
+    this.retiredFiles = FileIds.mergeRetiredFiles(this.retiredFiles, retiredFiles);
   }
 
   /** Returns the upload that the request starts or continues. */

@@ -44,6 +44,9 @@ public final class SnapshotCapturer {
 
   private @Nullable Hold hold;
 
+  /** Each attempt has a higher ID than those before it, which have then ended. */
+  private int lastSnapshotId;
+
   SnapshotCapturer(
       EventLoop loop,
       int logId,
@@ -90,6 +93,14 @@ public final class SnapshotCapturer {
     if (request.getLogId() != logId) {
       throw new RpcException(Code.UNAVAILABLE, "log " + request.getLogId() + " is closed");
     }
+    // A delayed request would replace the unsent captures of the current attempt.
+    if (request.getSnapshotId() < lastSnapshotId) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "snapshot_id=%d is below the latest, %d"
+              .formatted(request.getSnapshotId(), lastSnapshotId));
+    }
+    lastSnapshotId = request.getSnapshotId();
     if (hold != null) {
       throw new RpcException(
           Code.UNAVAILABLE, "replies are held for snapshot_id=" + hold.snapshotId);

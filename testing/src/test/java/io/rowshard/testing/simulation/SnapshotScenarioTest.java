@@ -73,6 +73,29 @@ class SnapshotScenarioTest {
   }
 
   @Test
+  void delayedRequestOfAFailedAttemptDoesNotReplaceALaterCapture() {
+    SimulatedMachine owner = findUpperOwner().getMachine();
+    AtomicInteger requestCount = new AtomicInteger();
+    // The first attempt sends all three steps. Its CAPTURE arrives after the second one's RELEASE.
+    scenario.network.setFrameFilter(
+        (source, target, content) -> {
+          if (target != owner || Scenario.getMethodId(content) != Methods.CAPTURE.id()) {
+            return Verdict.DELIVER;
+          }
+          int index = requestCount.getAndIncrement();
+          if (index == 5) {
+            simulation.schedule(Duration.ofMillis(100), this::releaseCapture);
+          }
+          return index == Step.CAPTURE.getNumber() ? Verdict.HOLD : Verdict.DELIVER;
+        });
+
+    createSnapshot();
+
+    assertThat(requestCount).as("two attempts, and the delivery of the held request").hasValue(7);
+    verifyRestoredEvents();
+  }
+
+  @Test
   void attemptIsRepeatedAfterACrashOfAnOwner() {
     Node owner = findUpperOwner();
     delayStep(Step.CAPTURE, () -> simulation.schedule(Duration.ZERO, owner.getMachine()::cutPower));
