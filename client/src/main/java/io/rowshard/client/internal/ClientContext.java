@@ -17,9 +17,6 @@ public record ClientContext(
     OverflowPolicy overflowPolicy,
     long stallTimeoutNanos,
     MetricCounters counters) {
-  /** Two batches, so that a writer fills one while the other is sent. */
-  private static final long MIN_BACKLOG_BYTES = 1 << 20;
-
   private static final long MAX_DEADLINE_STEP_NANOS = MILLISECONDS.toNanos(4);
 
   public long getNowNanos() {
@@ -80,15 +77,18 @@ public record ClientContext(
     return Math.min(tuning.batchBytes(), bufferBytes / 4);
   }
 
-  /** Returns the write bytes that may be outstanding to one server. */
+  /** Returns the write bytes that may be outstanding to one server, if it grants as much. */
   public long getMaxInFlightBytes() {
-    return Math.min(tuning.maxInFlightBytes(), bufferBytes / 4);
+    return bufferBytes / 4;
   }
 
-  /** Returns what a writer may buffer before any server has shown its speed. */
+  /**
+   * Returns what a writer may buffer before any server has shown its speed: two batches, so that it
+   * fills one while the other is sent.
+   */
   public long getInitialBacklogBytes() {
     return overflowPolicy == OverflowPolicy.BLOCK
-        ? Math.min(bufferBytes, MIN_BACKLOG_BYTES)
+        ? Math.min(bufferBytes, 2L * tuning.batchBytes())
         : bufferBytes;
   }
 

@@ -11,7 +11,6 @@ import com.google.auto.value.AutoBuilder;
  * @param batchBytes a server's ready bytes that end its linger early
  * @param maxRequestBytes the size at which a write request takes no more rows
  * @param maxInFlightRequests the write requests outstanding per server
- * @param maxInFlightBytes the write bytes outstanding per server; at most a quarter of the buffer
  * @param lateNanos the wait for a reply after which the client watches the map for a new owner
  * @param unhealthyNanos the wait for a reply after which a server counts as unhealthy, and the
  *     least interval between probes of a closed port
@@ -26,7 +25,6 @@ public record ClientTuning(
     int batchBytes,
     int maxRequestBytes,
     int maxInFlightRequests,
-    long maxInFlightBytes,
     long lateNanos,
     long unhealthyNanos,
     long requestTimeoutNanos,
@@ -39,7 +37,6 @@ public record ClientTuning(
         .batchBytes(512 << 10)
         .maxRequestBytes(4 << 20)
         .maxInFlightRequests(4)
-        .maxInFlightBytes(8 << 20)
         .lateNanos(MILLISECONDS.toNanos(400))
         .unhealthyNanos(SECONDS.toNanos(2))
         .requestTimeoutNanos(SECONDS.toNanos(3))
@@ -63,7 +60,6 @@ public record ClientTuning(
 
     Builder maxInFlightRequests(int value);
 
-    Builder maxInFlightBytes(long value);
 
     Builder lateNanos(long value);
 

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * failures and with the time without progress, so an outage lowers the request rate.
  */
 public final class RetrySchedule {
+  /** For probes and map requests. The first delays are short, because many faults are brief. */
+  public static final ExponentialBackoff OUTAGE_BACKOFF =
+      new ExponentialBackoff(MILLISECONDS.toNanos(20), SECONDS.toNanos(2));
+
   /** A server that responds may be about to open the range, so the first retries come soon. */
   private static final ExponentialBackoff REQUEST_BACKOFF =
       new ExponentialBackoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(50));

@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -21,9 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Admission {
   /** A batch holds back the outcomes of the other ranges in its request for at most this long. */
-  public static final long WRITE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
-
-  static final long READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  public static final long TASK_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   /**
    * Further reads wait in the fair scheduler, instead of the FIFO queue of the disk threads. Bulk
@@ -34,7 +33,9 @@ public final class Admission {
   /** A slower read gives up its slot, so that an unreachable run does not block other reads. */
   static final long READ_SLOT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final long UNREAD_POLL_NANOS = MILLISECONDS.toNanos(10);
+  /** How often throttled flows try again, and unread responses are measured. */
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
 
@@ -47,22 +48,21 @@ public final class Admission {
   private final FairScheduler writeScheduler;
   private final FairScheduler readScheduler;
   private final Set<ClientAccount> clientsWithUnreadResponses = new LinkedHashSet<>();
-  private final StepTimer unreadPoll;
-  private int usedReadSlotCount;
+  private final StepTimer pollTimer;
+
+  /** When each occupied read slot times out, in ascending order. */
+  private final Object2LongLinkedOpenHashMap<CompletableFuture<?>> slotDeadlinesNanos =
+      new Object2LongLinkedOpenHashMap<>();
+
   private long lastRetryNanos;
 
   public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
     this.loop = loop;
     this.budget = budget;
-    unreadPoll = new StepTimer(loop, this::pollUnreadResponses);
+    pollTimer = new StepTimer(loop, this::pollResources);
     credits = new CreditPool(loop, budget.requests().getLimitBytes());
-    writeScheduler = new FairScheduler(loop, sliceNanos, WRITE_TIMEOUT_NANOS, isSparse -> true);
-    readScheduler =
-        new FairScheduler(
-            loop,
-            sliceNanos,
-            READ_TIMEOUT_NANOS,
-            isSparse -> usedReadSlotCount < (isSparse ? READ_SLOT_COUNT : READ_SLOT_COUNT / 2));
+    writeScheduler = new FairScheduler(loop, sliceNanos, isSparse -> true, this::schedulePoll);
+    readScheduler = new FairScheduler(loop, sliceNanos, this::hasReadSlot, this::schedulePoll);
   }
 
   public MemoryBudget getBudget() {
@@ -92,22 +92,26 @@ public final class Admission {
     return account;
   }
 
+  /** Returns whether another read of a sparse or bulk flow may wait for a disk. */
+  public boolean hasReadSlot(boolean isSparse) {
+    return slotDeadlinesNanos.size() < (isSparse ? READ_SLOT_COUNT : READ_SLOT_COUNT / 2);
+  }
+
   /** Takes a read slot until {@code evaluation} completes in any way, or the slot times out. */
   public void occupyReadSlot(CompletableFuture<?> evaluation) {
     if (evaluation.isDone()) {
       return;
     }
-    usedReadSlotCount++;
-    CompletableFuture<Void> released = new CompletableFuture<>();
-    EventLoop.Timer timeout = loop.schedule(READ_SLOT_TIMEOUT_NANOS, () -> released.complete(null));
-    loop.observe(evaluation, result -> released.complete(null), failure -> released.complete(null));
+    long deadlineNanos = loop.getMonotonicNanos() + READ_SLOT_TIMEOUT_NANOS;
+    slotDeadlinesNanos.put(evaluation, deadlineNanos);
+    pollTimer.runBy(deadlineNanos);
     loop.observe(
-        released,
-        unused -> {
-          timeout.cancel();
-          usedReadSlotCount--;
-          readScheduler.scheduleSlice();
-        });
+        evaluation, result -> releaseReadSlot(evaluation), failure -> releaseReadSlot(evaluation));
+  }
+
+  private void releaseReadSlot(CompletableFuture<?> evaluation) {
+    slotDeadlinesNanos.removeLong(evaluation);
+    readScheduler.scheduleSlice();
   }
 
   /** Returns whether there is memory for {@code byteCount} more bytes of responses to a client. */
@@ -118,17 +122,32 @@ public final class Admission {
   /** Counts what has been sent to {@code client} as used memory, until the client has read it. */
   private void trackSentResponses(ClientAccount client) {
     if (client.updateUnreadBytes() && clientsWithUnreadResponses.add(client)) {
-      unreadPoll.runBy(loop.getMonotonicNanos() + UNREAD_POLL_NANOS);
+      schedulePoll();
     }
   }
 
-  private void pollUnreadResponses() {
+  private void schedulePoll() {
+    pollTimer.runBy(loop.getMonotonicNanos() + POLL_INTERVAL_NANOS);
+  }
+
+  /** Frees what has timed out or been read, and lets the throttled flows try again. */
+  private void pollResources() {
     long nowNanos = loop.getMonotonicNanos();
     clientsWithUnreadResponses.forEach(client -> client.enforceReadTimeout(nowNanos));
     clientsWithUnreadResponses.removeIf(client -> !client.updateUnreadBytes());
     if (!clientsWithUnreadResponses.isEmpty()) {
-      unreadPoll.runBy(nowNanos + UNREAD_POLL_NANOS);
+      schedulePoll();
     }
+    while (!slotDeadlinesNanos.isEmpty()) {
+      long deadlineNanos = slotDeadlinesNanos.getLong(slotDeadlinesNanos.firstKey());
+      if (deadlineNanos > nowNanos) {
+        pollTimer.runBy(deadlineNanos);
+        break;
+      }
+      releaseReadSlot(slotDeadlinesNanos.firstKey());
+    }
+    writeScheduler.resumeThrottledFlows();
+    readScheduler.resumeThrottledFlows();
   }
 
   /** Refuses a small request because of {@code cause}, with a retry hint. */

@@ -12,6 +12,9 @@ public final class ClientAccount {
 
   static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** A client that has not used its credit or prefetched page by then has paused or vanished. */
+  public static final long NEXT_REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   /** Maintained by {@link CreditPool}. */
   CreditPool.@Nullable Credit credit;
 

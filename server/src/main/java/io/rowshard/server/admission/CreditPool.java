@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
  */
 public final class CreditPool {
   /** Well below the scheduler's timeout, so that a request with a credit is not refused. */
-  static final long TARGET_QUEUE_NANOS = Admission.WRITE_TIMEOUT_NANOS / 4;
+  static final long TARGET_QUEUE_NANOS = Admission.TASK_TIMEOUT_NANOS / 4;
 
   static final long MIN_LIMIT_BYTES = 2 << 20;
 
@@ -30,9 +30,6 @@ public final class CreditPool {
 
   /** With older rows waiting, small requests would take the capacity that those need. */
   static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
-
-  /** A client that has not used its credit by then has paused or vanished. */
-  static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** One client's entry in the queue. */
   public record Waiter(
@@ -199,7 +196,7 @@ public final class CreditPool {
               Math.max(MIN_CREDIT_BYTES, getShareBytes()));
       revokeCredit(client);
       client.credit =
-          new Credit(byteCount, loop.schedule(CREDIT_TIMEOUT_NANOS, () -> revokeCredit(client)));
+          new Credit(byteCount, loop.schedule(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS, () -> revokeCredit(client)));
       usedBytes += byteCount;
       waiter.grantListener().accept(byteCount);
     }

@@ -35,13 +35,11 @@ public final class FairScheduler {
   /** A single overrun may be a pause of the process. */
   private static final int MIN_PAUSED_OVERRUN_COUNT = 2;
 
-  private static final long THROTTLE_NANOS = MILLISECONDS.toNanos(5);
-
   private final EventLoop loop;
   private final long sliceNanos;
   private final long quantumNanos;
-  private final long timeoutNanos;
   private final Capacity capacity;
+  private final Runnable throttleListener;
   private final TimeSlices slices;
   private final Deque<Flow> sparseFlows = new ArrayDeque<>();
   private final Deque<Flow> bulkFlows = new ArrayDeque<>();
@@ -55,11 +53,11 @@ public final class FairScheduler {
 
   private long usedSliceNanos;
 
-  /** Creates a scheduler that refuses a task {@code timeoutNanos} after its submission. */
-  FairScheduler(EventLoop loop, long sliceNanos, long timeoutNanos, Capacity capacity) {
+  /** {@code throttleListener} must cause a later call of {@link #resumeThrottledFlows}. */
+  FairScheduler(EventLoop loop, long sliceNanos, Capacity capacity, Runnable throttleListener) {
     this.loop = loop;
     this.sliceNanos = sliceNanos;
-    this.timeoutNanos = timeoutNanos;
+    this.throttleListener = throttleListener;
     this.capacity = capacity;
     quantumNanos = sliceNanos / QUANTA_PER_SLICE;
     slices = new TimeSlices(loop, sliceNanos, this::runSlice);
@@ -74,7 +72,7 @@ public final class FairScheduler {
     if (status == Status.DONE) {
       return;
     }
-    long waitNanos = Math.max(timeoutNanos, task.getWaitNanos());
+    long waitNanos = Math.max(Admission.TASK_TIMEOUT_NANOS, task.getWaitNanos());
     task.hold =
         HeldRequest.tryHold(
             loop, task.client, task.getRequestBytes(), waitNanos, () -> cancel(task));
@@ -170,26 +168,34 @@ public final class FairScheduler {
       task.recordStep(elapsedNanos >= quantumNanos);
       range.overrunCount = elapsedNanos > sliceNanos ? range.overrunCount + 1 : 0;
       if (range.overrunCount >= MIN_PAUSED_OVERRUN_COUNT) {
-        overrunPauseEndNanos = startNanos + elapsedNanos + Math.min(elapsedNanos, timeoutNanos / 2);
+        overrunPauseEndNanos = startNanos + elapsedNanos + computePauseNanos(elapsedNanos);
       }
     }
     return status;
   }
 
   /**
+   * Returns the pause after indivisible work that delayed all requests by {@code delayNanos}. It
+   * leaves the next such task time to run before its timeout.
+   */
+  public static long computePauseNanos(long delayNanos) {
+    return Math.min(delayNanos, Admission.TASK_TIMEOUT_NANOS / 2);
+  }
+
+  /**
    * Throttled flows keep their order, so returning capacity goes to the one that waited longest.
    */
   private void throttle(Flow flow) {
-    if (throttledFlows.isEmpty()) {
-      loop.schedule(THROTTLE_NANOS, this::resumeThrottledFlows);
-    }
     throttledFlows.add(flow);
+    throttleListener.run();
   }
 
-  private void resumeThrottledFlows() {
-    bulkFlows.addAll(throttledFlows);
-    throttledFlows.clear();
-    scheduleSlice();
+  void resumeThrottledFlows() {
+    if (!throttledFlows.isEmpty()) {
+      bulkFlows.addAll(throttledFlows);
+      throttledFlows.clear();
+      scheduleSlice();
+    }
   }
 
   private void enqueue(Task task) {

@@ -1,5 +1,7 @@
 package io.rowshard.server.backup;
 
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,10 +37,12 @@ public final class BackupService {
 
   private final EventLoop loop;
   private final RunFiles files;
+  private final Admission admission;
   private final Map<Long, RunDownload> downloadsByToken = new LinkedHashMap<>();
   private int transferCount;
 
-  public BackupService(EventLoop loop, RunFiles files) {
+  public BackupService(EventLoop loop, RunFiles files, Admission admission) {
+    this.admission = admission;
     this.loop = loop;
     this.files = files;
   }
@@ -114,9 +118,19 @@ public final class BackupService {
     }
     download.renewLease(() -> downloadsByToken.remove(request.getToken()));
     CompletableFuture<List<FileInfo>> poll = download.getResult().copy();
-    loop.schedule(POLL_WAIT_NANOS, () -> poll.complete(List.of()));
+    HeldRequest hold =
+        HeldRequest.tryHold(
+            loop,
+            admission.getAccount(responder.getPeer()),
+            /* contentBytes= */ 0,
+            POLL_WAIT_NANOS,
+            () -> poll.complete(List.of()));
+    if (hold == null) {
+      admission.refuseAsOverloaded(responder, "too many requests wait");
+      return;
+    }
     loop.observe(
-        poll,
+        poll.whenComplete((newFiles, failure) -> hold.release()),
         newFiles ->
             responder.respond(
                 DownloadRunsResponse.newBuilder()

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * get, which pages, waits or reports the error. Spanning ranges, it is scheduled by client alone.
  */
 final class BatchRead extends Task implements GroupCommitter.Waiter {
-  /** The gets that may wait for runs at a time. */
-  private static final int MAX_RUNNING_COUNT = 8;
-
   private final ReadContext context;
   private final GetBatchRequest request;
   private final ParsedSelection selection;
@@ -41,7 +38,6 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
   private int keyIndex;
 
   private int runningCount;
-  private boolean isParked;
 
   /** The size of all results, including those that were dropped. */
   private long resultBytes;
@@ -68,10 +64,6 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
   @Override
   protected Status runStep(long deadlineNanos) {
     while (rangeIndex < request.getRangesCount() && resultBytes < MAX_PAGE_BYTES) {
-      if (runningCount == MAX_RUNNING_COUNT) {
-        isParked = true;
-        return Status.PARKED;
-      }
       if (!context.admission().admitsResponse(client, GET_COST_BYTES)) {
         if (keyIndex == 0) {
           return Status.THROTTLED;
@@ -80,7 +72,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
       }
       startNextGet();
       if (rangeIndex < request.getRangesCount()
-          && context.loop().getMonotonicNanos() >= deadlineNanos) {
+          && (context.loop().getMonotonicNanos() >= deadlineNanos || !context.admission().hasReadSlot(/* isSparse= */ false))) {
         return Status.RUNNABLE;
       }
     }
@@ -162,10 +154,6 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
 
   private void finishGet() {
     runningCount--;
-    if (isParked) {
-      isParked = false;
-      context.admission().getReadScheduler().resume(this);
-    }
     answerIfComplete();
   }
 

@@ -1,5 +1,6 @@
 package io.rowshard.server.read;
 
+import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -20,14 +21,12 @@ import java.util.concurrent.CompletableFuture;
  * older than its request, but newer than the scan's start, which is all that a scan promises.
  */
 final class PagePrefetcher {
-  static final long EXPIRY_NANOS = SECONDS.toNanos(1);
-
   private record Prefetch(
       RangeStore store,
       ScanRequest request,
       PeerIdentity caller,
       CompletableFuture<ByteBuf> page,
-      EventLoop.Timer expiry,
+      HeldRequest hold,
       ClientAccount client) {
     void releaseMemory() {
       client.releaseResponse(request.getByteLimit());
@@ -67,7 +66,7 @@ final class PagePrefetcher {
     Prefetch prefetch = prefetchesByScanId.get(request.getScanId());
     CompletableFuture<ByteBuf> page;
     if (prefetch != null && prefetch.canAnswer(request, caller)) {
-      prefetchesByScanId.remove(request.getScanId()).expiry.cancel();
+      prefetchesByScanId.remove(request.getScanId()).hold.release();
       prefetch.releaseMemory(); // The request has its own reservation.
       page = prefetch.page;
     } else {
@@ -102,17 +101,25 @@ final class PagePrefetcher {
                   ? remainder.setEndKey(summary.resumeKey())
                   : remainder.setStartKey(summary.resumeKey()))
               .build();
-      EventLoop.Timer expiry = loop.schedule(EXPIRY_NANOS, () -> discardPrefetch(scanId));
-      client.reserveResponse(next.getByteLimit());
-      prefetchesByScanId.put(
-          scanId, new Prefetch(store, next, caller, store.scan(next, caller), expiry, client));
+      HeldRequest hold =
+          HeldRequest.tryHold(
+              loop,
+              client,
+              next.getSerializedSize(),
+              ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS,
+              () -> discardPrefetch(scanId));
+      if (hold != null) {
+        client.reserveResponse(next.getByteLimit());
+        prefetchesByScanId.put(
+            scanId, new Prefetch(store, next, caller, store.scan(next, caller), hold, client));
+      }
     }
   }
 
   private void discardPrefetch(long scanId) {
     Prefetch prefetch = prefetchesByScanId.remove(scanId);
     if (prefetch != null) {
-      prefetch.expiry.cancel();
+      prefetch.hold.release();
       loop.observe(
           prefetch.page,
           page -> {

@@ -1,5 +1,9 @@
 package io.rowshard.server.write;
 
+import io.rowshard.server.admission.FairScheduler;
+import static java.util.Comparator.comparingLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.admission.Admission;
 
@@ -18,11 +22,12 @@ final class LargeRecordWindow {
 
   private static final int CAPACITY_BYTES = 4 << 20;
 
-  /** A commit that waited for a failed replica says nothing about the record's cost. */
-  private static final long MAX_PAUSE_NANOS = Admission.WRITE_TIMEOUT_NANOS / 2;
+  /** A committed record that still occupies the window. */
+  private record Pause(long endNanos, int recordBytes) {}
 
   private final EventLoop loop;
   private final GroupCommitter groups;
+  private final Queue<Pause> pauses = new PriorityQueue<>(comparingLong(Pause::endNanos));
   private long usedBytes;
 
   LargeRecordWindow(EventLoop loop, GroupCommitter groups) {
@@ -32,6 +37,9 @@ final class LargeRecordWindow {
 
   /** Returns whether a record of any size may be added. */
   boolean isOpen() {
+    while (!pauses.isEmpty() && pauses.element().endNanos <= loop.getMonotonicNanos()) {
+      usedBytes -= pauses.remove().recordBytes;
+    }
     return usedBytes < CAPACITY_BYTES;
   }
 
@@ -46,8 +54,9 @@ final class LargeRecordWindow {
         new GroupCommitter.Waiter() {
           @Override
           public void onCommit() {
-            long pauseNanos = Math.min(loop.getMonotonicNanos() - startNanos, MAX_PAUSE_NANOS);
-            loop.schedule(pauseNanos, () -> usedBytes -= recordBytes);
+            long nowNanos = loop.getMonotonicNanos();
+            long pauseNanos = FairScheduler.computePauseNanos(nowNanos - startNanos);
+            pauses.add(new Pause(nowNanos + pauseNanos, recordBytes));
           }
 
           @Override

@@ -76,10 +76,10 @@ final class CreditPoolTest {
       addWaiter(MAX_LIMIT_BYTES, 0); // Takes half of the limit until its timeout.
       runSteps();
     }
-    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS / 4));
+    simulation.runFor(Duration.ofNanos(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS / 4));
     addWaiter(1_000, rowNanos);
 
-    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS));
+    simulation.runFor(Duration.ofNanos(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS));
 
     assertThat(Iterables.getLast(grants).byteCount()).isBetween(3_900, 4_100);
   }
@@ -98,7 +98,7 @@ final class CreditPoolTest {
   void unusedCreditsExpire() {
     LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, index));
 
-    simulation.runFor(Duration.ofNanos(CreditPool.CREDIT_TIMEOUT_NANOS).plusMillis(10));
+    simulation.runFor(Duration.ofNanos(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS).plusMillis(10));
 
     assertThat(grants).hasSize(2 * GRANTS_AT_MIN_LIMIT);
   }

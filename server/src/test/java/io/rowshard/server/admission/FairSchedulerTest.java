@@ -203,7 +203,7 @@ final class FairSchedulerTest {
     scheduler.submit(task);
     assertThat(budget.requests().getUsedBytes()).isPositive();
     simulation.runUntil(
-        () -> task.refusalCount > 0, Duration.ofNanos(2 * Admission.READ_TIMEOUT_NANOS));
+        () -> task.refusalCount > 0, Duration.ofNanos(2 * Admission.TASK_TIMEOUT_NANOS));
 
     task.blockedStatus = null;
     scheduler.resume(task);

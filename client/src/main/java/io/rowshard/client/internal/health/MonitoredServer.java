@@ -27,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * the keep-alive requests and probes that the state calls for.
  */
 public final class MonitoredServer {
-  /** The first delays are short, because a new connection may fail in the same brief fault. */
-  private static final ExponentialBackoff PROBE_BACKOFF =
-      new ExponentialBackoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(4));
-
   /** A get of no range, which a running server refuses at once. */
   private static final GetRequest PROBE =
       GetRequest.newBuilder().setRowKey(ByteString.copyFromUtf8("probe")).build();
@@ -65,7 +61,7 @@ public final class MonitoredServer {
     this.context = context;
     this.monitor = monitor;
     this.channel = channel;
-    probes = new RetrySchedule(context, PROBE_BACKOFF);
+    probes = new RetrySchedule(context, RetrySchedule.OUTAGE_BACKOFF);
   }
 
   public void addQueue(RequestQueue queue) {

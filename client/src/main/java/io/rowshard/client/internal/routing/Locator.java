@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * routes, and nothing is fetched while writes and reads succeed.
  */
 public final class Locator {
-  private static final ExponentialBackoff FETCH_BACKOFF =
-      new ExponentialBackoff(MILLISECONDS.toNanos(20), SECONDS.toNanos(2));
-
   private static final long NOT_WATCHING = Long.MIN_VALUE;
 
   private final ClientContext context;
@@ -82,7 +79,7 @@ public final class Locator {
     this.channels = channels;
     this.clock = clock;
     waiters = new MapWaiters(context, cache, clock);
-    failureRetries = new RetrySchedule(context, FETCH_BACKOFF);
+    failureRetries = new RetrySchedule(context, RetrySchedule.OUTAGE_BACKOFF);
     staleRetries = new RetrySchedule(context);
     timer = new StepTimer(context.loop(), this::runStep);
   }
@@ -185,7 +182,7 @@ public final class Locator {
   private void scheduleWatch(long waitStartNanos) {
     if (watchStartNanos == NOT_WATCHING && waiters.isEmpty()) {
       // Jitter spreads the polls of the clients that notice the same failure.
-      long jitterNanos = FETCH_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
+      long jitterNanos = RetrySchedule.OUTAGE_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
       nextFetchNanos = Math.max(nextFetchNanos, context.getNowNanos() + jitterNanos);
     }
     watchStartNanos = Math.max(watchStartNanos, waitStartNanos);
