@@ -114,10 +114,13 @@ class LargeRowTest {
   void selectionReadsOnlyItsFragments() {
     writeInterleavedRuns(1);
     fixture.files.readBytes = 0;
-    CellSelection.Builder selection = CellSelection.newBuilder();
-    Stream.of("c010", "c011", "c900", "c901")
-        .map(ByteString::copyFromUtf8)
-        .forEach(selection.getColumnsBuilder()::addBounds);
+    CellSelection.Builder selection =
+        CellSelection.newBuilder()
+            .setColumns(
+                StoreFixture.encodeBounds(
+                    Stream.of("c010", "c011", "c900", "c901")
+                        .map(ByteString::copyFromUtf8)
+                        .toList()));
     expected.keySet().retainAll(List.of("c010", "c900"));
 
     assertSameCells(fixture.simulation.await(fixture.getAsync(ROW, selection.build())), expected);

@@ -393,15 +393,14 @@ class ModelTest {
         return selection.build();
       }
       if (random.nextBoolean()) {
-        selection
-            .getColumnsBuilder()
-            .addAllBounds(
+        selection.setColumns(
+            StoreFixture.encodeBounds(
                 Stream.generate(() -> generateText(random.nextInt(4)))
                     .limit(random.nextInt(7))
                     .distinct()
                     .sorted()
                     .map(bound -> ByteString.copyFrom(toBytes(bound)))
-                    .toList());
+                    .toList()));
       }
       if (random.nextInt(3) == 0) {
         selection.setStartMillis(getNowMillis() - random.nextInt(choose(3, 1_000, 20_000)));

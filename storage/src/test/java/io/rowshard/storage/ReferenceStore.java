@@ -223,7 +223,7 @@ final class ReferenceStore {
     for (String column : get(rowKey, nowMillis).keySet()) {
       Cell cell = requireNonNull(requireNonNull(rows.get(rowKey)).get(column));
       long boundCount =
-          selection.getColumns().getBoundsList().stream()
+          StoreFixture.decodeBounds(selection).stream()
               .filter(bound -> bound.toString(ISO_8859_1).compareTo(column) <= 0)
               .count();
       if ((!selection.hasColumns() || boundCount % 2 == 1)

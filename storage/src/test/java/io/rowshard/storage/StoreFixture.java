@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -346,5 +347,17 @@ final class StoreFixture {
           showsTimestamps ? formatCell(value, cell.getTimestampMillis()) : value);
     }
     return cells;
+  }
+
+  static ByteString encodeBounds(List<ByteString> bounds) {
+    return CellSelection.ColumnRanges.newBuilder().addAllBounds(bounds).build().toByteString();
+  }
+
+  static List<ByteString> decodeBounds(CellSelection selection) {
+    try {
+      return CellSelection.ColumnRanges.parseFrom(selection.getColumns()).getBoundsList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 }

@@ -59,10 +59,8 @@ class WideSelectionTest {
   }
 
   private static CellSelection createSelection(List<String> bounds) {
-    CellSelection.Builder selection = CellSelection.newBuilder();
-    bounds.forEach(
-        bound -> selection.getColumnsBuilder().addBounds(ByteString.copyFromUtf8(bound)));
-    return selection.build();
+    List<ByteString> encoded = bounds.stream().map(ByteString::copyFromUtf8).toList();
+    return CellSelection.newBuilder().setColumns(StoreFixture.encodeBounds(encoded)).build();
   }
 
   private Map<String, Map<String, String>> scanRows(

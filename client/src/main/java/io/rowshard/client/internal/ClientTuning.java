@@ -60,7 +60,6 @@ public record ClientTuning(
 
     Builder maxInFlightRequests(int value);
 
-
     Builder lateNanos(long value);
 
     Builder unhealthyNanos(long value);

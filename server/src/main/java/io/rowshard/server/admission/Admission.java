@@ -1,6 +1,5 @@
 package io.rowshard.server.admission;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -11,6 +10,7 @@ import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcPeer;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.StepTimer;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

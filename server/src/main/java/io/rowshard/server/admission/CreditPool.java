@@ -196,7 +196,9 @@ public final class CreditPool {
               Math.max(MIN_CREDIT_BYTES, getShareBytes()));
       revokeCredit(client);
       client.credit =
-          new Credit(byteCount, loop.schedule(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS, () -> revokeCredit(client)));
+          new Credit(
+              byteCount,
+              loop.schedule(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS, () -> revokeCredit(client)));
       usedBytes += byteCount;
       waiter.grantListener().accept(byteCount);
     }

@@ -1,7 +1,6 @@
 package io.rowshard.server.admission;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
 import io.rowshard.runtime.EventLoop;

@@ -1,7 +1,5 @@
 package io.rowshard.server.backup;
 
-import io.rowshard.server.admission.Admission;
-import io.rowshard.server.admission.HeldRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +18,8 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.RunFiles;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.HeldRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,8 @@ package io.rowshard.server.read;
 
 import static io.rowshard.server.read.ReadProcessor.GET_COST_BYTES;
 import static io.rowshard.server.read.ReadProcessor.MAX_PAGE_BYTES;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -28,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchRead extends Task implements GroupCommitter.Waiter {
   private final ReadContext context;
   private final GetBatchRequest request;
-  private final ParsedSelection selection;
   private final Responder<ByteBuf> responder;
   private final ByteBuf response = Unpooled.buffer();
+
+  /** Null before the first step. */
+  private @Nullable ParsedSelection selection;
 
   // The next key.
   private int rangeIndex;
@@ -52,17 +56,21 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
       ReadContext context,
       ClientAccount client,
       GetBatchRequest request,
-      ParsedSelection selection,
       Responder<ByteBuf> responder) {
     super(client, client.getReadFlow(), client.getReadFlow());
     this.context = context;
     this.request = request;
-    this.selection = selection;
     this.responder = responder;
   }
 
   @Override
   protected Status runStep(long deadlineNanos) {
+    if (selection == null) {
+      selection = ReadProcessor.parseSelection(request.getSelection(), responder);
+      if (selection == null) {
+        return Status.DONE;
+      }
+    }
     while (rangeIndex < request.getRangesCount() && resultBytes < MAX_PAGE_BYTES) {
       if (!context.admission().admitsResponse(client, GET_COST_BYTES)) {
         if (keyIndex == 0) {
@@ -72,7 +80,8 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
       }
       startNextGet();
       if (rangeIndex < request.getRangesCount()
-          && (context.loop().getMonotonicNanos() >= deadlineNanos || !context.admission().hasReadSlot(/* isSparse= */ false))) {
+          && (context.loop().getMonotonicNanos() >= deadlineNanos
+              || !context.admission().hasReadSlot(/* isSparse= */ false))) {
         return Status.RUNNABLE;
       }
     }
@@ -104,7 +113,8 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
     range.getLoad().addRead();
     revealsOpenGroup |= context.isInOpenGroup(range, ReadProcessor.getRowMask(key));
     long previousSnapshotBytes = context.snapshotBytes().getAsLong();
-    CompletableFuture<ByteBuf> page = range.getStore().get(key, selection, responder.getCaller());
+    CompletableFuture<ByteBuf> page =
+        range.getStore().get(key, requireNonNull(selection), responder.getCaller());
     long costBytes =
         GET_COST_BYTES + Math.max(0, context.snapshotBytes().getAsLong() - previousSnapshotBytes);
     client.reserveResponse(costBytes);
@@ -159,7 +169,13 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
 
   @Override
   protected int getRequestBytes() {
-    return 2 * request.getSerializedSize();
+    return 4 * request.getSerializedSize(); // Each decoded key and column bound is an object.
+  }
+
+  /** An earlier response would make the client send the selection and the other keys again. */
+  @Override
+  protected long getWaitNanos() {
+    return MILLISECONDS.toNanos(request.getWaitMillis());
   }
 
   /** Returns the rows that have been started, so that a long batch makes progress. */

@@ -1,8 +1,5 @@
 package io.rowshard.server.read;
 
-import io.rowshard.server.admission.HeldRequest;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
@@ -10,6 +7,7 @@ import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.HeldRequest;
 import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.storage.RangeStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

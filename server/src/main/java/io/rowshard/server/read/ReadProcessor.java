@@ -61,7 +61,13 @@ public final class ReadProcessor {
    * @param waitMillis how long its client waits. An earlier refusal would only cause a retry.
    */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
-  private record Target(byte[] key, long rowMask, long operationId, long readId, int waitMillis) {}
+  private record Target(
+      byte[] key,
+      long rowMask,
+      CellSelection selection,
+      long operationId,
+      long readId,
+      int waitMillis) {}
 
   private final EventLoop loop;
   private final Admission admission;
@@ -101,9 +107,11 @@ public final class ReadProcessor {
     return RangeLogPosition.getRowMask(Unpooled.wrappedBuffer(key), 0, key.length);
   }
 
-  /** Returns null after refusing the request, if {@code selection} is invalid. */
-  private static @Nullable ParsedSelection parseSelection(
-      CellSelection selection, Responder<?> responder) {
+  /**
+   * Returns null after refusing the request, if {@code selection} is invalid. A wide one takes a
+   * millisecond, so only a step of the scheduler calls this.
+   */
+  static @Nullable ParsedSelection parseSelection(CellSelection selection, Responder<?> responder) {
     try {
       return new ParsedSelection(selection);
     } catch (IllegalArgumentException e) {
@@ -124,24 +132,17 @@ public final class ReadProcessor {
               .formatted(Limits.MAX_BATCH_KEY_COUNT, keyCounts.getSum(), keyCounts.getCount()));
       return;
     }
-    ParsedSelection selection = parseSelection(request.getSelection(), responder);
-    if (selection != null) {
-      ClientAccount client = admission.getAccount(responder.getPeer());
-      admission
-          .getReadScheduler()
-          .submit(new BatchRead(context, client, request, selection, responder));
-    }
+    ClientAccount client = admission.getAccount(responder.getPeer());
+    admission.getReadScheduler().submit(new BatchRead(context, client, request, responder));
   }
 
   void startGet(Range range, GetRequest request, Responder<ByteBuf> responder) {
-    if (parseSelection(request.getSelection(), responder) == null) {
-      return;
-    }
     byte[] key = request.getRowKey().toByteArray();
     Target target =
         new Target(
             key,
             getRowMask(key),
+            request.getSelection(),
             request.getOperationId(),
             request.getReadId(),
             request.getWaitMillis());
@@ -180,9 +181,6 @@ public final class ReadProcessor {
               .formatted(request.getRowLimit(), request.getByteLimit()));
       return;
     }
-    if (parseSelection(request.getSelection(), responder) == null) {
-      return;
-    }
     if (request.getExclusionsCount() > Limits.MAX_EXCLUSION_COUNT) {
       responder.fail(
           Code.INVALID_ARGUMENT,
@@ -198,6 +196,7 @@ public final class ReadProcessor {
         new Target(
             startKey,
             ALL_ROWS,
+            request.getSelection(),
             request.getOperationId(),
             ColumnPage.NO_READ_ID,
             request.getWaitMillis());
@@ -307,6 +306,8 @@ public final class ReadProcessor {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");
       } else if (!admitsResponse(estimatedBytes)) {
         return Status.THROTTLED;
+      } else if (parseSelection(target.selection, responder) == null) {
+        tracked.finish();
       } else {
         startEvaluation();
         context.holdResponse(this, context.isInOpenGroup(range, target.rowMask));

@@ -1,11 +1,11 @@
 package io.rowshard.server.write;
 
-import io.rowshard.server.admission.FairScheduler;
 import static java.util.Comparator.comparingLong;
+
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.admission.FairScheduler;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.admission.Admission;
 
 /**
  * Limits the share of the log that large records take. The log commits in order, so every write and

@@ -1,8 +1,6 @@
 package io.rowshard.client.internal.health;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
@@ -16,7 +14,6 @@ import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.runtime.ExponentialBackoff;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

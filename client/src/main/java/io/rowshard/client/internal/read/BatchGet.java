@@ -116,7 +116,7 @@ final class BatchGet {
           .add(index);
     }
     List<Map<Integer, IntList>> servers = List.copyOf(indexesByServerAndRange.values());
-    GetBatchRequest request = createRequest(routes, servers.get(0));
+    GetBatchRequest.Builder request = createRequest(routes, servers.get(0));
     indexes.clear();
     servers.get(0).values().forEach(indexes::addAll);
     caller.call(
@@ -124,7 +124,7 @@ final class BatchGet {
         operation,
         new Destination(owner, request.getRanges(0).getRangeId(), /* isContinuation= */ false),
         Methods.GET_BATCH,
-        waitMillis -> request,
+        waitMillis -> request.setWaitMillis(waitMillis).build(),
         body -> decodeRows(body, indexes));
     for (Map<Integer, IntList> ranges : servers.subList(1, servers.size())) {
       IntList otherIndexes = new IntArrayList();
@@ -133,7 +133,8 @@ final class BatchGet {
     }
   }
 
-  private GetBatchRequest createRequest(TableRoutes routes, Map<Integer, IntList> indexesByRange) {
+  private GetBatchRequest.Builder createRequest(
+      TableRoutes routes, Map<Integer, IntList> indexesByRange) {
     GetBatchRequest.Builder request = GetBatchRequest.newBuilder().setSelection(selection);
     indexesByRange.forEach(
         (rangeIndex, indexes) ->
@@ -147,7 +148,7 @@ final class BatchGet {
                             .mapToObj(keys::get)
                             .map(ByteString::copyFrom)
                             .toList())));
-    return request.build();
+    return request;
   }
 
   private boolean decodeRows(ByteBuf body, IntList indexes) {

@@ -23,7 +23,7 @@ public final class SelectionEncoder {
     CellSelection.Builder builder = CellSelection.newBuilder().setKeysOnly(options.isKeysOnly());
     List<ColumnRange> ranges = options.getColumnRanges();
     if (ranges != null) {
-      builder.setColumns(encodeUnion(ranges));
+      builder.setColumns(encodeUnion(ranges).build().toByteString());
     }
     if (options.getStartMillis() != Long.MIN_VALUE) {
       builder.setStartMillis(options.getStartMillis());

@@ -1,6 +1,5 @@
 package io.rowshard.client.internal.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -182,7 +181,8 @@ public final class Locator {
   private void scheduleWatch(long waitStartNanos) {
     if (watchStartNanos == NOT_WATCHING && waiters.isEmpty()) {
       // Jitter spreads the polls of the clients that notice the same failure.
-      long jitterNanos = RetrySchedule.OUTAGE_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
+      long jitterNanos =
+          RetrySchedule.OUTAGE_BACKOFF.getJitteredDelayNanos(0, context.loop().getRandom());
       nextFetchNanos = Math.max(nextFetchNanos, context.getNowNanos() + jitterNanos);
     }
     watchStartNanos = Math.max(watchStartNanos, waitStartNanos);
