@@ -117,6 +117,18 @@ final class BoundedStepScenarioTest {
     assertThat(scenario.getOwner().getMachine().getLongestStep()).isLessThan(Duration.ofMillis(20));
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = 1)
+  void widePutIsValidatedInTheBackground(long seed) {
+    Scenario scenario = createScenario(seed);
+    Put put = new Put(TABLE, KEY);
+    IntStream.range(0, 200_000).forEach(index -> put.add(Ints.toByteArray(index), KEY));
+
+    scenario.save(put);
+
+    assertThat(scenario.getOwner().getMachine().getLongestStep()).isLessThan(Duration.ofMillis(5));
+  }
+
   /** The former owners refuse each of thousands of waiting ranges with a redirect. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2})
