@@ -66,3 +66,15 @@ the invariants, found two defects that the random faults had not:
 
 Recorded in commit b27e5ba6. On six machines in three racks, three of them with a coordinator, `history` passes while a rack is cut off with the active coordinator,
 every machine loses power, and then one rack does. Seed 7101 saved 318,315 writes. During the cut, the other racks kept their full rate.
+
+## Mixed rows on real processes
+
+Timestamps, conditions and `RowMutations` were checked only in the simulation. `history` and `faults` now run the same search on a third table,
+with one client that sends only puts and deletes, since those of other clients wait behind mutations that need the replay. `FAULTS_DURING_RECOVERIES` kills or pauses
+two or three servers and the coordinator within one failover, beside splits and moves. It found [a crash at the restart](replay-cost.md#what-failed), and no wrong answer.
+
+| Deliberate defect | Result, one run each |
+|---|---|
+| A lookup prefers the lower timestamp | `KILL_SERVER` reports 55 violations |
+| A recovery replays only the first log of its chain | `FAULTS_DURING_RECOVERIES` misses 567 of 182,528 puts |
+| A replayed append extends a guarded cell | `ModelTest` had missed it with its many cells and rare crashes. Its variant with three cells and crashes during flushes fails within ten seeds; 3,000 pass without the defect. |
