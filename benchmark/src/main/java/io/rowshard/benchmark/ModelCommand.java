@@ -63,7 +63,7 @@ final class ModelCommand implements Runnable {
       paramLabel = "ROWS",
       description =
           "Rows per CPU second of the fleet shape on these machines, at default settings.")
-  private double newClusterRate = 17_250;
+  private double newClusterRate = 16_000;
 
   @Override
   public void run() {

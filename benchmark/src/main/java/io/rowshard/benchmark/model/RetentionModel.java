@@ -137,10 +137,12 @@ public record RetentionModel(
             - UnitCosts.FINAL_FLUSH_MICROS
             - Math.max(0, 1 - COMPILATION_SECONDS / getAgeSeconds()) * UnitCosts.COMPILATION_MICROS
             + UnitCosts.COLLECTION_MICROS;
-    double fileMicros = UnitCosts.FILE_CREATION_MICROS + UnitCosts.FILE_DELETION_MICROS;
+    double fileMicrosPerSecond =
+        server.filesPerSecond() * (UnitCosts.FILE_CREATION_MICROS + UnitCosts.FILE_DELETION_MICROS)
+            + server.fileCount() * UnitCosts.FILE_CHECK_MICROS_PER_SECOND;
     return new Micros(
         scale * baseMicros,
-        scale * server.filesPerSecond() / rowsPerSecond * fileMicros,
+        scale * fileMicrosPerSecond / rowsPerSecond,
         scale * (mergedRows * UnitCosts.MERGE_MICROS - copiedRows * UnitCosts.COMPRESSION_MICROS),
         scale
             * (readsPerRow * UnitCosts.RUN_READ_MICROS + probesPerRow * UnitCosts.RUN_PROBE_MICROS),

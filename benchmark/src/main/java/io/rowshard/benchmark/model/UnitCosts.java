@@ -39,7 +39,10 @@ final class UnitCosts {
   static final double COMPRESSION_MICROS = 1.8;
 
   /** Looking a key up in one file's cached indexes. */
-  static final double RUN_PROBE_MICROS = 3;
+  static final double RUN_PROBE_MICROS = 1.15;
+
+  /** The owner's and the holders' periodic checks of one file. */
+  static final double FILE_CHECK_MICROS_PER_SECOND = 0.35;
 
   static final double RUN_READ_MICROS = 350;
   static final double SCRUB_MICROS_PER_BYTE = 0.6 / 1_024;
