@@ -112,3 +112,49 @@ Scenarios with a fault have no probe.
 | `overload_percent_of_peak` | The saved rate during the overload, against the best 20 s of the search for the peak. |
 | `before_p99_ms`, `after_p99_ms` | The latency at a quarter of the peak: before the overload, and from 10 to 20 s after it. |
 | `probe_`, `small_get_`, `other_get_` | Latencies beside the workload. The probe's count from the scheduled time, minus a write's linger. |
+
+## Filters, batches, compound mutations and snapshots
+
+Nine scenarios cover these. None crashed or evicted a server, failed a call or gave a wrong answer, but four found starvation. Simulated figures are of one seed.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| A delete of a column range merged the whole row, on the loop if it was in a memtable. | Seek by the sparse or the column index | 19 deletes in 100,000 columns, simulated: 2,651 ms in a memtable, 70 ms in a run | 1.7 and 5.5 ms |
+| A compound mutation kept four sorted maps. | One sort, then indexes | A simulated step of 20,000 increments: 28 ms | 10 ms |
+| A batched get returned after 250 ms, and its client sent the 10,000 columns again. Decoding them took 60% of the loop, outside the scheduler. | The batch waits as long as its client, and columns stay encoded until their turn. | 196 and 501 batches in 20 s | 1,236, with the priority below |
+| Only a large put that had to wait was validated in the background. | Each waits for that, for at most 250 ms. | `WIDE_PUTS`: p99 147 ms | 106 ms |
+
+A range delete still counts the columns that a memtable has deleted in a run. A consumer that always deletes from the start of a row is therefore rejected after 65,536 deletes without a flush.
+
+### Long scans
+
+Foreground reads bypassed the holder's scheduler, and a read slot times out after 50 ms, so every scan had its fetch in the disk's queue. Simulated, with 64 filtered scans on disks of 125 MiB/s:
+
+| Large reads in flight | Live p99, with a linger of 20 ms | Share of the disks that scans get |
+|---|---|---|
+| Unlimited | 932 ms | 99% |
+| 2 MiB | 130 ms | 98% |
+| 1 MiB | 81 ms | 90% |
+| About 1 MiB, plus 128 MiB/s of the loop's delay (chosen) | 81 ms | 71% |
+
+The last term is for checkpoints during a recovery, when a loop runs few iterations; that case was not measured. The background rate was rejected on paper: it starts at 128 MiB/s on any disk.
+Reads that waited in the window looked late, and half of them were hedged. Large reads now have their own median, by length; the first wave of a burst is still hedged.
+
+## Noise and faults on a shared machine
+
+`nice` changed nothing, because each node has its own session and so its own scheduling group. `/proc/PID/task/TID/schedstat` showed that the loops waited longer for a core (34 s) than they ran (26 s).
+With a nice value of -10 for those groups, they still waited an eighth to two fifths of their running time. One run each, at a load average of 56 to 140:
+
+| Probe p99, ms | Ordinary priority, shared disk | Raised priority, tmpfs |
+|---|---|---|
+| `TABLE_CHURN` | 323; 135 | 82 |
+| `LARGE_CELL_APPENDS` | 384; 212 | **102** |
+| `WIDE_PUTS` | 359; 315 | **106** |
+| `SNAPSHOT_CHURN` | 426; 497 | **170** |
+| `WIDE_ROW_MUTATIONS` | 1,061; 419 | **260** |
+| `BATCHED_GETS`; its cold gets | 484; 250 | 98; **113** |
+| `LARGE_ROW_BATCHES`; its cold gets | 399; 229 | 61; **262** |
+| `BILLING_REPLAY` | | **101** |
+
+The left column is partly of older commits, and tmpfs hides what a disk adds. A record of 16 MB takes 60 ms to compress, replicate and commit even there, and every later write waits for it.
+Only records that span several groups would remove that. A compound mutation of 60,000 steps costs the loop about 70 ms in all, and a probe can meet one on the owner and on each follower.

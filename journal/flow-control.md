@@ -94,3 +94,31 @@ and `RangeWaiters` the polling of credit requests. Counted by name, without the 
 
 Retry hints remain for reads and map requests, which have no credits.
 A refusal for compaction pressure is random, so a credit cannot anticipate it.
+
+## A second count
+
+The method counts, in the main code of `client` and `server`, each call of `schedule` and each `StepTimer`, and each numeric or backoff constant and default of `ClientTuning` and
+`ServerConfig`. It omits encodings, object sizes, sentinels and unnamed literals, so its figures differ from those above.
+
+| Client; server | Timer sites | Time constants | Limits and ratios | Total |
+|---|---|---|---|---|
+| `0793b80` | 8; 16 | 20; 41 | 28; 29 | 142 |
+| `c903d366` | 9; 19 | 20; 44 | 30; 46 | 167 |
+| After the changes below | 9; 14 | 19; 40 | 28; 45 | **155** |
+
+Of the 155, 19 belong to later features: backups, snapshots, purges, merges, hot keys, prefix deletes, range listings and the client's recovery from a full heap.
+
+| Removed | Replacement |
+|---|---|
+| A timer for each read slot, for throttled flows and for unread responses; two intervals | One poll |
+| The read scheduler's own timeout | Reads wait as long as their client, so one timeout remains for all other tasks. |
+| The timer and the maximum pause of `LargeRecordWindow` | Throttled writers poll anyway, and the pause follows the rule for overruns. |
+| The timers of a prefetched page and of a restore's poll; the page's expiry | `HeldRequest`, and the timeout of a credit |
+| A batched get's limit of eight reads | The read slots |
+| The client's limit of 8 MiB in flight; its initial backlog | Credits; two batches |
+| Separate backoffs for probes and map requests | One |
+
+Seeds 1-600 passed before and after. Failed writes were 97,216 and 97,774, failed reads 66,011 and 65,367, and evictions 1,533 and 1,507. Refused writes were 1.78 and 1.96 million,
+but the two halves of the seeds differ by 69% upward and 26% downward, so a few seeds decide that sum.
+
+Retry hints stay, by calculation. A client's backoff restarts at each success, so thousands of partly served readers would retry every 10 to 50 ms, where hints allow 4,000 refusals a second in all.
