@@ -59,3 +59,17 @@ About a twentieth of a server's bytes are replicas. Their copies stayed in the c
 those disks. A copy of at least one stripe is now coded, which spreads it. Random replicas would also spread, but any three failures could then lose a file.
 
 On 12 real servers of one busy machine, all 11 survivors shared the repair of 123 MB of shards, and `wait-replicated` returned after 3.8 s. That is too little data for a rate.
+
+## Bytes per row, again
+
+The 519 to 537 bytes above did not reproduce at `ba134eb4`. Each row is seven samples of one run: 12 servers on one machine with `max-log-size=3MiB`, and
+`bench --shape equilibrium --ranges-per-server 10 --rate 16000`.
+
+| Time to live; clients | Bytes per live put | Shards | Replicas |
+|---|---|---|---|
+| 200 s; 4,000 | 572 to 576 | 492 | 81 |
+| 200 s; 400 | 554 to 556 | | |
+| 600 s; 4,000 | 539 to 543 | 482 | 59 |
+
+The replicas had no sawtooth, and in a shorter run 64 of those bytes were under 10 s old, so they are not garbage. Each flush holds a checkpoint of all sessions, and a window closes only at the next
+flush. Both weigh less with a longer time to live. The earlier run's options were not recorded in full, so a regression is not excluded.

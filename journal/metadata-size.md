@@ -75,3 +75,7 @@ reconnected and repeated their commits; one starved run committed nothing for 25
 
 In 220 s at load averages of 58 to 160, with a snapshot of 137 MB on each member, no server was evicted. In the median 5 s, commits took 46 ms at p50 and 196 ms at p99, and the longest took 2.2 s.
 The live heap was 399 MB on the active and 230 MB on a standby. Members now choose the log's margin at random, so that a quorum does not write its snapshots together; that gain was not measured.
+
+At `30c9edcc`, in three runs on a dedicated machine, failovers took 2.17, 1.72 and 1.70 s after SIGKILL and 2.34, 1.97 and 2.11 s after SIGSTOP, and evicted no server. **Only the third run held the update rate**,
+with a p50 of 0.12 to 0.46 s. In the others the host withheld 400 and 210 CPU seconds, against 53, and the p50 was 2 to 16 s. On the shared machine at a load average of 22, commits took 19 ms at p50 and
+57 ms at p99, and the active coordinator's loop 0.44 core. So the headroom is about twofold. A third of that loop decodes a commit's file lists, five times each.

@@ -172,3 +172,45 @@ once a second. That probably sets the p99 of gets during merges.
 | Appending a group at the end of its batch | 1%, but each increment that reads a run would need another group. |
 | Lower compile thresholds | They move the compilers' work out of the measured phase and into a restart. |
 | One array for a memtable's chains; edge-triggered `epoll` | Under 0.5% each. |
+
+## As many files as at day 30
+
+No earlier profile had more than 25 runs per range. Three servers were filled with 69 runs in each of 600 ranges, using `max-log-size=1MiB` and fan-ins of 200. Two copies
+then took the fleet shape with `--device-keys --idempotency-keys` at the same time, on a shared machine. Each cell is one server's profile in ms/s, after 200 s at 3,333 rows/s.
+
+| Change | Part of the profile | Old | New |
+|---|---|---|---|
+| A run keeps handles to its cached indexes, in place of up to three Guava lookups for each probe | `Run.peekPresence` | 28.0 | 10.5 |
+| A range skips its 2 s maintenance while its runs, the holders' health and the policy's period are unchanged | `maintainRuns` | 13.5 | 3.6 |
+| A directory is listed once in 30 s for each 10,000 files | `ReplicaInventory` | 4.6 | 0.2, as the profile had no listing; about 0.9 by calculation |
+| A scrubbed part counts as at least 32 KiB | The scrub of 8 KB files, in an earlier pair at 6,667 rows/s. This pair had larger files and no gain. | 32.5 | 12.3 |
+| All, with the young generation below | Rows per CPU second | 10,518 | 11,424 |
+
+The model had omitted the maintenance and the listings. Maintenance is not skipped while a holder is down, or while a range reads its footers after a move, at one in 2 s.
+
+## New clusters and equilibrium, again
+
+**Neither improved measurably, and both miss their targets.** Six servers on a dedicated machine, alternately, with `compare run` and a new cluster for each run:
+
+| Load | Version | Rows per CPU second | Write p99, ms | Get p99, ms |
+|---|---|---|---|---|
+| Fleet, after 60 s | `07e0e70` | 17,996; 18,628; 16,050 | 3.4; 3.5; 5.5 | 9.5; 9.7; 11.8 |
+| | `30c9edcc` | 14,747; 18,070; 15,990 | 5.1; 4.2; 5.3 | 14.3; 11.8; 13.1 |
+| Equilibrium, 45 s to live | HBase | 3,268; 3,318; 3,218 | 1,417; 2,818; 3,162 | 1,057; 2,114; 2,261 |
+| | `bb5c4d73`, before these changes | 12,277; 11,244; 11,394 | 6.0; 7.7; 6.2 | 15.4; 19.3; 14.2 |
+| | `adfeb853` | 11,693; 10,934; 12,181 | 5.9; 6.4; 5.7 | 16.6; 17.7; 16.2 |
+
+The next figures are from clusters of three servers that ran at the same time, on overloaded machines. Only their CPU times mean anything. In two such rounds the new fleet was 4 and 6% behind
+`07e0e70`: its loops took 70 ms/s more of 1,300, the optimizing compilers 55, the coordinators' loops 10 and flushes 40, and its relays 95 less.
+
+| Change | Gain by itself | Outcome |
+|---|---|---|
+| A young generation of at least a quarter of the heap, up to 160 MiB | In equilibrium, 40 and 42 pauses against 111 and 144, and half of the collector's CPU: 1% of a server. The longest pause rose from 68 to 76 ms. None in the fleet shape. | Kept. **The guess that pauses set the p99 of gets was wrong**, as the table shows. No failover was measured with it. |
+| `MaxTenuringThreshold=1` as well | None | Not kept. |
+| Huge pages for `malloc`, with memtable slabs of 8 MiB | 13,992 and 14,831 against 13,824 and 15,132 | Not kept. |
+| Half of the inlining limits | Compilers took 41 ms/s less, and the loops and relays 46 more. One pair. | Not kept. |
+| The default trap limits | 1%, in one pair | Not kept: the limits of 0 protect failovers. |
+| A checkpoint iterates over the outcomes instead of looking each up | The lookups were 0.7% of the equilibrium profile. Not measured afterward. | Kept. |
+
+Equilibrium costs 44% more than the fleet shape. A third of the difference is creating, syncing and renaming four times as many files, and `ext4` without a journal spends 2% of the profile
+in skipping recently deleted inodes. Recycling run files might save 5% there, but a purge would have to erase them. It was not built. Six times HBase needs 19,600, which is more than a new cluster saves.
