@@ -70,3 +70,8 @@ A batch acknowledges its client's earlier outcomes in its range. A client also a
 after 2 s without a write, and when it closes.
 
 Eviction takes a client's outcomes in one range, by the largest product of size and age, once they are 5 s old.
+
+## An eviction that went too far
+
+Seed 6046473 at `adfeb853` left a `resolve` undecided. A session that held 136 KB of outcomes needed room for twice that, more than the limit. Its own
+outcomes were evicted first, but the requirement had been computed before, so those of every other client followed. It is now computed again after each eviction.
