@@ -158,3 +158,6 @@ With a nice value of -10 for those groups, they still waited an eighth to two fi
 
 The left column is partly of older commits, and tmpfs hides what a disk adds. A record of 16 MB takes 60 ms to compress, replicate and commit even there, and every later write waits for it.
 Only records that span several groups would remove that. A compound mutation of 60,000 steps costs the loop about 70 ms in all, and a probe can meet one on the owner and on each follower.
+
+At a load average of 15 to 25, commit `e1ada3fa` gave 96 ms for `WIDE_PUTS`, 53 ms for `TABLE_CHURN` and **123 ms** for `LARGE_CELL_APPENDS` on the shared disk.
+In tmpfs it gave 80 ms for the puts, 83 ms for the appends and **164 ms** for `SNAPSHOT_CHURN`.
