@@ -55,7 +55,7 @@ Three guesses were wrong:
 
 - **The optimizing compiler starves the loop.** At nice 12 on every second server it still took 35 to 60% of a core, and their ranges opened no sooner.
 - **The background rate's minimum delays the replay's flushes.** With 64 instead of 16 MiB/s, all ranges were open after 17.4 s instead of 17.8.
-- **The credit limit is too low.** With a minimum of 12 instead of 2 MiB they opened after 23 s, and 2,790 writes failed instead of none.
+- **The credit limit is too low.** With that and a minimum credit limit of 12 instead of 2 MiB, in a third restart of the same cluster, they opened after 23 s, and 2,790 writes failed instead of none.
 
 ## Three runs beside 0793b80
 
