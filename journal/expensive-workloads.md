@@ -161,3 +161,6 @@ Only records that span several groups would remove that. A compound mutation of 
 
 At a load average of 15 to 25, commit `e1ada3fa` gave 96 ms for `WIDE_PUTS`, 53 ms for `TABLE_CHURN` and **123 ms** for `LARGE_CELL_APPENDS` on the shared disk.
 In tmpfs it gave 80 ms for the puts, 83 ms for the appends and **164 ms** for `SNAPSHOT_CHURN`.
+
+`SUSTAINED_OVERLOAD` for 30 s saved 96% of its peak on both `c903d366` and `e1ada3fa`, and **86%** on a commit between them at a load average of 41. The probe's longest write rose from 0.4 s
+to **4.2 and 4.3 s**, and its p99 from 215 ms to 570 and 1,745 ms. The cause is not known; changes to credit requests and to admission's poll lie between those commits.
