@@ -77,3 +77,9 @@ By calculation, the traffic is about 7 bytes for each replica.
 A server stores a response's metadata version before it acts on it, so with a failed disk its watch and its commits stop for good. It kept
 its ranges and reported ready. Heartbeats need no disk, so their response now says that the log is closed. The server registers again
 only after a successful write, because a live server that cannot start its log would attract ranges and replicas.
+
+## A declaration during a fence
+
+Seed 7009490 at `7febfc9e`, the only failure in 50,000, lost three disks and needed three declarations. A fence that had begun just before the last one waited a whole
+timeout for the silent holder, and then failed for lack of that declaration. A new decision now restarts the fence. The read still waits one more timeout for
+that holder, because it collects the evidence again.

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.FencedLog;
 import io.rowshard.segment.LogRecords;
@@ -183,6 +184,29 @@ final class RangeOpenerTest {
   private void dropRange(Range range) {
     range.enterState(Range.State.DROPPED);
     opener.remove(range);
+  }
+
+  @Test
+  void declaredLossReplacesTheRunningFence() {
+    CompletableFuture<Long> outdatedFence = new CompletableFuture<>();
+    fence = outdatedFence;
+    Range range = recoverRanges(1).get(0);
+    LogInfo log = LogInfo.newBuilder().setLogId(9).setFencedLsn(1).build();
+    opener.updateLogs(range, List.of(log));
+    assertThat(fenceCount).isEqualTo(1);
+
+    fence = CompletableFuture.completedFuture(1L);
+    ReplicaId lostReplica = ReplicaId.newBuilder().setServerId(2).build();
+    opener.updateLogs(range, List.of(log.toBuilder().addLostReplicas(lostReplica).build()));
+    runTasks();
+    assertThat(reads).hasSize(1);
+
+    outdatedFence.completeExceptionally(new IOException("timeout"));
+    runTasks();
+    completeRead();
+    assertThat(reads).isEmpty();
+    assertThat(fenceCount).isEqualTo(2);
+    assertThat(openedRanges).containsExactly(range);
   }
 
   @Test
