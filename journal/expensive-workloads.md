@@ -163,4 +163,11 @@ At a load average of 15 to 25, commit `e1ada3fa` gave 96 ms for `WIDE_PUTS`, 53 
 In tmpfs it gave 80 ms for the puts, 83 ms for the appends and **164 ms** for `SNAPSHOT_CHURN`.
 
 `SUSTAINED_OVERLOAD` for 30 s saved 96% of its peak on both `c903d366` and `e1ada3fa`, and **86%** on a commit between them at a load average of 41. The probe's longest write rose from 0.4 s
-to **4.2 and 4.3 s**, and its p99 from 215 ms to 570 and 1,745 ms. The cause is not known; changes to credit requests and to admission's poll lie between those commits.
+to **4.2 and 4.3 s**, and its p99 from 215 ms to 570 and 1,745 ms. We suspected the changes to credit requests and to admission's poll between those commits.
+Alternating runs on an otherwise idle machine do not support that guess: the only long stall was on the older commit. Its cause is still unknown.
+The peak fell from run to run on both commits, so these runs do not settle whether it changed.
+
+| Commit | Probe p99, ms | Longest probe write, ms | Peak, 1,000 rows/s | Saved, % of the peak |
+|---|---|---|---|---|
+| `c903d366` | 229, 424, 221 | 382, **2,768**, 380 | 367, 337, 271 | 95, 116, 104 |
+| `14c35023` | 214, 227, 248 | 331, 369, 428 | 319, 307, 276 | 100, 95, 95 |

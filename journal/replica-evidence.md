@@ -83,3 +83,7 @@ only after a successful write, because a live server that cannot start its log w
 Seed 7009490 at `7febfc9e`, the only failure in 50,000, lost three disks and needed three declarations. A fence that had begun just before the last one waited a whole
 timeout for the silent holder, and then failed for lack of that declaration. A new decision now restarts the fence. The read still waits one more timeout for
 that holder, because it collects the evidence again.
+
+An independent review asked whether the two fences can disagree. They can: in 1,500 seeds of a temporary simulation, 1,473 restarted a fence and 278 got two different LSNs,
+but only 2 got the higher one first. No seed failed, because the coordinator keeps the first LSN and the owner reveals nothing before its flush commits.
+`FenceRestartScenarioTest` fails without the restart, without the attempt number, and if the coordinator overwrites the LSN. No test on real processes is known to reach the race.
