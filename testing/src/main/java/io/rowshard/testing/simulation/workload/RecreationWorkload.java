@@ -32,7 +32,7 @@ public final class RecreationWorkload implements TableWorkload {
 
   /** Observes the owners of rows. */
   public interface OwnerWatcher {
-    /** Returns a test of whether the row's present owner has been evicted, or has lost the row. */
+    /** Returns a test of whether the row's present owner has been evicted. */
     BooleanSupplier watchOwner(String table, byte[] rowKey);
   }
 
@@ -83,29 +83,28 @@ public final class RecreationWorkload implements TableWorkload {
       return false;
     }
     Table current = table;
-    Predicate<byte[]> hasFirstOwnerChanged = watchOwners();
+    Predicate<byte[]> isFirstOwnerEvicted = watchOwners();
     if (!context.callForEachRow(rowKeys, key -> current.issueWrite(client, key))
         || !context.callForEachRow(rowKeys, key -> current.issueRead(client, key))) {
       return false;
     }
     // The client's connections to the owners work, so its stale routes will be refused, not
     // ignored.
-    Predicate<byte[]> hasOwnerChanged = hasFirstOwnerChanged.or(watchOwners());
+    Predicate<byte[]> isOwnerEvicted = isFirstOwnerEvicted.or(watchOwners());
     current.drop(/* createsAgain= */ true);
     context.simulation().runUntil(() -> table.state == State.CREATED);
-    // Only a change of the row's owner still leaves a write unanswered: the stale route then names
-    // an evicted server, or one whose connection may be half-open since a power loss.
-    expectsAnswers = hasOwnerChanged.negate();
+    // Only the eviction of the row's owner in a stale route still leaves a write unanswered.
+    expectsAnswers = isOwnerEvicted.negate();
     boolean isSaved = context.callForEachRow(rowKeys, key -> table.issueWrite(client, key));
     expectsAnswers = key -> false;
     return isSaved;
   }
 
-  /** Returns a test of whether the present owner of an element of {@link #rowKeys} has changed. */
+  /** Returns a test of whether the present owner of an element of {@link #rowKeys} is evicted. */
   private Predicate<byte[]> watchOwners() {
-    List<BooleanSupplier> changes =
+    List<BooleanSupplier> evictions =
         rowKeys.stream().map(key -> owners.watchOwner(table.name, key)).toList();
-    return key -> changes.get(rowKeys.indexOf(key)).getAsBoolean();
+    return key -> evictions.get(rowKeys.indexOf(key)).getAsBoolean();
   }
 
   private enum State {

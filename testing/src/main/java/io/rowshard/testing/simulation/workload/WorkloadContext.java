@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** What all workloads share. */
 public record WorkloadContext(
@@ -90,19 +89,12 @@ public record WorkloadContext(
   }
 
   /**
-   * Runs the simulation until one call for each row has succeeded. The calls start together, so the
-   * last ones may time out in a queue. Those are repeated until a whole pass fails, in which case
-   * the result is false.
+   * Runs the simulation until one call for each row has ended, and returns whether all succeeded.
    */
   boolean callForEachRow(List<byte[]> rowKeys, Function<byte[], CompletableFuture<Boolean>> call) {
-    List<CompletableFuture<Boolean>> calls = rowKeys.stream().map(call).toList();
-    List<byte[]> failedKeys =
-        IntStream.range(0, calls.size())
-            .filter(index -> !simulation.await(calls.get(index)))
-            .mapToObj(rowKeys::get)
-            .toList();
-    return failedKeys.isEmpty()
-        || (failedKeys.size() < rowKeys.size() && callForEachRow(failedKeys, call));
+    return rowKeys.stream().map(call).toList().stream()
+        .map(simulation::await)
+        .reduce(true, Boolean::logicalAnd);
   }
 
   /** Reads a row. An absent one has no columns. */
