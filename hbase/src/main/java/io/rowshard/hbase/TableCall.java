@@ -22,35 +22,22 @@ final class TableCall {
   /** The client's own timeout gets time to arrive, because it says whether a write was applied. */
   private static final long OUTCOME_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
-  private final TableName name;
-  private final Schemas schemas;
-  private final int clientTimeoutMillis;
-  private final int timeoutMillis;
-  private final int maxCellBytes;
+  private final TableContext context;
   private final long deadlineNanos;
   private @Nullable CompletableFuture<Schema> cachedSchema;
   private @Nullable CompletableFuture<Schema> currentSchema;
 
-  TableCall(
-      TableName name,
-      Schemas schemas,
-      int clientTimeoutMillis,
-      int timeoutMillis,
-      int maxCellBytes) {
-    this.clientTimeoutMillis = clientTimeoutMillis;
-    this.maxCellBytes = maxCellBytes;
-    this.name = name;
-    this.schemas = schemas;
-    this.timeoutMillis = timeoutMillis;
-    deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+  TableCall(TableContext context) {
+    this.context = context;
+    deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(context.timeoutMillis());
   }
 
   TableName getTableName() {
-    return name;
+    return context.name();
   }
 
   int getMaxCellBytes() {
-    return maxCellBytes;
+    return context.maxCellBytes();
   }
 
   /**
@@ -58,7 +45,7 @@ final class TableCall {
    */
   Schema checkAccess(Collection<byte[]> families) throws IOException {
     if (cachedSchema == null) {
-      cachedSchema = schemas.getCachedSchema(name);
+      cachedSchema = context.schemas().getCachedSchema(context.name());
     }
     Schema schema = Failures.await(cachedSchema);
     try {
@@ -74,7 +61,8 @@ final class TableCall {
   private Schema getCurrentSchema() throws IOException {
     if (currentSchema == null) {
       try {
-        currentSchema = CompletableFuture.completedFuture(schemas.loadSchema(name));
+        currentSchema =
+            CompletableFuture.completedFuture(context.schemas().loadSchema(context.name()));
       } catch (IOException e) {
         currentSchema = CompletableFuture.failedFuture(e);
       }
@@ -90,7 +78,8 @@ final class TableCall {
 
   /** Returns whether a call of the client that starts now times out by this call's deadline. */
   boolean coversClientTimeout() {
-    return MILLISECONDS.toNanos(clientTimeoutMillis) <= getRemainingNanos() + OUTCOME_GRACE_NANOS;
+    return MILLISECONDS.toNanos(context.clientTimeoutMillis())
+        <= getRemainingNanos() + OUTCOME_GRACE_NANOS;
   }
 
   <T> T awaitAction(CompletableFuture<T> action) throws IOException {
@@ -116,6 +105,10 @@ final class TableCall {
 
   private String describeTimeout(String outcome) {
     return "a call of table=%s exceeded %s=%d; the action %s"
-        .formatted(name, HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, timeoutMillis, outcome);
+        .formatted(
+            context.name(),
+            HConstants.HBASE_CLIENT_OPERATION_TIMEOUT,
+            context.timeoutMillis(),
+            outcome);
   }
 }

@@ -33,7 +33,7 @@ record TableContext(
   }
 
   TableCall startCall() {
-    return new TableCall(name, schemas, clientTimeoutMillis, timeoutMillis, maxCellBytes);
+    return new TableCall(this);
   }
 
   ResultScanner openScanner(Scan scan) throws IOException {
