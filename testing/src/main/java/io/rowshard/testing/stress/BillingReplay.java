@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Eight clients each send 150,000 increments with idempotency keys, all at once, to random ones of
@@ -52,7 +51,7 @@ final class BillingReplay {
             .mapToObj(index -> getRowKey(index * (COUNTER_COUNT / RANGE_COUNT)))
             .toList();
     run.getAdmin().createTable(TABLE, splitKeys);
-    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    List<RowshardClient> clients = run.connectClients(CLIENT_COUNT);
     StressRun.runInParallel(CLIENT_COUNT, index -> storeCounters(clients.get(index), index));
     Waits.retryUntilSuccess("the table is flushed", () -> run.getAdmin().flushTable(TABLE));
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 
 /**
  * Each client repeats a {@link RowMutations} that is expensive to evaluate, on a row of its own.
@@ -36,7 +35,7 @@ final class CompoundWrites {
   private CompoundWrites(StressRun run) {
     this.run = run;
     run.createTable(TABLE, CLIENT_COUNT, /* rowsPerRange= */ 1);
-    clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    clients = run.connectClients(CLIENT_COUNT);
     ledger = new CounterLedger(run, CLIENT_COUNT);
   }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Clients append four bytes at a time to cells of 9 MiB. A range has more such cells than its
@@ -43,7 +42,7 @@ final class LargeCellAppends {
 
   static void appendToCells(StressRun run) {
     run.createTable(TABLE, RANGE_COUNT, ROWS_PER_RANGE);
-    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    List<RowshardClient> clients = run.connectClients(CLIENT_COUNT);
     List<LargeCellAppends> cells =
         IntStream.range(0, RANGE_COUNT * ROWS_PER_RANGE)
             .mapToObj(index -> new LargeCellAppends(clients.get(index % CLIENT_COUNT), index))

@@ -6,14 +6,10 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.testing.process.Waits;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 
 /**
  * Many clients get rows of 8 MiB, and as many scan rows of 512 KiB. One more client gets rows of
@@ -24,7 +20,6 @@ final class LargeRowReads {
   private static final int READER_COUNT = 128;
   private static final int RANGE_COUNT = 4;
   private static final int CELL_BYTES = 1 << 10;
-  private static final Duration OTHER_GET_INTERVAL = Duration.ofMillis(20);
 
   private final StressRun run;
   private final String table;
@@ -39,30 +34,17 @@ final class LargeRowReads {
     LargeRowReads largeRows = createTable(run, "large", /* rowsPerRange= */ 4, 8 << 20);
     LargeRowReads scannedRows = createTable(run, "scanned", /* rowsPerRange= */ 8, 512 << 10);
     LargeRowReads otherRows = createTable(run, "other", /* rowsPerRange= */ 1, 300 << 10);
-    List<RowshardClient> clients =
-        Stream.generate(run::connectClient).limit(READER_COUNT + 1).toList();
-    Histogram otherGetNanos = new Histogram(2);
-    ClosedLoop.measureWithProbe(
+    ConcurrentReads.measureWithProbe(
         run,
-        clients.size(),
-        (clientIndex, iterationIndex) -> {
-          RowshardClient client = clients.get(clientIndex);
-          if (clientIndex == READER_COUNT) {
-            Waits.sleep(OTHER_GET_INTERVAL);
-            long startNanos = System.nanoTime();
-            try {
-              otherRows.verifyGet(client, iterationIndex);
-            } finally {
-              otherGetNanos.recordValue(System.nanoTime() - startNanos);
-            }
-          } else if (clientIndex % 2 == 0) {
+        READER_COUNT,
+        (client, clientIndex, iterationIndex) -> {
+          if (clientIndex % 2 == 0) {
             largeRows.verifyGet(client, clientIndex / 2 + iterationIndex);
           } else {
             scannedRows.verifyScan(client);
           }
-        });
-    run.addFigure("other_gets", otherGetNanos.getTotalCount());
-    run.addLatencyFigures("other_get_", otherGetNanos);
+        },
+        otherRows::verifyGet);
   }
 
   private static LargeRowReads createTable(

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Each client puts 100,000 new rows under its prefix, and then deletes the prefix. That scan also
@@ -20,7 +19,7 @@ final class PrefixDeletes {
 
   static void fillAndDeletePrefixes(StressRun run) {
     run.createTable(TABLE, CLIENT_COUNT, /* rowsPerRange= */ 1);
-    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    List<RowshardClient> clients = run.connectClients(CLIENT_COUNT);
     ClosedLoop.measureWithProbe(
         run,
         CLIENT_COUNT,

@@ -10,7 +10,6 @@ import io.rowshard.client.RowshardClient;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Each client writes every range of its table, takes a snapshot, restores it and deletes both. */
 final class SnapshotChurn {
@@ -23,7 +22,7 @@ final class SnapshotChurn {
   private SnapshotChurn() {}
 
   static void createAndRestoreSnapshots(StressRun run) {
-    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    List<RowshardClient> clients = run.connectClients(CLIENT_COUNT);
     for (int index = 0; index < CLIENT_COUNT; index++) {
       run.createTable("source-" + index, RANGE_COUNT, /* rowsPerRange= */ 1);
     }

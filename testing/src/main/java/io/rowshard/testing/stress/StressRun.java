@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** One scenario's cluster, clients and figures. Thread-safe. */
@@ -64,6 +65,10 @@ final class StressRun implements AutoCloseable {
         RowshardClient.connect(config.bootstrapServers(cluster.getBootstrapServers()).build());
     clients.add(client);
     return client;
+  }
+
+  List<RowshardClient> connectClients(int count) {
+    return Stream.generate(this::connectClient).limit(count).toList();
   }
 
   /** Creates a table whose row keys are indexes, as {@link Ints#toByteArray} encodes them. */

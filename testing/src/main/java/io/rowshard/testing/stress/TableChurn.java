@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Each client creates a table with many ranges, writes, flushes and reads each, and drops it. */
 final class TableChurn {
@@ -20,7 +19,7 @@ final class TableChurn {
   private TableChurn() {}
 
   static void createAndDropTables(StressRun run) {
-    List<RowshardClient> clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    List<RowshardClient> clients = run.connectClients(CLIENT_COUNT);
     ClosedLoop.measureWithProbe(
         run,
         CLIENT_COUNT,

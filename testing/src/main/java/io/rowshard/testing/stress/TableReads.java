@@ -6,16 +6,12 @@ import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.testing.process.Waits;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 
 /**
  * Many clients read a whole flushed table with filters, in reverse or in batches. One more client
@@ -26,7 +22,6 @@ final class TableReads {
   private static final int RANGE_COUNT = 8;
   private static final int COLUMN_COUNT = 8;
   private static final int OTHER_ROW_COUNT = 32_000;
-  private static final Duration OTHER_GET_INTERVAL = Duration.ofMillis(20);
 
   /** Only the rows at this interval have {@link #RARE_COLUMN}. */
   private static final int RARE_ROW_INTERVAL = 1_000;
@@ -95,29 +90,14 @@ final class TableReads {
       TableReads reads, BiConsumer<TableReads, RowshardClient> iteration) {
     StressRun run = reads.run;
     TableReads other = new TableReads(run, "other", OTHER_ROW_COUNT, 1 << 10);
-    List<RowshardClient> clients =
-        Stream.generate(run::connectClient).limit(READER_COUNT + 1).toList();
-    Histogram otherGetNanos = new Histogram(2);
-    ClosedLoop.measureWithProbe(
+    ConcurrentReads.measureWithProbe(
         run,
-        clients.size(),
-        (clientIndex, iterationIndex) -> {
-          RowshardClient client = clients.get(clientIndex);
-          if (clientIndex < READER_COUNT) {
-            iteration.accept(reads, client);
-            return;
-          }
-          Waits.sleep(OTHER_GET_INTERVAL);
+        READER_COUNT,
+        (client, clientIndex, iterationIndex) -> iteration.accept(reads, client),
+        (client, iterationIndex) -> {
           int rowIndex = iterationIndex * 7_919 % OTHER_ROW_COUNT;
-          long startNanos = System.nanoTime();
-          try {
-            other.verifyRow(client.get(other.table, Ints.toByteArray(rowIndex)), rowIndex);
-          } finally {
-            otherGetNanos.recordValue(System.nanoTime() - startNanos);
-          }
+          other.verifyRow(client.get(other.table, Ints.toByteArray(rowIndex)), rowIndex);
         });
-    run.addFigure("other_gets", otherGetNanos.getTotalCount());
-    run.addLatencyFigures("other_get_", otherGetNanos);
   }
 
   private static List<byte[]> listKeys(int count, int interval) {

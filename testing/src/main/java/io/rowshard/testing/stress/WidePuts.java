@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Each client overwrites its row with a put of nearly 16 MiB in 1.6 million columns, and then
@@ -36,7 +35,7 @@ final class WidePuts {
 
   private WidePuts(StressRun run) {
     this.run = run;
-    clients = Stream.generate(run::connectClient).limit(CLIENT_COUNT).toList();
+    clients = run.connectClients(CLIENT_COUNT);
     ledger = new CounterLedger(run, CLIENT_COUNT);
   }
 
