@@ -104,15 +104,7 @@ final class LauncherCacheTest {
   void logLinesOfTheJvmAreNotTakenForOptions() throws Exception {
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.put("JAVA_TOOL_OPTIONS", "-verbose:gc");
-    // Only the node's own JVM opens data-dir. It is a file, so the node ends before it uses a port.
-    Files.writeString(
-        configFile,
-        """
-        coordinators=127.0.0.1:8900,127.0.0.1:8910,127.0.0.1:8920
-        memory=256MiB
-        data-dir=%s
-        """
-            .formatted(configFile));
+    writeConfigWithInvalidDataDirectory("256MiB");
 
     assertThat(startServer()).contains("Using G1", "error: ", configFile.toString());
   }
@@ -123,16 +115,23 @@ final class LauncherCacheTest {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
             < 1L << 40);
     environment.put("JAVA_HOME", System.getProperty("java.home"));
+    writeConfigWithInvalidDataDirectory("1TiB");
+
+    assertThat(startServer()).contains("memory=1048576MiB exceeds the");
+  }
+
+  /**
+   * Only the node's own JVM opens data-dir. It is a file, so the node ends before it uses a port.
+   */
+  private void writeConfigWithInvalidDataDirectory(String memory) throws IOException {
     Files.writeString(
         configFile,
         """
         coordinators=127.0.0.1:8900,127.0.0.1:8910,127.0.0.1:8920
-        memory=1TiB
+        memory=%s
         data-dir=%s
         """
-            .formatted(configFile));
-
-    assertThat(startServer()).contains("memory=1048576MiB exceeds the");
+            .formatted(memory, configFile));
   }
 
   /** Returns the standard output and standard error of the launcher. */
