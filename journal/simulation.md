@@ -273,6 +273,23 @@ Beside the [history checker's workload](../docs/guarantees.md), each of these ru
 | `status` is not healthy, and `waitUntilReplicated` does not return, while a running server lacks a needed replica or a file lacks an available rack | About once a second |
 | Every file regains its replicas and racks; all garbage is deleted; no buffer or open file leaks | In step 4 |
 
+## Two checks that were loosened, and restored
+
+Commit `9b8019cc` let a workload's last burst repeat only its failed calls, and `0b291d52` excused an unanswered write to a recreated table after any move of its row.
+With both, seeds 7,000,001 to 7,050,000 passed at `14c35023`. **That was a mistake:** neither replacement was as strict, and the first hid two failures.
+Commit `62e4a918` restores both checks. Of seeds 7,000,001 to 7,024,000, **two fail** there with `NO_RECOVERY`, and the next 26,000 were stopped after 6,000 had passed.
+
+| Seed | `PurgeWorkload` replays | Delivery timeout | Progress | Client's requests |
+|---|---|---|---|---|
+| 7009343 | 64 keyed appends | 1.2 s | 4 rows in 220 ms | 2,806 bytes, four in flight |
+| 7016746 | 83 keyed appends | 1.6 s | 1 row in 50 ms on each of two servers | 335 bytes, two in flight |
+
+Neither reported a loss or a wrong answer. The burst progresses steadily, but its last rows time out in every attempt; those that we inspected had never been sent.
+The cause is not established. Small requests may explain the second seed, but not the first; we guess that cold loads of idempotency keys limit it.
+
+The second check may fail on a correct outcome, if a stale route leads to a half-open connection after a move. One of 50,000 earlier seeds did. A strict replacement must excuse
+only that case. The other part of `0b291d52` stays: a pause also extends the outcome deadlines of the process's closing clients, which cannot run either.
+
 ## What grows with the fleet
 
 | Servers | Options | `ROWSHARD_JAVA_OPTIONS` |
