@@ -33,6 +33,11 @@ public final class TimeEstimate {
     return isSet ? getMonotonicMillis() + offsetMillis : 0;
   }
 
+  /** Returns the estimate for the monotonic time {@code monotonicNanos}. Reads no clock. */
+  public long getMillisAt(long monotonicNanos) {
+    return NANOSECONDS.toMillis(monotonicNanos) + offsetMillis;
+  }
+
   /**
    * Adds a peer's statement that the time was from {@code earliestMillis} to {@code latestMillis}
    * at some moment of a call that has just taken {@code roundTripNanos}.
