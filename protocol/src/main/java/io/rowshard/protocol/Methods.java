@@ -47,6 +47,7 @@ import io.rowshard.protocol.proto.UploadPartRequest;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.HeapLimitedCodec;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.runtime.PeerIdentity.Role;
 
@@ -66,11 +67,20 @@ public final class Methods {
   /** The size limit for as many ranges as a write request can have. */
   private static final int MAX_CREDIT_REQUEST_BYTES = 24 * Limits.MAX_REQUEST_MUTATION_COUNT;
 
+  /** The size limit for a request without long lists. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
+
+  /** The size limit for a million unknown sequences, which is all that a client keeps. */
+  private static final int MAX_ACKNOWLEDGE_REQUEST_BYTES = 10 << 20;
+
+  /** The size limit for a list of split keys, ranges or files, and the rest of its command. */
+  private static final int MAX_COMMAND_BYTES = Limits.MAX_MUTATION_BYTES + MAX_SMALL_REQUEST_BYTES;
+
   // Served on a server's client port.
 
   /** See {@link WriteRequest} and {@link WriteOutcome}. Any failure is indeterminate. */
   public static final Method<ByteBuf, ByteBuf> WRITE =
-      new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW);
+      new Method<>(1, "Write", Role.CLIENT, WriteRequest.CODEC, Codec.RAW, Limits.MAX_FRAME_BYTES);
 
   public static final Method<CreditRequest, CreditResponse> REQUEST_CREDIT =
       new Method<>(
@@ -86,8 +96,9 @@ public final class Methods {
           8,
           "Acknowledge",
           Role.CLIENT,
-          Codec.of(AcknowledgeRequest.parser()),
-          Codec.of(Empty.parser()));
+          new HeapLimitedCodec<>(AcknowledgeRequest.getDescriptor(), AcknowledgeRequest.parser()),
+          Codec.of(Empty.parser()),
+          MAX_ACKNOWLEDGE_REQUEST_BYTES);
 
   /** The response is a {@link ColumnPage}. */
   public static final Method<GetRequest, ByteBuf> GET =
@@ -137,24 +148,27 @@ public final class Methods {
           5,
           "FlushRanges",
           Role.ADMIN,
-          Codec.of(FlushRangesRequest.parser()),
-          Codec.of(FlushRangesResponse.parser()));
+          new HeapLimitedCodec<>(FlushRangesRequest.getDescriptor(), FlushRangesRequest.parser()),
+          Codec.of(FlushRangesResponse.parser()),
+          MAX_COMMAND_BYTES);
 
   public static final Method<UploadPartRequest, Empty> UPLOAD_PART =
       new Method<>(
           57,
           "UploadPart",
           Role.ADMIN,
-          Codec.of(UploadPartRequest.parser()),
-          Codec.of(Empty.parser()));
+          new HeapLimitedCodec<>(UploadPartRequest.getDescriptor(), UploadPartRequest.parser()),
+          Codec.of(Empty.parser()),
+          MAX_COMMAND_BYTES);
 
   public static final Method<DownloadRunsRequest, DownloadRunsResponse> DOWNLOAD_RUNS =
       new Method<>(
           58,
           "DownloadRuns",
           Role.ADMIN,
-          Codec.of(DownloadRunsRequest.parser()),
-          Codec.of(DownloadRunsResponse.parser()));
+          new HeapLimitedCodec<>(DownloadRunsRequest.getDescriptor(), DownloadRunsRequest.parser()),
+          Codec.of(DownloadRunsResponse.parser()),
+          MAX_COMMAND_BYTES);
 
   // Served on a server's client port and by coordinators.
 
@@ -163,8 +177,9 @@ public final class Methods {
           6,
           "Admin",
           Role.ADMIN,
-          Codec.of(AdminRequest.parser()),
-          Codec.of(AdminResponse.parser()));
+          new HeapLimitedCodec<>(AdminRequest.getDescriptor(), AdminRequest.parser()),
+          Codec.of(AdminResponse.parser()),
+          MAX_COMMAND_BYTES);
 
   /** A standby coordinator answers this too. */
   public static final Method<GetMetricsRequest, GetMetricsResponse> GET_METRICS =
@@ -173,7 +188,8 @@ public final class Methods {
           "GetMetrics",
           Role.MONITOR,
           Codec.of(GetMetricsRequest.parser()),
-          Codec.of(GetMetricsResponse.parser()));
+          Codec.of(GetMetricsResponse.parser()),
+          MAX_SMALL_REQUEST_BYTES);
 
   // Served by the active coordinator.
 
@@ -275,7 +291,8 @@ public final class Methods {
           "Election",
           Role.ADMIN,
           Codec.of(ElectionRequest.parser()),
-          Codec.of(ElectionStatus.parser()));
+          Codec.of(ElectionStatus.parser()),
+          MAX_SMALL_REQUEST_BYTES);
 
   /** Coordinators answer this too, also as standbys. */
   public static final Method<Empty, ReadClockResponse> READ_CLOCK =

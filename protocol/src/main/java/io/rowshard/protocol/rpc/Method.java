@@ -17,7 +17,7 @@ public record Method<Q, R>(
     Codec<Q> requestCodec,
     Codec<R> responseCodec,
     int maxRequestBytes) {
-  /** Creates a method whose requests are limited only by the port's frame size. */
+  /** Creates a method between nodes, whose requests are limited only by the port's frame size. */
   public Method(
       int id, String name, Role requiredRole, Codec<Q> requestCodec, Codec<R> responseCodec) {
     this(id, name, requiredRole, requestCodec, responseCodec, Integer.MAX_VALUE);

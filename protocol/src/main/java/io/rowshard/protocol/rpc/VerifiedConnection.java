@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class VerifiedConnection implements Connection, Connection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(VerifiedConnection.class);
   private static final Codec<Handshake> CODEC = Codec.of(Handshake.parser());
+  private static final int MAX_HANDSHAKE_BYTES = 4 << 10;
 
   private final ClusterNetwork network;
 
@@ -78,7 +79,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     network.announceRenewal();
     if (Frames.trySkipHandshakeHeader(frame)) {
       try {
-        handleHandshake(CODEC.decode(frame));
+        handleHandshake(decodeHandshake(frame));
       } catch (IOException e) {
         closeWithFailure(e);
       }
@@ -89,6 +90,15 @@ final class VerifiedConnection implements Connection, Connection.Handler {
       LOG.warn("Closing a connection of '{}': {}", getPeerIdentity().name(), reason);
       closeWithFailure(new IOException(reason));
     }
+  }
+
+  private static Handshake decodeHandshake(ByteBuf body) throws IOException {
+    if (body.readableBytes() > MAX_HANDSHAKE_BYTES) {
+      throw new IOException(
+          "handshake of %d bytes exceeds the limit of %d bytes"
+              .formatted(body.readableBytes(), MAX_HANDSHAKE_BYTES));
+    }
+    return CODEC.decode(body);
   }
 
   private void handleHandshake(Handshake handshake) throws HandshakeException {
