@@ -23,6 +23,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -129,6 +130,16 @@ public final class ClusterCalls {
   CompletableFuture<AdminResponse> sendCommand(BackupCommand.Builder command) {
     return callCoordinator(
         AdminRequest.newBuilder().setBackupCommand(command.setJobDescription(jobDescription)));
+  }
+
+  /** Adds the job to the audit log, because it may have failed before its first command. */
+  CompletableFuture<AdminResponse> reportFailure(IOException failure) {
+    return callCoordinator(
+        AdminRequest.newBuilder()
+            .setReportFailure(
+                AdminRequest.ReportFailure.newBuilder()
+                    .setCommand(jobDescription)
+                    .setErrorCode(RpcException.getCode(failure).name())));
   }
 
   CompletableFuture<AdminResponse> callCoordinator(AdminRequest.Builder request) {

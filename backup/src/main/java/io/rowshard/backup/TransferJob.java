@@ -80,7 +80,10 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
           if (isTransient(failure) && loop.getMonotonicNanos() - lastProgressNanos < timeoutNanos) {
             loop.schedule(RETRY_DELAY_NANOS, () -> runPasses(timeoutNanos));
           } else {
-            result.completeExceptionally(failure);
+            loop.observe(
+                cluster.reportFailure(failure),
+                response -> result.completeExceptionally(failure),
+                reportError -> result.completeExceptionally(failure));
           }
         });
   }

@@ -1,10 +1,12 @@
 package io.rowshard.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,6 +19,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TlsSettings;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RangeRoute;
@@ -191,6 +194,66 @@ final class SecuredClusterTest {
         .filteredOn(line -> line.contains("caller=\"admin\" backup_command"))
         .anyMatch(line -> line.contains("backup of snapshot monday to " + location))
         .anyMatch(line -> line.contains("restore of tables [saved2] from " + location));
+  }
+
+  @Test
+  void logNamesTheCallerOfCommandsThatTheCoordinatorDoesNotRun(@TempDir Path location)
+      throws IOException {
+    try (RowshardClient admin = connect("admin");
+        RowshardClient client = connect("client");
+        NettyRuntime runtime = createRuntime()) {
+      admin.admin().createTable("flushed", List.of());
+      admin.admin().flushTable("flushed");
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> client.admin().dropTable("flushed"),
+                  () -> admin.admin().dropTable("absent"),
+                  () -> admin.admin().splitRange("absent", "private-key".getBytes(UTF_8)),
+                  () -> admin.admin().deleteSnapshot("absent"),
+                  () -> admin.admin().drainServer("127.0.0.1:1")))
+          .map(SecuredClusterTest::findErrorCode)
+          .containsExactly(
+              ErrorCode.PERMISSION_DENIED,
+              ErrorCode.TABLE_NOT_FOUND,
+              ErrorCode.TABLE_NOT_FOUND,
+              ErrorCode.SNAPSHOT_NOT_FOUND,
+              ErrorCode.INVALID_ARGUMENT);
+      RpcChannel coordinator = openChannel(runtime, identities.get("admin"), coordinatorPort);
+      ElectionRequest request = ElectionRequest.newBuilder().addLostServers("127.0.0.1:1").build();
+      runtime.call(() -> coordinator.call(Methods.ELECTION, request, CALL_TIMEOUT_NANOS)).join();
+    }
+    String servers = "--bootstrap-servers=" + cluster.getBootstrapServers();
+    String tls = "--tls-dir=" + tlsDirectory.resolve("admin");
+    assertThat(
+            List.of(
+                CommandResult.runCommand("backup", "create", "absent", location, servers, tls),
+                CommandResult.runCommand(
+                    "table", "alter", "absent", "--time-to-live=1d", servers, tls)))
+        .noneMatch(result -> result.exitCode() == 0);
+
+    for (String pattern :
+        List.of(
+            "caller=.client. refused .*dropTable of table=flushed",
+            "caller=.admin. FlushRanges",
+            "caller=.admin. Election .*127.0.0.1:1",
+            "caller=.admin. .*dropTable of table=absent.*TABLE_NOT_FOUND",
+            "caller=.admin. .*splitRange of table=absent",
+            "caller=.admin. .*alterTable of table=absent",
+            "caller=.admin. .*deleteSnapshot of snapshot=absent",
+            "caller=.admin. .*backup of snapshot absent",
+            "caller=.admin. .*drainServer of server=127.0.0.1:1")) {
+      Polling.waitUntil(
+          Duration.ofSeconds(10), () -> Pattern.compile(pattern).matcher(readLogs()).find());
+      assertThat(readLogs()).containsPattern(pattern).doesNotContain("private-key");
+    }
+  }
+
+  private String readLogs() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (LocalNode node : Iterables.concat(cluster.getServers(), cluster.getCoordinators())) {
+      text.append(Files.readString(node.getLogFile()));
+    }
+    return text.toString();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.WatchRequest;
+import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
@@ -118,8 +119,12 @@ public final class Coordinator {
                     .build()));
     rpcServer.register(
         Methods.ELECTION,
-        (request, responder) ->
-            responder.respond(store.updateElection(request.getLostServersList())));
+        (request, responder) -> {
+          if (request.getLostServersCount() > 0) {
+            AuditLog.recordCall(Methods.ELECTION, request, responder.getCaller());
+          }
+          responder.respond(store.updateElection(request.getLostServersList()));
+        });
     long incarnation = loop.getRandom().nextLong();
     rpcServer.register(
         Methods.GET_METRICS,

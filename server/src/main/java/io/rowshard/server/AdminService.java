@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.MetricsSnapshot;
@@ -18,6 +19,7 @@ import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
 import io.rowshard.protocol.proto.ReadClockResponse;
+import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -93,6 +95,7 @@ final class AdminService {
       @Nullable RangeHost host,
       FlushRangesRequest request,
       Responder<FlushRangesResponse> responder) {
+    AuditLog.recordCall(Methods.FLUSH_RANGES, request, responder.getCaller());
     CompletableFuture<Void> finished = new CompletableFuture<>();
     HeldRequest hold =
         HeldRequest.tryHold(
@@ -107,7 +110,7 @@ final class AdminService {
     }
     FlushRangesResponse.Builder response = FlushRangesResponse.newBuilder();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();
-    for (long rangeId : request.getRangeIdsList()) {
+    for (long rangeId : ImmutableSet.copyOf(request.getRangeIdsList())) {
       Range range = host == null ? null : host.getRanges().find(rangeId);
       if (range != null && range.getState() == Range.State.OPEN) {
         CompletableFuture<Void> flushed = new CompletableFuture<>();

@@ -138,11 +138,9 @@ public final class TableCommand {
               admin.listTables().stream()
                   .filter(description -> description.name().equals(table))
                   .findFirst()
-                  .orElseThrow(
-                      () ->
-                          new RowshardException(
-                              ErrorCode.TABLE_NOT_FOUND, "table '" + table + "' does not exist"))
-                  .options();
+                  .map(TableDescription::options)
+                  // For an absent table alterTable fails, and records that in the audit log.
+                  .orElseGet(() -> flags.overrideOptions(TableOptions.DEFAULT));
           TableOptions requested = flags.overrideOptions(current);
           List<String> deletions = describeDeletions(current, requested);
           checkArgument(

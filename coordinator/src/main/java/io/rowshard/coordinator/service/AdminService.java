@@ -20,6 +20,7 @@ import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves administrative commands, and holds each response until the command has taken effect. */
 public final class AdminService {
   private static final int MAX_PENDING_COMMAND_COUNT = 4096;
+  private static final int MAX_DESCRIBED_RANGE_COUNT = 1 << 14;
 
   /** A command that waits for servers. */
   private interface Operation {
@@ -109,7 +111,13 @@ public final class AdminService {
       respond(responder, AdminResponse.newBuilder().setStatus(status));
       return;
     }
+    if (request.hasReportFailure()) {
+      AuditLog.recordCommand(request, responder.getCaller());
+      respond(responder, AdminResponse.newBuilder());
+      return;
+    }
     if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
+      AuditLog.recordCommand(request, responder.getCaller());
       responder.fail(Code.UNAVAILABLE, MAX_PENDING_COMMAND_COUNT + " commands are already waiting");
       return;
     }
@@ -242,6 +250,11 @@ public final class AdminService {
   }
 
   private Operation describeRanges(List<Long> rangeIds) throws RpcException {
+    if (rangeIds.size() > MAX_DESCRIBED_RANGE_COUNT) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          rangeIds.size() + " range_ids exceed the limit of " + MAX_DESCRIBED_RANGE_COUNT);
+    }
     AdminResponse.Builder response = AdminResponse.newBuilder();
     for (long rangeId : rangeIds) {
       response.addRanges(ClusterReport.describeRange(getRange(rangeId)));

@@ -73,6 +73,7 @@ public final class RpcServer {
     private int minBacklogBytes;
     private Runnable backlogListener = () -> {};
     private long sentBytes;
+    private long refusalCount;
 
     /** The size of the last response that was sent within the limit. */
     private int exemptBytes;
@@ -114,6 +115,7 @@ public final class RpcServer {
       Responder<R> responder = new Responder<>(this, method.responseCodec(), callId);
       PeerIdentity caller = getIdentity();
       if (!caller.role().includes(method.requiredRole())) {
+        AuditLog.recordRefusal(method, body, caller, ++refusalCount);
         responder.fail(
             Code.PERMISSION_DENIED,
             "%s needs role %s, but certificate '%s' has role %s"

@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.RunParts;
 import io.rowshard.backup.TransferJob;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.DownloadRunsRequest;
 import io.rowshard.protocol.proto.DownloadRunsResponse;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.UploadPartRequest;
+import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -50,6 +52,9 @@ public final class BackupService {
   public void handleUpload(UploadPartRequest request, Responder<Empty> responder) {
     RunParts run = new RunParts(request.getClusterId(), request.getPartBytes(), request.getFile());
     int partIndex = request.getPartIndex();
+    if (partIndex == 0) {
+      AuditLog.recordCall(Methods.UPLOAD_PART, request, responder.getCaller());
+    }
     try {
       validatePart(run, partIndex);
       beginTransfer();
@@ -109,6 +114,9 @@ public final class BackupService {
 
   public void handleDownload(
       DownloadRunsRequest request, Responder<DownloadRunsResponse> responder) {
+    if (!downloadsByToken.containsKey(request.getToken())) {
+      AuditLog.recordCall(Methods.DOWNLOAD_RUNS, request, responder.getCaller());
+    }
     RunDownload download;
     try {
       download = getOrStartDownload(request);

@@ -3,6 +3,9 @@ package io.rowshard.client.internal.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
@@ -12,6 +15,7 @@ import io.rowshard.client.PurgeResult;
 import io.rowshard.client.RangeDescription;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowKeys;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
@@ -66,6 +70,14 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncAdmin {
   private static final int RANGE_PAGE_SIZE = 10_000;
 
+  /** The failures that the client can reach from a lookup or a check, without sending a command. */
+  private static final ImmutableSet<ErrorCode> AUDITED_ERROR_CODES =
+      Sets.immutableEnumSet(
+          ErrorCode.TABLE_NOT_FOUND,
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.PERMISSION_DENIED);
+
   private final ClientContext context;
   private final Supplier<Cluster> cluster;
   private final Operations operations;
@@ -93,7 +105,7 @@ public final class AsyncAdmin {
         .getOptionsBuilder()
         .setTimeToLiveMillis(options.timeToLive().toMillis())
         .setIdempotencyKeyRetentionMillis(options.idempotencyKeyRetention().toMillis());
-    return runOperation(
+    return runCommand(
         "createTable of table=" + table,
         operation -> {
           if (command.getToken() == 0) {
@@ -244,16 +256,18 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Void> flushTable(String table) {
     LongSet flushedRangeIds = new LongOpenHashSet();
-    return runOnFreshMap(
+    return auditFailure(
         "flushTable of table=" + table,
-        table,
-        operation -> serverCalls.flushRanges(operation, getRoutes(table), flushedRangeIds));
+        runOnFreshMap(
+            "flushTable of table=" + table,
+            table,
+            operation -> serverCalls.flushRanges(operation, getRoutes(table), flushedRangeIds)));
   }
 
   public CompletableFuture<Void> createSnapshot(String snapshot, List<String> tables) {
     AdminRequest.CreateSnapshot.Builder command =
         AdminRequest.CreateSnapshot.newBuilder().setName(snapshot).addAllTableNames(tables);
-    return runOperation(
+    return runCommand(
         "createSnapshot of snapshot=" + snapshot,
         operation -> {
           if (command.getToken() == 0) {
@@ -325,7 +339,7 @@ public final class AsyncAdmin {
   public CompletableFuture<Void> startPurge(String table) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getStartPurgeBuilder().setTableName(table);
-    return runOperation(
+    return runCommand(
         "startPurge of table=" + table,
         operation ->
             findTable(
@@ -382,45 +396,49 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Void> splitRange(String table, byte[] splitKey) {
     ByteString key = ByteString.copyFrom(splitKey);
-    return runOnFreshMap(
-        "splitRange of table=" + table + " at key=" + RowKeys.abbreviate(splitKey),
-        table,
-        operation -> {
-          TableRoutes routes = getRoutes(table);
-          int index = routes.findRange(key.toByteArray());
-          AdminRequest.Builder request = AdminRequest.newBuilder();
-          if (Arrays.equals(routes.getStartKey(index), key.toByteArray())) {
-            // A server may have chosen this key.
-            request.getKeepRangeStartBuilder().setRangeId(routes.getRangeId(index));
-            operation.await(
-                sendRangeCommand(operation, request), response -> operation.complete(null));
-            return;
-          }
-          request.getSplitRangeBuilder().setRangeId(routes.getRangeId(index)).setSplitKey(key);
-          // The range may have been split at another key meanwhile, so check again.
-          operation.await(
-              sendRangeCommand(operation, request), response -> operation.startAttempt());
-        });
+    return auditFailure(
+        "splitRange of table=" + table,
+        runOnFreshMap(
+            "splitRange of table=" + table + " at key=" + RowKeys.abbreviate(splitKey),
+            table,
+            operation -> {
+              TableRoutes routes = getRoutes(table);
+              int index = routes.findRange(key.toByteArray());
+              AdminRequest.Builder request = AdminRequest.newBuilder();
+              if (Arrays.equals(routes.getStartKey(index), key.toByteArray())) {
+                // A server may have chosen this key.
+                request.getKeepRangeStartBuilder().setRangeId(routes.getRangeId(index));
+                operation.await(
+                    sendRangeCommand(operation, request), response -> operation.complete(null));
+                return;
+              }
+              request.getSplitRangeBuilder().setRangeId(routes.getRangeId(index)).setSplitKey(key);
+              // The range may have been split at another key meanwhile, so check again.
+              operation.await(
+                  sendRangeCommand(operation, request), response -> operation.startAttempt());
+            }));
   }
 
   public CompletableFuture<Void> moveRange(String table, byte[] rowKey, String serverAddress) {
     byte[] key = rowKey.clone();
     Address target = Address.parse(serverAddress);
-    return runOnFreshMap(
-        "moveRange of table=" + table + " row=" + RowKeys.abbreviate(key),
-        table,
-        operation -> {
-          if (isKnownServer(operation, target)) {
-            TableRoutes routes = getRoutes(table);
-            AdminRequest.Builder request = AdminRequest.newBuilder();
-            request
-                .getMoveRangeBuilder()
-                .setRangeId(routes.getRangeId(routes.findRange(key)))
-                .setServerAddress(target.toString());
-            operation.await(
-                sendRangeCommand(operation, request), response -> operation.complete(null));
-          }
-        });
+    return auditFailure(
+        "moveRange of table=" + table + " to server=" + target,
+        runOnFreshMap(
+            "moveRange of table=" + table + " row=" + RowKeys.abbreviate(key),
+            table,
+            operation -> {
+              if (isKnownServer(operation, target)) {
+                TableRoutes routes = getRoutes(table);
+                AdminRequest.Builder request = AdminRequest.newBuilder();
+                request
+                    .getMoveRangeBuilder()
+                    .setRangeId(routes.getRangeId(routes.findRange(key)))
+                    .setServerAddress(target.toString());
+                operation.await(
+                    sendRangeCommand(operation, request), response -> operation.complete(null));
+              }
+            }));
   }
 
   public CompletableFuture<Void> drainServer(String serverAddress) {
@@ -494,6 +512,46 @@ public final class AsyncAdmin {
     return operations.submit(() -> operations.start(() -> description, deadlineNanos, attempt));
   }
 
+  /** Runs a change to the cluster, whose {@code description} must not contain a row key. */
+  private CompletableFuture<Void> runCommand(
+      String description, Consumer<Operation<Void>> attempt) {
+    return auditFailure(description, runOperation(description, attempt));
+  }
+
+  /** Returns the outcome of {@code command}, after reporting its failure to the audit log. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every path completes the result.
+  private CompletableFuture<Void> auditFailure(
+      String description, CompletableFuture<Void> command) {
+    long deadlineNanos = operations.computeDeadlineNanos();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    command.whenComplete(
+        (unused, failure) -> {
+          if (failure == null) {
+            result.complete(null);
+          } else if (Throwables.getRootCause(failure) instanceof RowshardException cause
+              && AUDITED_ERROR_CODES.contains(cause.getCode())) {
+            reportFailure(description, cause.getCode(), deadlineNanos)
+                .whenComplete((response, reportError) -> result.completeExceptionally(failure));
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  private CompletableFuture<Void> reportFailure(
+      String description, ErrorCode code, long deadlineNanos) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getReportFailureBuilder().setCommand(description).setErrorCode(code.name());
+    return operations.submit(
+        () ->
+            operations.<Void>start(
+                () -> "reportFailure of " + description,
+                Math.min(
+                    deadlineNanos, context.getNowNanos() + context.tuning().requestTimeoutNanos()),
+                operation -> sendCommand(operation, request)));
+  }
+
   private <T> CompletableFuture<T> runOnFreshMap(
       String description, @Nullable String table, Consumer<Operation<T>> attempt) {
     return runOperation(
@@ -510,7 +568,7 @@ public final class AsyncAdmin {
 
   private CompletableFuture<Void> changeTable(String verb, String table, CommandFactory factory) {
     TableChange change = new TableChange(factory);
-    return runOperation(
+    return runCommand(
         verb + " of table=" + table,
         operation -> findTable(operation, table, found -> change.sendAttempt(operation, found)));
   }
@@ -560,7 +618,7 @@ public final class AsyncAdmin {
   private CompletableFuture<Void> useSnapshot(
       String verb, String snapshot, IntFunction<AdminRequest.Builder> factory) {
     AtomicInteger snapshotId = new AtomicInteger();
-    return runOperation(
+    return runCommand(
         verb + " of snapshot=" + snapshot,
         operation ->
             operation.await(
@@ -617,14 +675,16 @@ public final class AsyncAdmin {
     Address target = Address.parse(serverAddress);
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getSetServerStateBuilder().setServerAddress(target.toString()).setState(state);
-    return runOnFreshMap(
+    return auditFailure(
         verb + " of server=" + target,
-        null,
-        operation -> {
-          if (isKnownServer(operation, target)) {
-            sendCommand(operation, request);
-          }
-        });
+        runOnFreshMap(
+            verb + " of server=" + target,
+            null,
+            operation -> {
+              if (isKnownServer(operation, target)) {
+                sendCommand(operation, request);
+              }
+            }));
   }
 
   private CompletableFuture<LossReport> runDeclareLost(
