@@ -59,7 +59,7 @@ final class UpgradeTest {
   private final List<KeyedWrite> keyedWrites = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"07e0e70", "0793b80"})
+  @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c"})
   void opensEveryRowAndIdempotencyKey(String release, @TempDir Path directory) throws Exception {
     String fixture = "src/test/resources/upgrade/" + release + ".tar.gz";
     Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
