@@ -482,6 +482,21 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void minimumLongIsNotAnAbsentTimeFlag() {
+    runSuccessfully("put", table, "r", "a=kept");
+    String maxTimestamp = "--max-timestamp=" + Long.MIN_VALUE;
+    String eventTime = "--event-time=" + Long.MIN_VALUE;
+
+    assertFailure(run("delete", table, "r", maxTimestamp), 1, "is negative");
+    assertFailure(run("delete", table, "--prefix=r", "--yes", maxTimestamp), 2, "excludes");
+    assertFailure(run("put", table, "r", "a=1", "--timestamp=" + Long.MIN_VALUE), 1, "is negative");
+    assertFailure(run("increment", table, "r", "n=1", eventTime), 2, "needs --idempotency-key");
+    assertFailure(
+        run("append", table, "r", "a=1", "--idempotency-key=k", eventTime), 1, "is negative");
+    assertThat(runSuccessfully("get", table, "r")).isEqualTo("r\ta\tkept\n");
+  }
+
+  @Test
   void writesTakeTimestampsAndConditions() {
     runSuccessfully("put", table, "r", "a:x=new", "a:y=new", "--timestamp=20");
     runSuccessfully("put", table, "r", "a:x=late", "a:z=late", "b=late", "--timestamp=10");

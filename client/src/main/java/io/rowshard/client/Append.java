@@ -1,9 +1,20 @@
 package io.rowshard.client;
 
+import java.util.function.UnaryOperator;
+
 /** Appends bytes to cells, exactly once. An absent cell is empty. */
 public final class Append extends Mutation {
   public Append(String table, byte[] rowKey) {
     super(table, rowKey);
+  }
+
+  private Append(Append source, UnaryOperator<byte[]> arrayCopier) {
+    super(source, arrayCopier);
+  }
+
+  @Override
+  Append createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new Append(this, arrayCopier);
   }
 
   /** Appends {@code suffix} to {@code column}. */
@@ -19,12 +30,13 @@ public final class Append extends Mutation {
 
   /** See {@link Increment#idempotencyKey(byte[])}. */
   public Append idempotencyKey(byte[] key) {
-    return idempotencyKey(key, NO_TIMESTAMP);
+    setIdempotencyKey(key, NO_TIMESTAMP);
+    return this;
   }
 
   /** See {@link Increment#idempotencyKey(byte[], long)}. */
   public Append idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, eventTimeMillis);
+    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
     return this;
   }
 

@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.protocol.client.Comparison;
+import java.util.function.UnaryOperator;
 
 /**
  * A test of one cell, which the server makes atomically with a mutation of that row, or for each
@@ -20,6 +21,10 @@ public final class Condition {
     this.comparison = comparison;
     this.column = requireNonNull(column, "column");
     this.value = requireNonNull(value, "value");
+  }
+
+  Condition createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new Condition(comparison, arrayCopier.apply(column), arrayCopier.apply(value));
   }
 
   public static Condition isAbsent(byte[] column) {

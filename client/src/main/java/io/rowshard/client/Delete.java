@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Deletes a whole row, or only the given columns. It has no effect on later puts, whatever their
@@ -21,6 +22,20 @@ public final class Delete extends Mutation {
 
   public Delete(String table, byte[] rowKey) {
     super(table, rowKey);
+  }
+
+  private Delete(Delete source, UnaryOperator<byte[]> arrayCopier) {
+    super(source, arrayCopier);
+    for (ColumnRange range : source.ranges) {
+      ranges.add(new ColumnRange(arrayCopier.apply(range.start), arrayCopier.apply(range.end)));
+    }
+    timestampMillis = source.timestampMillis;
+    isTimestampExact = source.isTimestampExact;
+  }
+
+  @Override
+  Delete createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new Delete(this, arrayCopier);
   }
 
   /** Deletes {@code column} instead of the whole row. */
@@ -45,17 +60,17 @@ public final class Delete extends Mutation {
 
   /**
    * Deletes only cells whose timestamp is at most {@code epochMillis}. For a whole row, the limit
-   * of {@link #addRange} applies.
+   * of {@link #addRange} applies. The write fails if {@code epochMillis} is negative.
    */
   public Delete maxTimestamp(long epochMillis) {
-    timestampMillis = epochMillis;
+    timestampMillis = toExplicitTimestamp(epochMillis);
     isTimestampExact = false;
     return this;
   }
 
   /** Replaces {@link #maxTimestamp}: deletes only cells whose timestamp is {@code epochMillis}. */
   public Delete exactTimestamp(long epochMillis) {
-    timestampMillis = epochMillis;
+    timestampMillis = toExplicitTimestamp(epochMillis);
     isTimestampExact = true;
     return this;
   }

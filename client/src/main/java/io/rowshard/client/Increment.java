@@ -1,6 +1,7 @@
 package io.rowshard.client;
 
 import com.google.common.primitives.Longs;
+import java.util.function.UnaryOperator;
 
 /**
  * Adds to counters, exactly once. A counter is an 8-byte big-endian cell; an absent cell is zero.
@@ -9,6 +10,15 @@ import com.google.common.primitives.Longs;
 public final class Increment extends Mutation {
   public Increment(String table, byte[] rowKey) {
     super(table, rowKey);
+  }
+
+  private Increment(Increment source, UnaryOperator<byte[]> arrayCopier) {
+    super(source, arrayCopier);
+  }
+
+  @Override
+  Increment createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new Increment(this, arrayCopier);
   }
 
   /** Adds {@code delta}, which may be negative, to {@code column}. */
@@ -28,11 +38,13 @@ public final class Increment extends Mutation {
   }
 
   /**
-   * Extends exactly-once across clients and processes. Within the table's retention for keys, a
-   * later increment or append to this row with the same {@code key} succeeds without taking effect.
+   * Extends exactly-once across clients and processes. Within the table's retention for keys, the
+   * same mutation of this row with the same {@code key} succeeds without taking effect, and a
+   * different one fails with {@link ErrorCode#KEY_CONFLICT}.
    */
   public Increment idempotencyKey(byte[] key) {
-    return idempotencyKey(key, NO_TIMESTAMP);
+    setIdempotencyKey(key, NO_TIMESTAMP);
+    return this;
   }
 
   /**
@@ -41,7 +53,7 @@ public final class Increment extends Mutation {
    * of the first use and {@code eventTimeMillis}, which must be the same in every replay.
    */
   public Increment idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, eventTimeMillis);
+    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
     return this;
   }
 

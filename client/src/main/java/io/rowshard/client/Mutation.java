@@ -5,8 +5,11 @@ import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * RowshardClient#write} copies their contents, so they may be reused once it returns.
  */
 public abstract sealed class Mutation permits Put, Increment, Append, Delete, RowMutations {
-  /** Stands for a timestamp or event time that is not set. */
+  /**
+   * What a getter returns for a timestamp or event time that is not set. As an argument it is a
+   * negative time like any other, and fails the write.
+   */
   public static final long NO_TIMESTAMP = MutationView.NO_TIMESTAMP;
 
   static final byte[] EMPTY = new byte[0];
@@ -33,10 +39,48 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
   private long eventTimeMillis = NO_TIMESTAMP;
   private @Nullable Condition condition;
   private boolean returnsCells;
+  private Object identity = new Object();
 
   Mutation(String table, byte[] rowKey) {
     this.table = requireNonNull(table, "table");
     this.rowKey = requireNonNull(rowKey, "rowKey");
+  }
+
+  Mutation(Mutation source, UnaryOperator<byte[]> arrayCopier) {
+    this(source.table, arrayCopier.apply(source.rowKey));
+    for (int i = 0; i < source.columnCount; i++) {
+      addCell(arrayCopier.apply(source.getColumn(i)), arrayCopier.apply(source.getValue(i)));
+    }
+    idempotencyKey =
+        source.idempotencyKey == null ? null : arrayCopier.apply(source.idempotencyKey);
+    eventTimeMillis = source.eventTimeMillis;
+    condition = source.condition == null ? null : source.condition.createCopy(arrayCopier);
+    returnsCells = source.returnsCells;
+    identity = source.identity;
+  }
+
+  /**
+   * For the client's implementation: returns an equal mutation with copies of the arrays. An array
+   * above the size limit of a cell is shared, because no content makes it valid.
+   */
+  public final Mutation createCopy() {
+    IdentityHashMap<byte[], byte[]> copies = new IdentityHashMap<>(INITIAL_COLUMN_CAPACITY);
+    return createCopy(
+        array ->
+            array.length > Limits.MAX_CELL_BYTES
+                ? array
+                : copies.computeIfAbsent(array, byte[]::clone));
+  }
+
+  abstract Mutation createCopy(UnaryOperator<byte[]> arrayCopier);
+
+  /** For the client's implementation: returns what a mutation shares only with its copies. */
+  public final Object getIdentity() {
+    return identity;
+  }
+
+  final void setIdentity(Object identity) {
+    this.identity = identity;
   }
 
   public final String getTable() {
@@ -115,8 +159,27 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
     idempotencyKey = requireNonNull(key, "key");
   }
 
+  /** Keeps a caller's time distinct from {@link #NO_TIMESTAMP}. A negative one stays negative. */
+  static long toExplicitTimestamp(long epochMillis) {
+    return Math.max(epochMillis, NO_TIMESTAMP + 1);
+  }
+
   static byte[] encodeColumn(String column) {
     return requireNonNull(column, "column").getBytes(UTF_8);
+  }
+
+  /**
+   * Compares identity, not content: a mutation equals itself and the copies of it that {@link
+   * WriteException#getMutation} returns.
+   */
+  @Override
+  public final boolean equals(@Nullable Object other) {
+    return other instanceof Mutation mutation && identity.equals(mutation.identity);
+  }
+
+  @Override
+  public final int hashCode() {
+    return identity.hashCode();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rowshard.client;
 
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /** Sets cells of a row. The row's other cells keep their values. */
 public final class Put extends Mutation {
@@ -15,6 +16,17 @@ public final class Put extends Mutation {
     super(table, rowKey);
   }
 
+  private Put(Put source, UnaryOperator<byte[]> arrayCopier) {
+    super(source, arrayCopier);
+    timestampMillis = source.timestampMillis;
+    cellTimestamps = source.cellTimestamps.clone();
+  }
+
+  @Override
+  Put createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new Put(this, arrayCopier);
+  }
+
   /** Sets {@code column} to {@code value}. The last value added for a column wins. */
   public Put add(byte[] column, byte[] value) {
     addCell(column, value);
@@ -27,8 +39,8 @@ public final class Put extends Mutation {
   }
 
   /**
-   * Sets {@code column} with its own {@link #timestamp}. Of several values that are added for a
-   * column with timestamps, the one with the highest wins.
+   * Sets {@code column} with its own {@link #timestamp}. Several values of one column take effect
+   * like separate puts, in the order of these calls.
    */
   public Put add(byte[] column, long epochMillis, byte[] value) {
     int index = getColumnCount();
@@ -38,7 +50,7 @@ public final class Put extends Mutation {
       cellTimestamps = Arrays.copyOf(cellTimestamps, 2 * index + 1);
       Arrays.fill(cellTimestamps, capacity, cellTimestamps.length, NO_TIMESTAMP);
     }
-    cellTimestamps[index] = epochMillis;
+    cellTimestamps[index] = toExplicitTimestamp(epochMillis);
     return this;
   }
 
@@ -53,7 +65,7 @@ public final class Put extends Mutation {
    * epochMillis} is negative, already expired or over a day ahead.
    */
   public Put timestamp(long epochMillis) {
-    timestampMillis = epochMillis;
+    timestampMillis = toExplicitTimestamp(epochMillis);
     return this;
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Puts, deletes, increments and appends of one row as one atomic step, exactly once. They take
@@ -16,6 +17,16 @@ public final class RowMutations extends Mutation {
 
   public RowMutations(String table, byte[] rowKey) {
     super(table, rowKey);
+  }
+
+  private RowMutations(RowMutations source, UnaryOperator<byte[]> arrayCopier) {
+    super(source, arrayCopier);
+    source.mutations.forEach(step -> mutations.add(step.createCopy(arrayCopier)));
+  }
+
+  @Override
+  RowMutations createCopy(UnaryOperator<byte[]> arrayCopier) {
+    return new RowMutations(this, arrayCopier);
   }
 
   /**
@@ -41,12 +52,13 @@ public final class RowMutations extends Mutation {
 
   /** See {@link Increment#idempotencyKey(byte[])}. */
   public RowMutations idempotencyKey(byte[] key) {
-    return idempotencyKey(key, NO_TIMESTAMP);
+    setIdempotencyKey(key, NO_TIMESTAMP);
+    return this;
   }
 
   /** See {@link Increment#idempotencyKey(byte[], long)}. */
   public RowMutations idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, eventTimeMillis);
+    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
     return this;
   }
 

@@ -141,8 +141,13 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #flush}, without waiting. If the future is cancelled, or its {@code get} times out
-   * or is interrupted, this thread's next flush also reports its failures.
+   * Like {@link #flush}, without waiting. The failures of this thread's later writes belong to its
+   * later flushes.
+   *
+   * <p>If the future or a stage derived from it is cancelled or times out, or its {@code get} is
+   * interrupted, this thread's next flush also reports its failures. If none of them gets a {@code
+   * get}, {@code join} or exception handler, this thread's {@link #close} does. Futures such as
+   * that of {@code allOf} are not derived stages.
    */
   public CompletableFuture<Void> flushAsync() {
     return core.flush();
@@ -271,7 +276,8 @@ public final class RowshardClient implements AutoCloseable {
   /**
    * Flushes, then releases the connections and this client's own thread.
    *
-   * @throws FlushException like {@link #flush}
+   * @throws FlushException like {@link #flush}, and for this thread's {@link #flushAsync} results
+   *     that nobody retrieved
    */
   @Override
   public void close() {
@@ -287,7 +293,7 @@ public final class RowshardClient implements AutoCloseable {
     Blocking.awaitUninterruptibly(core.closeWithoutReport(timeout));
     try {
       Blocking.awaitUninterruptibly(core.whenFailuresRecorded());
-      core.throwFailures();
+      core.throwCloseFailures();
     } finally {
       loop.removeRestartListener(restartListener);
       resources.removeClient(core);

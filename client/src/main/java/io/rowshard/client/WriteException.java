@@ -23,13 +23,26 @@ public final class WriteException extends RowshardException {
     this.nonce = nonce;
   }
 
+  /** For the client's implementation; gives a decoded mutation the identity of its original. */
+  public WriteException(
+      WriteStatus status,
+      ErrorCode code,
+      Mutation mutation,
+      Object mutationIdentity,
+      String reason,
+      @Nullable Object nonce) {
+    this(status, code, mutation, reason, nonce);
+    mutation.setIdentity(mutationIdentity);
+  }
+
   /** Returns {@link WriteStatus#NOT_APPLIED} or {@link WriteStatus#UNKNOWN}. */
   public WriteStatus getStatus() {
     return status;
   }
 
   /**
-   * Returns the object given to {@code write}, or an equivalent one if that was garbage collected.
+   * Returns a copy with the effect that the mutation had when {@code write} was called; its columns
+   * may be sorted and combined. The copy {@linkplain Mutation#equals equals} the original.
    */
   public Mutation getMutation() {
     return mutation;

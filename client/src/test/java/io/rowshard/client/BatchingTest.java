@@ -143,7 +143,7 @@ class BatchingTest {
           WriteException failure = test.awaitFailure(client.write(mutation));
           assertThat(failure).hasMessageContaining(cause);
           assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
-          assertThat(failure.getMutation()).isSameAs(mutation);
+          assertThat(failure.getMutation()).isEqualTo(mutation);
         });
     assertThat(test.awaitFailure(client.flush(), FlushException.class).getFailures())
         .hasSize(invalid.size());

@@ -38,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -366,6 +367,30 @@ class RowshardClientTest {
   }
 
   @Test
+  void flushInAListenerThrowsItsOwnFailureBeforeTheListenerHasSeenThat() throws Exception {
+    refuseWrites();
+    Mutation deadLetter = createIncrement("b");
+    CompletableFuture<RowshardClient> connected = new CompletableFuture<>();
+    CompletableFuture<List<Mutation>> listenerReport = new CompletableFuture<>();
+    config.failureListener(
+        failure -> {
+          if (deadLetter.equals(failure.getMutation())) {
+            listenerReport.join(); // Blocks like a second call of a synchronized listener.
+          } else {
+            var unused = connected.join().write(deadLetter);
+            listenerReport.complete(listFailedMutations(connected.join()::flush));
+          }
+        });
+    RowshardClient client = RowshardClient.connect(config.build());
+    connected.complete(client);
+    Mutation event = createIncrement("a");
+    var unused = client.write(event);
+
+    assertThat(listenerReport.get()).containsExactly(deadLetter);
+    assertThat(listFailedMutations(client::close)).containsExactly(event);
+  }
+
+  @Test
   void failuresOfATerminatedThreadAreReleased() throws InterruptedException {
     try (RowshardClient client = RowshardClient.connect(config.build())) {
       WeakReference<Mutation> mutation = writeOnNewThread(client, createIncrement(""));
@@ -382,14 +407,11 @@ class RowshardClientTest {
 
   private static WeakReference<Mutation> writeOnNewThread(RowshardClient client, Mutation mutation)
       throws InterruptedException {
-    Thread thread =
-        new Thread(
-            () -> {
-              var unused = client.write(mutation);
-            });
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    Thread thread = new Thread(() -> failure.set(catchThrowable(client.write(mutation)::join)));
     thread.start();
     thread.join();
-    return new WeakReference<>(mutation);
+    return new WeakReference<>(((WriteException) failure.getAndSet(null).getCause()).getMutation());
   }
 
   private void refuseWrites() throws IOException {

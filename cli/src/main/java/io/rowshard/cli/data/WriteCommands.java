@@ -19,9 +19,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -124,7 +125,7 @@ public final class WriteCommands {
         paramLabel = "TIME",
         converter = TimestampConverter.class,
         description = "Fails the command if the table may no longer remember the idempotency key.")
-    long eventTimeMillis = Mutation.NO_TIMESTAMP;
+    private @Nullable Long eventTimeMillis;
 
     @Override
     public Integer call() {
@@ -143,12 +144,20 @@ public final class WriteCommands {
       }
     }
 
-    final Optional<byte[]> parseIdempotencyKey() {
+    final void applyIdempotencyKey(
+        Consumer<byte[]> keySetter, ObjLongConsumer<byte[]> keyAndTimeSetter) {
       checkArgument(
-          idempotencyKey != null || eventTimeMillis == Mutation.NO_TIMESTAMP,
+          idempotencyKey != null || eventTimeMillis == null,
           "--event-time needs --idempotency-key");
-      return Optional.ofNullable(idempotencyKey)
-          .map(text -> ByteEncoding.TEXT.parseArgument("--idempotency-key", text));
+      if (idempotencyKey == null) {
+        return;
+      }
+      byte[] keyBytes = ByteEncoding.TEXT.parseArgument("--idempotency-key", idempotencyKey);
+      if (eventTimeMillis == null) {
+        keySetter.accept(keyBytes);
+      } else {
+        keyAndTimeSetter.accept(keyBytes, eventTimeMillis);
+      }
     }
   }
 
@@ -166,7 +175,7 @@ public final class WriteCommands {
         paramLabel = "TIME",
         converter = TimestampConverter.class,
         description = "Replaces only cells whose timestamp is not higher.")
-    private long timestampMillis = Mutation.NO_TIMESTAMP;
+    private @Nullable Long timestampMillis;
 
     @Override
     public Integer call() {
@@ -175,7 +184,10 @@ public final class WriteCommands {
 
     @Override
     Mutation createMutation(byte[] rowKey) {
-      Put put = new Put(table, rowKey).timestamp(timestampMillis);
+      Put put = new Put(table, rowKey);
+      if (timestampMillis != null) {
+        put.timestamp(timestampMillis);
+      }
       splitAssignments(
           assignments, (column, value) -> put.add(parseColumn(column), parseValue(column, value)));
       return put;
@@ -195,7 +207,7 @@ public final class WriteCommands {
           assignments,
           (column, delta) ->
               increment.add(parseColumn(column), CellFormat.parseInteger(column, delta)));
-      parseIdempotencyKey().ifPresent(key -> increment.idempotencyKey(key, eventTimeMillis));
+      applyIdempotencyKey(increment::idempotencyKey, increment::idempotencyKey);
       return increment;
     }
 
@@ -224,7 +236,7 @@ public final class WriteCommands {
       splitAssignments(
           assignments,
           (column, suffix) -> append.add(parseColumn(column), parseValue(column, suffix)));
-      parseIdempotencyKey().ifPresent(key -> append.idempotencyKey(key, eventTimeMillis));
+      applyIdempotencyKey(append::idempotencyKey, append::idempotencyKey);
       return append;
     }
 
@@ -259,7 +271,7 @@ public final class WriteCommands {
         paramLabel = "TIME",
         converter = TimestampConverter.class,
         description = "Deletes only cells whose timestamp is not higher.")
-    private long maxTimestampMillis = Mutation.NO_TIMESTAMP;
+    private @Nullable Long maxTimestampMillis;
 
     @Option(
         names = "--prefix",
@@ -280,9 +292,7 @@ public final class WriteCommands {
       byte[] prefix = keys.parseArgument(prefixText);
       checkArgument(prefix.length > 0, "--prefix is empty; use 'table drop' to delete all rows");
       checkArgument(
-          columnPrefixes.isEmpty()
-              && maxTimestampMillis == Mutation.NO_TIMESTAMP
-              && parseCondition() == null,
+          columnPrefixes.isEmpty() && maxTimestampMillis == null && parseCondition() == null,
           "--prefix deletes whole rows, so it excludes --column-prefix, --max-timestamp and conditions");
       checkArgument(
           isConfirmed,
@@ -298,7 +308,10 @@ public final class WriteCommands {
 
     @Override
     Mutation createMutation(byte[] rowKey) {
-      Delete delete = new Delete(table, rowKey).maxTimestamp(maxTimestampMillis);
+      Delete delete = new Delete(table, rowKey);
+      if (maxTimestampMillis != null) {
+        delete.maxTimestamp(maxTimestampMillis);
+      }
       for (String text : columnPrefixes) {
         byte[] prefix = parseColumn(text);
         delete.addRange(prefix, RowKeys.getPrefixEnd(prefix));

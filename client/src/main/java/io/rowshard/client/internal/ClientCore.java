@@ -145,7 +145,7 @@ public final class ClientCore {
    * the calling thread.
    */
   public CompletableFuture<Void> flush() {
-    return addReport(flushWithoutReport());
+    return failureLog.reportAfter(flushWithoutReport(), /* isClose= */ false);
   }
 
   /**
@@ -166,7 +166,15 @@ public final class ClientCore {
 
   /** Throws the failures that a flush of the calling thread must report, if there are any. */
   public void throwFailures() {
-    FlushException report = failureLog.takeReport(Thread.currentThread());
+    throwReport(failureLog.takeReport(/* isClose= */ false));
+  }
+
+  /** Like {@link #throwFailures}, but adds those of this thread's flushes that nobody retrieved. */
+  public void throwCloseFailures() {
+    throwReport(failureLog.takeReport(/* isClose= */ true));
+  }
+
+  private static void throwReport(@Nullable FlushException report) {
     if (report != null) {
       throw report;
     }
@@ -245,7 +253,7 @@ public final class ClientCore {
    * connections. The future reports failed writes like that of {@link #flush}.
    */
   public CompletableFuture<Void> close(Duration timeout) {
-    return addReport(closeWithoutReport(timeout));
+    return failureLog.reportAfter(closeWithoutReport(timeout), /* isClose= */ true);
   }
 
   /** Like {@link #close}, but leaves the failures as {@link #flushWithoutReport} does. */
@@ -279,10 +287,6 @@ public final class ClientCore {
         });
   }
 
-  private CompletableFuture<Void> addReport(CompletableFuture<Void> outcomes) {
-    return new FlushFuture(failureLog, Thread.currentThread()).completeAfter(outcomes);
-  }
-
   private void stop(Duration timeout) {
     isStopped = true;
     pipeline.close("the client was closed with timeout=" + timeout);
@@ -300,7 +304,7 @@ public final class ClientCore {
     } catch (IllegalArgumentException e) {
       return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
-    write.writer = Thread.currentThread();
+    write.batch = failureLog.getOpenBatch();
     WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
     if (admission == WriteBuffer.Admission.ACCEPTED) {
       return write; // Nothing may throw now, as a switch could when it loads its class.
@@ -314,7 +318,7 @@ public final class ClientCore {
   private CompletableFuture<WriteResult> refuseWrite(
       Mutation mutation, ErrorCode code, String reason) {
     WriteException failure =
-        new WriteException(WriteStatus.NOT_APPLIED, code, mutation, reason, null);
+        new WriteException(WriteStatus.NOT_APPLIED, code, mutation.createCopy(), reason, null);
     failureLog.addOnCallingThread(failure);
     return CompletableFuture.failedFuture(failure);
   }

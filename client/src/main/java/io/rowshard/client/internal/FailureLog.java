@@ -1,16 +1,16 @@
 package io.rowshard.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.client.FlushException;
-import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
-import java.util.ArrayList;
-import java.util.List;
+import io.rowshard.client.internal.FlushReports.Batch;
+import io.rowshard.client.internal.FlushReports.Writer;
+import java.lang.ref.WeakReference;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,71 +18,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports failed writes: each to the failure listener, to the first flush of any thread, and to the
- * first flush of the thread that made the write. Thread-safe.
+ * Reports failed writes: each to the failure listener, to the flush that follows the write on its
+ * thread, and to the first flush of another thread if that is earlier. Thread-safe.
  */
 public final class FailureLog {
-  private static final int MAX_LISTED_COUNT = 1_000;
-
   private static final CompletableFuture<Void> NONE_PENDING =
       CompletableFuture.completedFuture(null);
 
-  // A listed failure retains its mutation, so the lists are bounded in bytes too.
-  private static final long MAX_SHARED_LIST_BYTES = 64 << 20;
-  private static final long MAX_WRITER_LIST_BYTES = 1 << 20;
+  /**
+   * A listener may run within a write of the application. It is a separate writer, so that its
+   * flush does not end the application's batch.
+   */
+  private static final class ThreadState {
+    final Writer applicationWriter = new Writer();
+    final Writer listenerWriter = new Writer();
+    int listenerDepth;
 
-  /** A count of failures, and the first of them. */
-  private static final class Failures {
-    final List<WriteException> listed = new ArrayList<>();
-    long count;
-    long remainingBytes;
-
-    Failures(long maxListedBytes) {
-      remainingBytes = maxListedBytes;
-    }
-
-    /** Never throws: the count decides whether a flush fails, and the list may be incomplete. */
-    void add(WriteException failure) {
-      count++;
-      if (listed.size() < MAX_LISTED_COUNT && remainingBytes > 0) {
-        try {
-          Mutation mutation = failure.getMutation();
-          for (int i = 0; i < mutation.getColumnCount(); i++) {
-            remainingBytes -= mutation.getColumn(i).length + (long) mutation.getValue(i).length;
-          }
-          listed.add(failure);
-        } catch (OutOfMemoryError e) {
-          remainingBytes = 0;
-        }
-      }
-    }
-
-    void addAll(Failures other) {
-      addAll(other.listed, other.count);
-    }
-
-    void addAll(List<WriteException> firstFailures, long totalCount) {
-      for (int i = 0; i < firstFailures.size(); i++) { // An iterator would allocate.
-        add(firstFailures.get(i));
-      }
-      count += totalCount - firstFailures.size();
-    }
-  }
-
-  /** The failures of one thread's writes that were not thrown to that thread. */
-  private static final class WriterFailures {
-    final Failures thrownToOthers = new Failures(MAX_WRITER_LIST_BYTES);
-    Failures unthrown = new Failures(MAX_WRITER_LIST_BYTES);
-    long reportCount;
-
-    /** Applies the reports since the last call, so that a flush need not visit every thread. */
-    void advanceTo(long currentReportCount) {
-      if (reportCount != currentReportCount) {
-        Failures thrown = unthrown;
-        unthrown = new Failures(MAX_WRITER_LIST_BYTES);
-        reportCount = currentReportCount;
-        thrownToOthers.addAll(thrown);
-      }
+    Writer getWriter() {
+      return listenerDepth > 0 ? listenerWriter : applicationWriter;
     }
   }
 
@@ -92,12 +45,16 @@ public final class FailureLog {
   private final MetricCounters counters;
   private final CallbackDispatcher dispatcher;
   private final @Nullable Consumer<WriteException> listener;
-  private final Set<Thread> listenerThreads = ConcurrentHashMap.newKeySet();
 
-  // Guarded by this. The keys are weak, so a thread's entry ends with the thread.
-  private final Map<Object, WriterFailures> failuresByWriter = new WeakHashMap<>();
-  private Failures unthrown = new Failures(MAX_SHARED_LIST_BYTES);
-  private long reportCount;
+  final FlushReports reports = new FlushReports();
+
+  /** The keys are weak, so a thread's entry ends with the thread. Guarded by this. */
+  private final Map<Thread, ThreadState> statesByThread = new WeakHashMap<>();
+
+  /** Saves each write a lock. Weak, so that no thread retains the failures of a closed client. */
+  @SuppressWarnings("ThreadLocalUsage") // The state is per client.
+  private final ThreadLocal<WeakReference<ThreadState>> threadState =
+      ThreadLocal.withInitial(() -> new WeakReference<>(registerThread()));
 
   /** Written only on the loop. */
   private volatile CompletableFuture<Void> allRecorded = NONE_PENDING;
@@ -111,28 +68,38 @@ public final class FailureLog {
     this.listener = listener;
   }
 
+  /** Returns the batch of a write that the calling thread makes now. */
+  public Batch getOpenBatch() {
+    return getThreadState().getWriter().openBatch;
+  }
+
   /**
-   * Adds the failure of a write that the thread {@code writer} made. Must be called on the loop. If
-   * this throws, nothing was added.
+   * Adds the failure of a write of {@code batch}. Must be called on the loop. If this throws,
+   * nothing was added.
    */
-  public void add(WriteException failure, Object writer) {
+  public void add(WriteException failure, Batch batch) {
     if (listener == null) {
-      recordFailure(failure, writer);
+      reports.addAndShare(failure, batch);
     } else {
       Completion<Void> notification = new Completion<>();
       CompletableFuture<Void> recorded =
           CompletableFuture.allOf(
-              allRecorded, notification.thenRun(prepareNotification(failure, writer)));
+              allRecorded, notification.thenRun(prepareNotification(failure, batch)));
       dispatcher.dispatch(notification, null, null);
       allRecorded = recorded;
+      // Before the listener runs, because a flush in a listener does not wait for it.
+      reports.addToBatch(failure, batch);
     }
     countFailure(failure);
   }
 
   /** Adds the failure of a write that never reached the loop, which may have stopped already. */
   void addOnCallingThread(WriteException failure) {
+    Batch batch = getOpenBatch();
+    Runnable notification = prepareNotification(failure, batch);
+    reports.addToBatch(failure, batch);
     countFailure(failure);
-    prepareNotification(failure, Thread.currentThread()).run();
+    notification.run();
   }
 
   /**
@@ -140,35 +107,43 @@ public final class FailureLog {
    * far. A listener that flushes would wait for itself, so it waits for none.
    */
   Supplier<CompletableFuture<Void>> prepareListenerWait() {
-    return listenerThreads.contains(Thread.currentThread())
-        ? () -> NONE_PENDING
-        : () -> allRecorded;
+    return getThreadState().listenerDepth > 0 ? () -> NONE_PENDING : () -> allRecorded;
   }
 
-  /** Removes and returns what a flush of the thread {@code writer} must throw, if anything. */
-  synchronized @Nullable FlushException takeReport(Object writer) {
-    Failures report = new Failures(Long.MAX_VALUE);
-    WriterFailures own = failuresByWriter.get(writer);
-    if (own != null) {
-      own.advanceTo(reportCount);
-      report.addAll(own.thrownToOthers);
+  /** Ends the calling thread's batch, and reports its failures after {@code outcomes}. */
+  CompletableFuture<Void> reportAfter(CompletableFuture<Void> outcomes, boolean isClose) {
+    Batch batch = endBatch();
+    try {
+      return new FlushFuture(this, batch, isClose).completeAfter(outcomes);
+    } catch (OutOfMemoryError e) {
+      reports.abandonReport(batch);
+      throw e;
     }
-    report.addAll(unthrown);
-    FlushException thrown =
-        report.count == 0 ? null : new FlushException(report.count, report.listed);
-
-    unthrown = new Failures(MAX_SHARED_LIST_BYTES); // The last statement that can throw.
-    failuresByWriter.remove(writer);
-    reportCount++;
-    return thrown;
   }
 
-  /** Keeps a report that may not have reached the thread {@code writer} for its next flush. */
-  synchronized void restoreReport(Object writer, FlushException report) {
-    failuresByWriter
-        .computeIfAbsent(writer, key -> new WriterFailures())
-        .thrownToOthers
-        .addAll(report.getFailures(), report.getFailureCount());
+  /** Ends the calling thread's batch, whose writes have their outcomes, and returns its report. */
+  @Nullable FlushException takeReport(boolean isClose) {
+    Batch batch = endBatch();
+    try {
+      reports.markRetrieved(batch);
+      return reports.takeReport(batch, isClose);
+    } catch (OutOfMemoryError e) {
+      reports.abandonReport(batch);
+      throw e;
+    }
+  }
+
+  /** Bypasses {@link #threadState}, because an access of the map removes terminated threads. */
+  private Batch endBatch() {
+    return reports.endBatch(registerThread().getWriter());
+  }
+
+  private ThreadState getThreadState() {
+    return requireNonNull(threadState.get().get());
+  }
+
+  private synchronized ThreadState registerThread() {
+    return statesByThread.computeIfAbsent(Thread.currentThread(), thread -> new ThreadState());
   }
 
   private void countFailure(WriteException failure) {
@@ -176,19 +151,15 @@ public final class FailureLog {
     (isUnknown ? counters.unknownRowCount : counters.notAppliedRowCount).incrementAndGet();
   }
 
-  /** The listener runs first, so no flush throws a failure that the listener has not seen. */
-  private Runnable prepareNotification(WriteException failure, Object writer) {
-    Consumer<Thread> threadRegistration = listenerThreads::add;
-    Consumer<WriteException> recording = recorded -> recordFailure(recorded, writer);
+  /** The listener runs first, so no other writer's flush throws a failure that it has not seen. */
+  private Runnable prepareNotification(WriteException failure, Batch batch) {
+    Consumer<Integer> depthChange = delta -> getThreadState().listenerDepth += delta;
+    Consumer<WriteException> sharing = shared -> reports.shareFailure(shared, batch);
     return () -> {
-      Thread thread = Thread.currentThread();
-      boolean isOutermostCall = !listenerThreads.contains(thread);
-      AllocationRetrier.runWithRetries(threadRegistration, thread);
+      AllocationRetrier.runWithRetries(depthChange, 1);
       notifyListener(failure);
-      if (isOutermostCall) {
-        listenerThreads.remove(thread);
-      }
-      AllocationRetrier.runWithRetries(recording, failure);
+      AllocationRetrier.runWithRetries(depthChange, -1);
+      AllocationRetrier.runWithRetries(sharing, failure);
     };
   }
 
@@ -204,13 +175,5 @@ public final class FailureLog {
 
   private static void logListenerError(Throwable error) {
     LOG.error("The failureListener threw an exception", error);
-  }
-
-  /** If this throws, nothing was recorded. */
-  private synchronized void recordFailure(WriteException failure, Object writer) {
-    WriterFailures own = failuresByWriter.computeIfAbsent(writer, key -> new WriterFailures());
-    own.advanceTo(reportCount);
-    own.unthrown.add(failure);
-    unthrown.add(failure);
   }
 }

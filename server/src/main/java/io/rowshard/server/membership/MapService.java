@@ -95,6 +95,11 @@ public final class MapService {
   /** The version of the latest change to a server's entry, apart from returns after evictions. */
   private long serverChangeVersion;
 
+  /** The tables that clients see, at the previous change of the map. Not iterated. */
+  private Map<String, KnownTable> tablesByName = new HashMap<>();
+
+  private record KnownTable(int tableId, long firstSeenNanos) {}
+
   /** Everything that a response depends on, apart from the clock. */
   private record Query(
       PeerIdentity caller, Set<String> tableNames, long sinceVersion, long mapVersion) {}
@@ -256,9 +261,25 @@ public final class MapService {
   public void onMapChanged() {
     encodedUpdates.invalidateAll();
     map.getServers().forEach(this::updateServerChangeVersion);
+    updateKnownTables();
     for (Poll poll : List.copyOf(polls)) {
       if (isAnswerable(poll.request)) {
         poll.finish();
+      }
+    }
+  }
+
+  private void updateKnownTables() {
+    Map<String, KnownTable> previousTables = tablesByName;
+    tablesByName = new HashMap<>();
+    for (TableInfo table : map.getTables()) {
+      if (!table.getDropped() && table.getSnapshotId() == 0) {
+        KnownTable previous = previousTables.get(table.getName());
+        tablesByName.put(
+            table.getName(),
+            previous != null && previous.tableId() == table.getTableId()
+                ? previous
+                : new KnownTable(table.getTableId(), loop.getMonotonicNanos()));
       }
     }
   }
@@ -292,10 +313,17 @@ public final class MapService {
             Set.copyOf(request.getTableNamesList()),
             Longs.constrainToRange(request.getVersion(), 0, version),
             version);
-    GetMapResponse time =
-        GetMapResponse.newBuilder().setClusterTimeMillis(clock.getTimeMillis()).build();
+    GetMapResponse.Builder time =
+        GetMapResponse.newBuilder().setClusterTimeMillis(clock.getTimeMillis());
+    long nowNanos = loop.getMonotonicNanos();
+    for (String name : request.getTableNamesList()) {
+      KnownTable table = tablesByName.get(name);
+      if (table != null) {
+        time.putAgeNanosByTableId(table.tableId(), nowNanos - table.firstSeenNanos());
+      }
+    }
     // Concatenated encodings merge.
-    return Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), time.toByteArray());
+    return Unpooled.wrappedBuffer(encodedUpdates.getUnchecked(query), time.build().toByteArray());
   }
 
   private byte[] encodeUpdate(Query query) {

@@ -60,7 +60,8 @@ final class HistoryChecker {
         violations.add(
             new Violation(Kind.MISSING_OUTCOME, operation.write.row() + " " + operation));
       }
-    } else if (operation.endNanos - operation.startNanos > session.outcomeTimeoutNanos) {
+    } else if (session.computeRunningNanos(operation.startNanos, operation.endNanos)
+        > session.outcomeTimeoutNanos) {
       Duration timeout = Duration.ofNanos(session.outcomeTimeoutNanos);
       String description = "%s %s exceeded outcome_timeout=%s";
       violations.add(

@@ -1,5 +1,6 @@
 package io.rowshard.testing.history;
 
+import com.google.common.collect.Range;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import java.time.Duration;
@@ -54,8 +55,10 @@ public final class HistoryRecorder {
     session.crashed = true;
   }
 
+  /** Records a pause that starts now. It may delay outcomes, but extends no write's deadline. */
   synchronized void extendOutcomeTimeout(Session session, Duration extension) {
-    session.outcomeTimeoutNanos += extension.toNanos();
+    long startNanos = getElapsedNanos();
+    session.pauses.add(Range.closed(startNanos, startNanos + extension.toNanos()));
   }
 
   synchronized WriteOperation startWrite(Session session, RowWrite write) {

@@ -166,11 +166,26 @@ class HistoryCheckerTest {
   @Test
   void requiresTimelyOutcomeUnlessClientWasPaused() {
     WriteOperation write = startWrite(clientA, 0, RowWrite.Type.UPDATE);
+    recorder.extendOutcomeTimeout(clientA, Duration.ofSeconds(1));
     clock.set(Duration.ofSeconds(31).toNanos());
     recorder.endWrite(write, UNKNOWN, null);
-    assertViolations(Kind.LATE_OUTCOME);
-    recorder.extendOutcomeTimeout(clientA, Duration.ofSeconds(1));
     assertViolations();
+
+    WriteOperation writeAfterPause = startWrite(clientA, 1, RowWrite.Type.UPDATE);
+    clock.addAndGet(Duration.ofSeconds(31).toNanos());
+    recorder.endWrite(writeAfterPause, UNKNOWN, null);
+    assertViolations(Kind.LATE_OUTCOME);
+  }
+
+  @Test
+  void pauseDoesNotPermitALateWrite() {
+    WriteOperation write = startWrite(clientA, 0, RowWrite.Type.UPDATE);
+    recorder.extendOutcomeTimeout(clientA, Duration.ofSeconds(40));
+    clock.set(Duration.ofSeconds(40).toNanos());
+    readState();
+    recorder.endWrite(write, UNKNOWN, null);
+    readState(0);
+    assertViolations(Kind.LATE_WRITE);
   }
 
   @Test

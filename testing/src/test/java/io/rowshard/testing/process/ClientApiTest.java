@@ -335,7 +335,7 @@ class ClientApiTest {
     WriteException failure = awaitFailure(rejected);
     assertThat(failure).hasMessageContainingAll(cause, detail);
     assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
-    assertThat(failure.getMutation()).isSameAs(invalid);
+    assertThat(failure.getMutation()).isEqualTo(invalid);
     assertThat(client.resolve(failure)).isEqualTo(WriteStatus.NOT_APPLIED);
     assertThat(flushFailure.getFailures()).containsExactly(failure);
     assertThat(later.join().getLong("count")).isEqualTo(2);

@@ -71,6 +71,7 @@ public final class RowDecoder {
     byte[] idempotencyKey =
         ByteBufUtil.getBytes(
             source, view.getIdempotencyKeyOffset(), view.getIdempotencyKeyLength());
+    boolean hasEventTime = view.getEventTimeMillis() != Mutation.NO_TIMESTAMP;
     return switch (view.getType()) {
       case PUT -> addCells(view, new Put(table, key), Put::add);
       case DELETE ->
@@ -81,7 +82,9 @@ public final class RowDecoder {
             view,
             idempotencyKey.length == 0
                 ? increment
-                : increment.idempotencyKey(idempotencyKey, view.getEventTimeMillis()),
+                : hasEventTime
+                    ? increment.idempotencyKey(idempotencyKey, view.getEventTimeMillis())
+                    : increment.idempotencyKey(idempotencyKey),
             (target, column, delta) -> target.add(column, Longs.fromByteArray(delta)));
       }
       case APPEND -> {
@@ -90,21 +93,25 @@ public final class RowDecoder {
             view,
             idempotencyKey.length == 0
                 ? append
-                : append.idempotencyKey(idempotencyKey, view.getEventTimeMillis()),
+                : hasEventTime
+                    ? append.idempotencyKey(idempotencyKey, view.getEventTimeMillis())
+                    : append.idempotencyKey(idempotencyKey),
             Append::add);
       }
-      case TIMESTAMPED_PUT ->
-          addCells(
-              view,
-              new Put(table, key),
-              (put, column, value) ->
-                  put.add(
-                      column,
-                      Longs.fromByteArray(value),
-                      Arrays.copyOfRange(value, Long.BYTES, value.length)));
+      case TIMESTAMPED_PUT -> addCells(view, new Put(table, key), RowDecoder::addTimestampedCell);
       case RESOLVE, COMPOUND ->
           throw new IllegalArgumentException(view.getType() + " does not determine a mutation");
     };
+  }
+
+  private static void addTimestampedCell(Put put, byte[] column, byte[] operand) {
+    long timestampMillis = Longs.fromByteArray(operand);
+    byte[] value = Arrays.copyOfRange(operand, Long.BYTES, operand.length);
+    if (timestampMillis == Mutation.NO_TIMESTAMP) {
+      put.add(column, value);
+    } else {
+      put.add(column, timestampMillis, value);
+    }
   }
 
   private interface CellAdder<M> {

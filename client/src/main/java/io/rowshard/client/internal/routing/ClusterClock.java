@@ -16,6 +16,9 @@ public final class ClusterClock {
   private final TimeEstimate time;
   private long unansweredDeadlineMillis;
 
+  /** The largest difference between an unanswered write's deadline and its monotonic expiry. */
+  private long unansweredOffsetMillis = Long.MIN_VALUE;
+
   ClusterClock(EventLoop loop) {
     time = new TimeEstimate(loop);
   }
@@ -38,24 +41,30 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns the deadline of a write that expires in {@code remainingNanos}.
+   * Returns the deadline of a write that expires at the monotonic time {@code expiryNanos}. A
+   * remaining duration would not do: a pause after its computation would extend the deadline.
    *
    * <p>It is not below that of an earlier write that a server could still apply: {@code
    * predecessorMillis}, of the previous pending write to the range, or one given to {@link
    * #recordUnanswered}. No other write raises it, because a server applies a write until its
    * deadline, even after the client has reported it as unknown.
    */
-  public long assignDeadline(long remainingNanos, long predecessorMillis) {
-    long remainingMillis =
+  public long assignDeadline(long expiryNanos, long predecessorMillis) {
+    long deadlineMillis =
         Math.min(
-            NANOSECONDS.toMillis(remainingNanos) + DEADLINE_MARGIN_MILLIS,
-            Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
-    long deadlineMillis = time.getMillis() + remainingMillis;
-    return Longs.max(deadlineMillis, predecessorMillis, unansweredDeadlineMillis);
+            time.getMillisAt(expiryNanos) + DEADLINE_MARGIN_MILLIS,
+            time.getMillis() + Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
+    // The second bound holds for the earlier writes, and excludes the deadline of a later one.
+    long unansweredMillis =
+        Math.min(
+            unansweredDeadlineMillis, NANOSECONDS.toMillis(expiryNanos) + unansweredOffsetMillis);
+    return Longs.max(deadlineMillis, predecessorMillis, unansweredMillis);
   }
 
   /** Records the deadline of a write that failed while one of its attempts was unanswered. */
-  public void recordUnanswered(long deadlineMillis) {
+  public void recordUnanswered(long expiryNanos, long deadlineMillis) {
     unansweredDeadlineMillis = Math.max(unansweredDeadlineMillis, deadlineMillis);
+    unansweredOffsetMillis =
+        Math.max(unansweredOffsetMillis, deadlineMillis - NANOSECONDS.toMillis(expiryNanos));
   }
 }

@@ -110,6 +110,13 @@ public final class LocationCache {
     }
   }
 
+  /** Records the ages of tables that a server measured before {@code nowNanos}. */
+  void recordTableAges(Map<Integer, Long> ageNanosByTableId, long nowNanos) {
+    for (TableRoutes routes : routesByTable.values()) {
+      routes.recordAge(ageNanosByTableId.getOrDefault(routes.tableId, 0L), nowNanos);
+    }
+  }
+
   void removeAllRoutes() {
     List.copyOf(routesByTable.keySet()).forEach(this::removeRoutes);
   }

@@ -364,6 +364,7 @@ public final class Locator {
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
     if (isCurrent) {
       cache.apply(finished.request.getTableNamesList(), deniedTables, update);
+      cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);
     }
     if (isChanged) {
       lastChangeNanos = nowNanos;

@@ -19,11 +19,17 @@ public final class TableRoutes {
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
 
+  /** The relative difference between the rates of two monotonic clocks. NTP slews each by half. */
+  private static final double MAX_CLOCK_DRIFT = 0.001;
+
   public final int tableId;
   private final LongConsumer rangeListener;
 
   /** The map version that these routes reflect. */
   long version;
+
+  /** An upper bound on the time of the table's creation, on this client's monotonic clock. */
+  private long maxCreationNanos = Long.MAX_VALUE;
 
   /** The start keys, concatenated. Range {@code i} has those from keyOffsets[i] to [i + 1]. */
   private byte[] keys = new byte[0];
@@ -40,6 +46,19 @@ public final class TableRoutes {
   TableRoutes(int tableId, LongConsumer rangeListener) {
     this.tableId = tableId;
     this.rangeListener = rangeListener;
+  }
+
+  void recordAge(long ageNanos, long nowNanos) {
+    maxCreationNanos =
+        Math.min(maxCreationNanos, nowNanos - (long) (ageNanos * (1 - MAX_CLOCK_DRIFT)));
+  }
+
+  /**
+   * Returns whether the table is known to have existed at {@code monotonicNanos}. No dropped table
+   * of this name accepted writes then, because a creation waits until all drops are enforced.
+   */
+  public boolean wasCreatedBy(long monotonicNanos) {
+    return maxCreationNanos <= monotonicNanos;
   }
 
   /** Reports the ranges whose server ID matches {@code serverFilter} as changed. */

@@ -32,14 +32,13 @@ public final class MutationEncoder {
    */
   public static PendingWrite encode(Mutation mutation) {
     if (CompoundBuilder.needsCompound(mutation)) {
-      CompoundMutation compound = CompoundBuilder.buildCompound(mutation);
-      ByteBuf target =
-          startEncoding(mutation, MutationType.COMPOUND, compound.computeEncodedBytes());
-      compound.encode(target);
-      return new PendingWrite(MutationType.COMPOUND, 0, mutation, target.array(), null);
+      return encodeCompound(mutation);
     }
     MutationType type = getType(mutation);
     Mutation sorted = sortColumns(mutation);
+    if (type == MutationType.TIMESTAMPED_PUT && !hasAscendingColumns(sorted)) {
+      return encodeCompound(mutation);
+    }
     int columnCount = sorted.getColumnCount();
     checkArgument(columnCount > 0 || type == MutationType.DELETE, "the mutation has no column");
     int timestampLength = type == MutationType.TIMESTAMPED_PUT ? Long.BYTES : 0;
@@ -62,6 +61,13 @@ public final class MutationEncoder {
       target.writeBytes(value);
     }
     return new PendingWrite(type, columnCount, mutation, target.array(), null);
+  }
+
+  private static PendingWrite encodeCompound(Mutation mutation) {
+    CompoundMutation compound = CompoundBuilder.buildCompound(mutation);
+    ByteBuf target = startEncoding(mutation, MutationType.COMPOUND, compound.computeEncodedBytes());
+    compound.encode(target);
+    return new PendingWrite(MutationType.COMPOUND, 0, mutation, target.array(), null);
   }
 
   /** Returns a buffer whose array has the size of the encoding, filled up to the cell block. */
@@ -132,7 +138,11 @@ public final class MutationEncoder {
     return true;
   }
 
-  /** Returns the cells in column order, with the operands of a repeated column combined. */
+  /**
+   * Returns the cells in column order, with the operands of a repeated column combined. A put's
+   * value without a timestamp and a later one with a timestamp both remain, because the server's
+   * time decides between them.
+   */
   static Mutation sortColumns(Mutation mutation) {
     if (hasAscendingColumns(mutation)) {
       return mutation;
@@ -150,11 +160,15 @@ public final class MutationEncoder {
       byte[] column = mutation.getColumn(order[position]);
       long timestampMillis = getTimestamp(mutation, order[position]);
       byte[] value = mutation.getValue(order[position++]);
+      byte[] untimestampedValue = null;
       for (;
           position < order.length && Arrays.equals(column, mutation.getColumn(order[position]));
           position++) {
         long laterMillis = getTimestamp(mutation, order[position]);
         if (laterMillis == Mutation.NO_TIMESTAMP || laterMillis >= timestampMillis) {
+          if (timestampMillis == Mutation.NO_TIMESTAMP) {
+            untimestampedValue = value;
+          }
           value = combineOperands(type, column, value, mutation.getValue(order[position]));
           timestampMillis = laterMillis;
         }
@@ -162,6 +176,9 @@ public final class MutationEncoder {
       if (timestampMillis == Mutation.NO_TIMESTAMP) {
         sorted.add(column, value);
       } else {
+        if (untimestampedValue != null) {
+          sorted.add(column, untimestampedValue);
+        }
         sorted.add(column, timestampMillis, value);
       }
     }

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
+import io.rowshard.client.internal.FlushReports.Batch;
 import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +30,8 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** For a resolve, the write that it asks about. */
   final @Nullable UnknownWrite resolveTarget;
 
-  /** The thread that made the write. Null for a resolve, and once its failure is recorded. */
-  public @Nullable Object writer;
+  /** Determines the flush that reports a failure. Null for a resolve, and once that is recorded. */
+  public @Nullable Batch batch;
 
   long sequence;
   long enqueueNanos;
@@ -58,10 +58,10 @@ public final class PendingWrite extends Completion<WriteResult> {
   @Nullable PendingWrite nextInRange;
   @Nullable RangeQueue queue;
 
-  /** Weak, because the mutation would double the memory of a buffered row. Null once finished. */
-  private @Nullable WeakReference<Mutation> mutation;
+  /** See {@link Mutation#getIdentity}. Null once finished. */
+  private @Nullable Object mutationIdentity;
 
-  /** Keeps a compound's mutation reachable, because its encoding does not determine its class. */
+  /** A copy of a compound's mutation, because its encoding does not determine its class. */
   private @Nullable Mutation compoundMutation;
 
   private byte[] encoding;
@@ -75,17 +75,19 @@ public final class PendingWrite extends Completion<WriteResult> {
     this.type = type;
     this.columnCount = columnCount;
     this.table = mutation.getTable();
-    this.mutation = new WeakReference<>(mutation);
-    compoundMutation = type == MutationType.COMPOUND ? mutation : null;
+    mutationIdentity = mutation.getIdentity();
+    compoundMutation = type == MutationType.COMPOUND ? mutation.createCopy() : null;
     this.encoding = encoding;
     this.resolveTarget = resolveTarget;
   }
 
-  /** Returns the user's mutation or, if nothing refers to that any more, an equivalent one. */
+  /** Returns a copy of the mutation as it was written. The user may have reused its arrays. */
   Mutation getMutation() {
-    Mutation original =
-        compoundMutation != null ? compoundMutation : requireNonNull(mutation).get();
-    return original != null ? original : RowDecoder.decodeMutation(table, encoding);
+    return compoundMutation != null ? compoundMutation : RowDecoder.decodeMutation(table, encoding);
+  }
+
+  Object getMutationIdentity() {
+    return requireNonNull(mutationIdentity);
   }
 
   /** Returns the {@link MutationView} encoding, with zero for the sequence and the deadline. */
@@ -116,14 +118,14 @@ public final class PendingWrite extends Completion<WriteResult> {
   }
 
   boolean isFinished() {
-    return mutation == null;
+    return mutationIdentity == null;
   }
 
   /** Drops the data, which a user who keeps the future would otherwise retain. */
   void markFinished() {
-    mutation = null;
+    mutationIdentity = null;
     compoundMutation = null;
-    writer = null;
+    batch = null;
     encoding = RELEASED;
   }
 }

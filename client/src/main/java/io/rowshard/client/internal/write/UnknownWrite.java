@@ -16,6 +16,7 @@ public final class UnknownWrite {
   final MutationType type;
   final byte[] key;
   final long sequence;
+  final long enqueueNanos;
   final long deadlineMillis;
   final long expiryNanos;
 
@@ -35,6 +36,7 @@ public final class UnknownWrite {
     this.type = write.type;
     this.key = write.copyKey();
     this.sequence = write.sequence;
+    this.enqueueNanos = write.enqueueNanos;
     this.deadlineMillis = write.deadlineMillis;
     this.expiryNanos = expiryNanos;
   }

@@ -72,7 +72,8 @@ final class WriteCall {
       if (write.unansweredCount == 0
           && (clock.hasPassed(write.deadlineMillis) || write.deadlineMillis < predecessorMillis)) {
         write.deadlineMillis =
-            clock.assignDeadline(context.deliveryTimeoutNanos() - ageNanos, predecessorMillis);
+            clock.assignDeadline(
+                write.enqueueNanos + context.deliveryTimeoutNanos(), predecessorMillis);
       }
       // The fixed deadlines of two ranges that have merged may be out of order.
       predecessorMillis = Math.max(predecessorMillis, write.deadlineMillis);

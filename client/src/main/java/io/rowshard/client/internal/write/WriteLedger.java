@@ -187,7 +187,8 @@ final class WriteLedger {
 
   private void recordUnanswered(PendingWrite write) {
     if (write.unansweredCount > 0) {
-      clock.recordUnanswered(write.deadlineMillis);
+      clock.recordUnanswered(
+          write.enqueueNanos + context.deliveryTimeoutNanos(), write.deadlineMillis);
     }
   }
 
@@ -197,7 +198,9 @@ final class WriteLedger {
       ErrorCode code,
       String reason,
       @Nullable UnknownWrite unknown) {
-    WriteException failure = new WriteException(status, code, write.getMutation(), reason, unknown);
+    WriteException failure =
+        new WriteException(
+            status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown);
     write.setOutcome(null, failure);
     if (unknown != null) {
       requireNonNull(write.queue).addUnknownWrite(unknown);
@@ -207,9 +210,9 @@ final class WriteLedger {
 
   /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
-    if (write.getDecidedFailure() instanceof WriteException failure && write.writer != null) {
-      failureLog.add(failure, write.writer);
-      write.writer = null;
+    if (write.getDecidedFailure() instanceof WriteException failure && write.batch != null) {
+      failureLog.add(failure, write.batch);
+      write.batch = null;
     }
     dispatcher.dispatch(write);
     remove(write);

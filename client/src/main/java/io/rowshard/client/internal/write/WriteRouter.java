@@ -3,6 +3,7 @@ package io.rowshard.client.internal.write;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
 import io.rowshard.client.internal.routing.Cluster;
@@ -161,9 +162,12 @@ final class WriteRouter {
       TableRoutes routes = locator.getRoutes(range.table);
       moveUnknownWrites(range, routes);
       if (routes == null || routes.tableId != range.tableId) {
-        if (range.getHead() != null) {
+        PendingWrite head = range.getHead();
+        if (head != null) {
           Lookup lookup = getLookup(range.table);
-          lookup.droppedRanges.add(range);
+          if (!wasReplacedBy(routes, range.tableId, head.enqueueNanos)) {
+            lookup.droppedRanges.add(range);
+          }
           range.drainTo(lookup.writes);
         }
         continue;
@@ -187,6 +191,9 @@ final class WriteRouter {
           routes != null && routes.tableId == source.tableId
               ? getQueue(source.table, routes, routes.findRange(unknown.key))
               : null;
+      if (wasReplacedBy(routes, source.tableId, unknown.enqueueNanos)) {
+        unknown.status = WriteStatus.NOT_APPLIED;
+      }
       source.removeUnknownWrite(unknown);
       if (target != null) {
         target.addUnknownWrite(unknown);
@@ -258,9 +265,11 @@ final class WriteRouter {
     sortBySequence(lookup.writes);
     for (PendingWrite write : lookup.writes) {
       boolean isSameTable = routes != null && routes.tableId == write.tableId;
+      boolean mayBeInDroppedTable =
+          write.unansweredCount > 0 && !wasReplacedBy(routes, write.tableId, write.enqueueNanos);
       if (failure != null && code == ErrorCode.INCOMPATIBLE_CLUSTER) {
         ledger.fail(write, code, String.valueOf(failure.getMessage()));
-      } else if (!isSameTable && (write.unansweredCount > 0 || write.resolveTarget != null)) {
+      } else if (!isSameTable && (mayBeInDroppedTable || write.resolveTarget != null)) {
         ledger.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,
@@ -272,6 +281,15 @@ final class WriteRouter {
         routeWrite(write);
       }
     }
+  }
+
+  /**
+   * Returns whether the table of {@code routes} had replaced table {@code tableId} when a write
+   * began. The write's attempts at that table then have no effect.
+   */
+  private static boolean wasReplacedBy(
+      @Nullable TableRoutes routes, int tableId, long enqueueNanos) {
+    return routes != null && routes.tableId > tableId && routes.wasCreatedBy(enqueueNanos);
   }
 
   private static void sortBySequence(List<PendingWrite> writes) {

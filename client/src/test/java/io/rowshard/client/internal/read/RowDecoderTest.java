@@ -33,6 +33,10 @@ final class RowDecoderTest {
     Mutation decoded =
         RowDecoder.decodeMutation("t", MutationEncoder.encode(original).getEncoding());
 
-    assertThat(decoded).hasSameClassAs(original).usingRecursiveComparison().isEqualTo(original);
+    assertThat(decoded)
+        .hasSameClassAs(original)
+        .usingRecursiveComparison()
+        .ignoringFields("identity")
+        .isEqualTo(original);
   }
 }

@@ -27,6 +27,7 @@ final class WriteFixture {
   final Cluster cluster;
   final WriteLedger ledger;
   private final HealthMonitor monitor;
+  private final FailureLog failureLog;
   private long lastSequence;
 
   WriteFixture(OverflowPolicy policy) {
@@ -45,19 +46,12 @@ final class WriteFixture {
     cluster.clock().addSample(process.getWallClockMillis(), 0);
     monitor = new HealthMonitor(context, cluster);
     CallbackDispatcher dispatcher = new CallbackDispatcher(process, process);
-    ledger =
-        new WriteLedger(
-            context,
-            dispatcher,
-            new FailureLog(context.counters(), dispatcher, null),
-            cluster.clock());
+    failureLog = new FailureLog(context.counters(), dispatcher, null);
+    ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
   }
 
   static PendingWrite createWrite() {
-    PendingWrite write =
-        MutationEncoder.encode(new Append("t", new byte[1]).add("c", new byte[1_000]));
-    write.writer = Thread.currentThread();
-    return write;
+    return MutationEncoder.encode(new Append("t", new byte[1]).add("c", new byte[1_000]));
   }
 
   ServerQueue createServer() {
@@ -74,6 +68,7 @@ final class WriteFixture {
   void addRows(RangeQueue range, int rowCount) {
     for (int i = 0; i < rowCount; i++) {
       PendingWrite write = createWrite();
+      write.batch = failureLog.getOpenBatch();
       write.sequence = ++lastSequence;
       write.enqueueNanos = context.getNowNanos();
       ledger.add(write);

@@ -1,0 +1,168 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createIncrement;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.client.WriteOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Which flush reports which failure. Writes to keys from "a" fail on the server, those to keys from
+ * "b" are saved, and those to the empty key fail on the calling thread.
+ */
+final class FlushReportTest {
+  private final ClientSimulation test = new ClientSimulation(2);
+  private ClientCore client = test.connect();
+
+  FlushReportTest() {
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachPipelinedFlushReportsItsOwnBatch(boolean hasListener) {
+    if (hasListener) {
+      client = test.connect(test.configure().failureListener(failure -> {}));
+    }
+    var flushes =
+        List.of(
+            flushBatch("b1"),
+            flushBatch("a2"),
+            flushBatch("b3"),
+            flushBatch("", "b4"),
+            flushBatch("a5", "a6"));
+
+    assertThat(flushes.stream().map(this::listFailedKeys))
+        .containsExactly(List.of(), List.of("a2"), List.of(), List.of(""), List.of("a5", "a6"));
+    assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
+  }
+
+  @Test
+  void flushReportsItsBatchAfterLaterFailuresHaveFilledTheList() {
+    var first = flushBatch("a");
+    for (int index = 0; index < 1_500; index++) {
+      writeRows("");
+    }
+    var second = client.flush();
+
+    assertThat(listFailedKeys(first)).containsExactly("a");
+    FlushException report = test.awaitFailure(second, FlushException.class);
+    assertThat(report.getFailureCount()).isEqualTo(1_500);
+    assertThat(report.getFailures()).hasSize(1_000);
+    assertThat(listFailedKeys(client.flush())).isEmpty();
+  }
+
+  @Test
+  void failureAfterAPendingFlushRemainsForOtherThreads() {
+    var flush = flushBatch("b");
+    writeRows("");
+
+    assertThat(listFailedKeys(flush)).isEmpty();
+    assertThatThrownBy(
+            CompletableFuture.runAsync(client::throwFailures, task -> new Thread(task).start())
+                ::join)
+        .hasMessageContaining("failure_count=1;");
+  }
+
+  static List<Consumer<CompletableFuture<Void>>> createAbortedWaits() {
+    return List.of(
+        flush -> flush.cancel(false),
+        flush -> assertTimeout(flush),
+        flush -> assertTimeout(flush.thenRun(() -> {}).thenRun(() -> {})),
+        flush -> assertTimeout(flush.whenComplete((value, failure) -> {})),
+        flush -> flush.thenRun(() -> {}).cancel(false),
+        flush -> flush.thenRun(() -> {}).completeOnTimeout(null, 1, NANOSECONDS).join(),
+        flush ->
+            assertThatThrownBy(flush.copy().orTimeout(1, NANOSECONDS)::join)
+                .hasCauseInstanceOf(TimeoutException.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createAbortedWaits")
+  void abortedWaitLeavesTheFailuresToTheNextFlush(Consumer<CompletableFuture<Void>> abortedWait) {
+    abortedWait.accept(flushBatch("a1"));
+    abortedWait.accept(flushBatch("a2"));
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(listFailedKeys(client.flush())).containsExactlyInAnyOrder("a1", "a2");
+    assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
+  }
+
+  @Test
+  void closeReportsTheFailuresThatNobodyRetrieved() {
+    assertTimeout(CompletableFuture.allOf(flushBatch("a1"), flushBatch("a2").thenRun(() -> {})));
+    var joined = flushBatch("a3");
+    var handled = flushBatch("a4").thenRun(() -> {}).exceptionally(failure -> null);
+    test.simulation.runFor(ofSeconds(1));
+    assertThatThrownBy(joined::join).hasCauseInstanceOf(FlushException.class);
+    writeRows("a5");
+
+    assertThat(handled).isCompleted();
+    assertThat(listFailedKeys(client.close(ofSeconds(1))))
+        .containsExactlyInAnyOrder("a1", "a2", "a5");
+    assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
+  }
+
+  @Test
+  void flushInAListenerDoesNotConsumeTheFailuresOfTheCallingThread() {
+    List<String> keys = new ArrayList<>();
+    client =
+        test.connect(
+            test.configure()
+                .failureListener(
+                    failure -> {
+                      keys.add(getKey(failure));
+                      if (getKey(failure).isEmpty()) {
+                        var unused = client.flush().exceptionally(report -> null);
+                      }
+                    }));
+    writeRows("a", "");
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(keys).containsExactly("", "a");
+    assertThat(listFailedKeys(client.flush())).containsExactly("", "a");
+  }
+
+  private static void assertTimeout(CompletableFuture<?> future) {
+    assertThatThrownBy(() -> future.get(1, NANOSECONDS)).isInstanceOf(TimeoutException.class);
+  }
+
+  private void writeRows(String... keys) {
+    for (String key : keys) {
+      var unused = client.write(createIncrement(key));
+    }
+  }
+
+  private CompletableFuture<Void> flushBatch(String... keys) {
+    writeRows(keys);
+    return client.flush();
+  }
+
+  private List<String> listFailedKeys(CompletableFuture<Void> flush) {
+    Throwable thrown = test.await(flush.handle((value, failure) -> failure));
+    if (thrown == null) {
+      return List.of();
+    }
+    FlushException report = (FlushException) Throwables.getRootCause(thrown);
+    assertThat(report.getFailureCount()).isEqualTo(report.getFailures().size());
+    return report.getFailures().stream().map(FlushReportTest::getKey).toList();
+  }
+
+  private static String getKey(WriteException failure) {
+    return new String(failure.getMutation().getRowKey(), UTF_8);
+  }
+}

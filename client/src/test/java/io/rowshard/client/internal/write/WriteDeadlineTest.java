@@ -1,0 +1,50 @@
+package io.rowshard.client.internal.write;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.OverflowPolicy;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class WriteDeadlineTest {
+  private final WriteFixture fixture = new WriteFixture(OverflowPolicy.BLOCK);
+  private final RangeQueue range = createRange();
+  private final long expectedDeadlineMillis = sendHead(createRange()).deadlineMillis;
+
+  @Test
+  void pauseWithinAStepDoesNotExtendTheDeadline() {
+    WriteCall call = new WriteCall(new UUID(0, 0), range.server, fixture.context.getNowNanos());
+    fixture.simulation.runFor(ofSeconds(60));
+
+    range.server.startCall(call, fixture.cluster.clock());
+
+    assertThat(range.getHead().deadlineMillis).isEqualTo(expectedDeadlineMillis);
+  }
+
+  @Test
+  void laterUnknownWriteDoesNotExtendTheDeadline() {
+    fixture.simulation.runFor(ofSeconds(20));
+    fixture.ledger.fail(sendHead(createRange()), ErrorCode.REFUSED, "scripted failure");
+
+    assertThat(sendHead(range).deadlineMillis).isEqualTo(expectedDeadlineMillis);
+  }
+
+  @Test
+  void deadlineIsNotBelowThatOfAnEarlierUnknownWriteAfterAClockSetback() {
+    fixture.ledger.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
+    fixture.simulation.runFor(ofSeconds(1));
+    fixture.cluster.clock().addSample(expectedDeadlineMillis - 600_000, 0);
+
+    assertThat(sendHead(createRange()).deadlineMillis).isEqualTo(expectedDeadlineMillis);
+  }
+
+  private RangeQueue createRange() {
+    return fixture.createRange(fixture.createServer(), 1);
+  }
+
+  private PendingWrite sendHead(RangeQueue source) {
+    return fixture.startCall(source.server).writes.get(0);
+  }
+}
