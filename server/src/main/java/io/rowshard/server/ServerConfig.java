@@ -53,7 +53,7 @@ public record ServerConfig(
     checkArgument(maxLogBytes > 0, "maxLogBytes is %s, but must be positive", maxLogBytes);
     checkArgument(timeSliceNanos > 0, "timeSliceNanos is %s, but must be positive", timeSliceNanos);
     coordinators = List.copyOf(coordinators);
-    // A recovery holds unflushed records on the heap of a server of the same size.
+    // A recovery by a server of the same size reads the log a bounded number of times.
     maxLogBytes = Math.min(maxLogBytes, memoryBytes / 6);
   }
 
@@ -84,8 +84,7 @@ public record ServerConfig(
         .mergeIdleMillis(HOURS.toMillis(25))
         .tickNanos(MILLISECONDS.toNanos(250))
         .commitIntervalNanos(SECONDS.toNanos(1))
-        .garbageScanIntervalNanos(SECONDS.toNanos(60))
-        .segment(SegmentConfig.defaults());
+        .garbageScanIntervalNanos(SECONDS.toNanos(60));
   }
 
   /** Overrides single settings. */
@@ -129,11 +128,19 @@ public record ServerConfig(
 
     abstract long memoryBytes();
 
+    abstract Optional<SegmentConfig> segment();
+
     abstract Optional<StorageConfig> storage();
 
     abstract ServerConfig autoBuild();
 
     public final ServerConfig build() {
+      if (segment().isEmpty()) {
+        segment(
+            SegmentConfig.builder()
+                .recoveryCacheBytes(MemoryBudget.computeRecoveryCacheBytes(memoryBytes()))
+                .build());
+      }
       if (storage().isEmpty()) {
         storage(StorageConfig.forMemory(MemoryBudget.computeCacheBytes(memoryBytes())));
       }

@@ -13,6 +13,8 @@ import io.rowshard.storage.run.ReadQueue;
  * @param workspace only for use on the event loop
  * @param singlePageReads the memory for reads of large rows that fit in one response
  * @param multiPageReads the memory for reads of larger rows
+ * @param flushedRows the memory for the large rows that flushes are writing
+ * @param mergedRows likewise for merges and repairs, which are paced and must not delay a flush
  * @param pageCompletions completes the pages of large rows, which copies each into its response
  */
 record EngineContext(
@@ -26,4 +28,6 @@ record EngineContext(
     ReadLimiter reads,
     ReadQueue singlePageReads,
     ReadQueue multiPageReads,
+    ReadQueue flushedRows,
+    ReadQueue mergedRows,
     SlicedExecutor pageCompletions) {}

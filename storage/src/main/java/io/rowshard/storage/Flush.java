@@ -103,7 +103,7 @@ final class Flush implements RunWriteJob.Plan {
             startKey,
             namespace.getUpperBound(Bytes.EMPTY),
             Direction.ASCENDING,
-            Integer.MAX_VALUE,
+            state.engine.config().getLargeEntryBytes(),
             /* columns= */ null));
   }
 

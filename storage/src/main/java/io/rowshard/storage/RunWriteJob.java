@@ -12,11 +12,13 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.EntrySource;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
+import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.MergingCursor;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.Futures;
+import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunBuilder;
 import java.io.IOException;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges sources into new runs, for a flush, a compaction or a repair. It alternates between
  * merging on a background thread and I/O on the event loop, so no thread ever waits, and its memory
- * is one read for each source and one chunk of output.
+ * is one read for each source and one chunk of output. A large row needs more, which the job
+ * reserves for one row at a time.
  *
  * <p>A flush writes one run, and other jobs as many of bounded size as they need. Each run opens
  * the sources anew, behind the last key of the previous one, so a failure costs only the current
@@ -69,6 +72,9 @@ final class RunWriteJob {
   /** The attempts at one run, after which a job gives up the runs that it has finished. */
   private static final int MAX_ATTEMPT_COUNT = 4;
 
+  /** A cell is read, decoded or joined to its suffixes, merged, framed and compressed. */
+  private static final int CELL_COPY_COUNT = 5;
+
   private final RangeState state;
   private final StorageConfig config;
   private final EventLoop loop;
@@ -86,7 +92,7 @@ final class RunWriteJob {
   private final Consumer<IOException> onFailure;
 
   private final Slice rowKeyView = new Slice();
-  private final VersionMerger merger = new VersionMerger();
+  private VersionMerger merger = new VersionMerger();
   private final List<Run> outputs = new ArrayList<>();
 
   /** They protect the files of {@link #outputs} from garbage collection. */
@@ -106,6 +112,9 @@ final class RunWriteJob {
 
   /** The merge of the cursor's row, while that is a large one. */
   private @Nullable FragmentMerger largeRow;
+
+  /** The memory of {@link #largeRow}, until the chunk with its last cell is written. */
+  private ReadQueue.@Nullable Reservation rowMemory;
 
   /** Reads the rows of {@link #outputs}, while a purge merges idempotency keys. */
   private @Nullable RowMatcher outputRows;
@@ -209,6 +218,9 @@ final class RunWriteJob {
   }
 
   private void submitStep() {
+    if (largeRow == null) {
+      releaseRowMemory();
+    }
     continueWith(
         loop.submit(isFlush ? EventLoop.Pool.FLUSH : EventLoop.Pool.COMPACTION, this::mergeEntries),
         this::performIo);
@@ -224,12 +236,30 @@ final class RunWriteJob {
           continueWith(requireNonNull(outputRows).fetch(), byteCount -> submitStep());
       case AT_LARGE_ROW ->
           continueWith(
-              Futures.collectAll(requireNonNull(cursor).openFragments()),
-              versions -> {
-                largeRow = new FragmentMerger(versions, mode, cutoffs.getCutoffMillis(namespace));
-                submitStep();
-              });
+              Futures.collectAll(requireNonNull(cursor).openFragments()), this::startLargeRow);
       case CHUNK_FULL, FILE_FULL, FINISHED -> writeChunk(step);
+    }
+  }
+
+  private void startLargeRow(List<FragmentSource> versions) {
+    FragmentSource.Footprint footprint = FragmentSource.Footprint.sum(versions);
+    long fragmentBytes = (long) config.getLargeEntryBytes() + footprint.maxDeferredBytes();
+    releaseRowMemory();
+    rowMemory =
+        (isFlush ? state.engine.flushedRows() : state.engine.mergedRows())
+            .reserve(state.rangeId, footprint.bufferBytes() + CELL_COPY_COUNT * fragmentBytes);
+    continueWith(
+        rowMemory.awaitGrant(),
+        granted -> {
+          largeRow = new FragmentMerger(versions, mode, cutoffs.getCutoffMillis(namespace));
+          submitStep();
+        });
+  }
+
+  private void releaseRowMemory() {
+    if (rowMemory != null) {
+      rowMemory.release();
+      rowMemory = null;
     }
   }
 
@@ -316,6 +346,7 @@ final class RunWriteJob {
         builder.endLargeEntry(key);
       } else {
         addEntry(key, List.of(row.takeFragment())); // The row may now be small, or empty.
+        merger = new VersionMerger(); // The old one may refer to a copy of a large cell.
       }
     }
     return status;
@@ -336,6 +367,7 @@ final class RunWriteJob {
   }
 
   private void addOutput(FileInfo file, Step step) {
+    releaseRowMemory();
     boolean isContinuation = !outputs.isEmpty() || plan.isContinuation();
     try {
       outputs.add(builder.open(file, state.rangeId, isContinuation, rangeCutoffs));
@@ -358,6 +390,8 @@ final class RunWriteJob {
   }
 
   private void fail(IOException failure) {
+    largeRow = null;
+    releaseRowMemory();
     builder.takeChunk().release();
     if (writer != null) {
       writer.close();

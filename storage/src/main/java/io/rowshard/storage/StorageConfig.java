@@ -94,6 +94,11 @@ public record StorageConfig(
     return 16 * blockBytes;
   }
 
+  /** Returns the heap for the large rows that flushes are writing. Merges have as much again. */
+  public long getWrittenRowBytes() {
+    return cacheBytes / 8;
+  }
+
   public int getMergedBlockBytes() {
     return 4 * blockBytes;
   }

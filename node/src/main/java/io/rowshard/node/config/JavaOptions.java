@@ -1,5 +1,6 @@
 package io.rowshard.node.config;
 
+import io.rowshard.server.admission.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,12 +56,12 @@ final class JavaOptions {
   }
 
   private static long getServerHeapMebibytes(long memoryMebibytes) {
-    return Math.max(128, memoryMebibytes * 4 / 10);
+    return MemoryBudget.computeHeapBytes(memoryMebibytes << 20) >> 20;
   }
 
   private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {
-    // The heap holds the block cache and the sessions. Memtables and network buffers are direct
-    // and bound themselves, so the limit on direct memory only catches a leak.
+    // The memtables' values and the network buffers are direct and bound themselves, so the limit
+    // on direct memory only catches a leak.
     long heapMebibytes = getServerHeapMebibytes(memoryMebibytes);
     options.add("-Xms" + heapMebibytes + "m");
     options.add("-Xmx" + heapMebibytes + "m");

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
+import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.session.RangeSessions;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,6 +25,9 @@ public final class PendingRecords {
   /** One step applies one chunk. A larger record has a chunk of its own. */
   private static final int MAX_CHUNK_BYTES = 16 << 10;
 
+  /** The heap that a memtable's index takes for a row, apart from its key. */
+  private static final int INDEX_BYTES_PER_ROW = 48;
+
   private final ByteBufAllocator allocator;
   private final MemoryPool memory;
   private final Supplier<RangeSessions.Now> clock;
@@ -30,6 +35,9 @@ public final class PendingRecords {
 
   /** Chunks of whole records, oldest first. No queue is empty. Not iterated. */
   private final Map<Range, Deque<ByteBuf>> chunksByRange = new HashMap<>();
+
+  /** What those records will take of the memtable limit beyond their size. Not iterated. */
+  private final Object2LongOpenHashMap<Range> indexChargeByRange = new Object2LongOpenHashMap<>();
 
   public PendingRecords(
       EventLoop loop,
@@ -43,7 +51,7 @@ public final class PendingRecords {
   }
 
   /** Copies the record that starts at {@code offset} and ends {@code group}. */
-  void addRecord(Range range, ByteBuf group, int offset) {
+  void addRecord(Range range, ByteBuf group, int offset, int keyLength) {
     int length = group.writerIndex() - offset;
     Deque<ByteBuf> chunks = chunksByRange.computeIfAbsent(range, unused -> new ArrayDeque<>());
     if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
@@ -54,6 +62,10 @@ public final class PendingRecords {
       memory.reserve(capacity);
     }
     chunks.getLast().writeBytes(group, offset, length);
+    long indexCharge =
+        MemoryBudget.computeMemtableCharge(length, keyLength + INDEX_BYTES_PER_ROW) - length;
+    indexChargeByRange.addTo(range, indexCharge);
+    memory.reserve(indexCharge);
   }
 
   public boolean hasRecords(Range range) {
@@ -79,7 +91,7 @@ public final class PendingRecords {
     }
     ByteBuf chunk = chunks.remove();
     if (chunks.isEmpty()) {
-      chunksByRange.remove(range);
+      remove(range);
     }
     range
         .getStore()
@@ -88,8 +100,9 @@ public final class PendingRecords {
     applyRecords(range, onApplied);
   }
 
-  /** Frees the records of a dropped range. */
+  /** Frees the memory of a range that is dropped, or has no record left. */
   public void remove(Range range) {
+    memory.release(indexChargeByRange.removeLong(range));
     Deque<ByteBuf> chunks = chunksByRange.remove(range);
     if (chunks != null) {
       chunks.forEach(this::releaseChunk);

@@ -41,7 +41,7 @@ public final class Version {
   public static final int CELL_GUARDED = 0x1000;
 
   public static final int CELL_HEADER_BYTES = 6;
-  static final int NAME_LENGTH_MASK = 0x0fff;
+  public static final int NAME_LENGTH_MASK = 0x0fff;
   private static final int CELL_FLAGS_MASK =
       CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX | CELL_GUARDED;
 

@@ -16,6 +16,7 @@ public final class ChunkPool {
   private final boolean isDirect;
   private final ArrayDeque<ByteBuffer> freeChunks = new ArrayDeque<>();
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong heapBytes = new AtomicLong();
 
   /**
    * Creates an empty pool.
@@ -33,8 +34,14 @@ public final class ChunkPool {
     return usedBytes.get();
   }
 
-  void addUsedBytes(long byteCount) {
-    usedBytes.addAndGet(byteCount);
+  /** Returns the part of {@link #getUsedBytes} that the keys and indexes take. */
+  public long getHeapBytes() {
+    return heapBytes.get();
+  }
+
+  void addUsedBytes(long addedBytes, long addedHeapBytes) {
+    usedBytes.addAndGet(addedBytes);
+    heapBytes.addAndGet(addedHeapBytes);
   }
 
   int getChunkBytes() {

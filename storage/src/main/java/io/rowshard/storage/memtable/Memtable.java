@@ -86,6 +86,7 @@ public final class Memtable {
 
   private int referenceCount = 1;
   private long memoryBytes;
+  private long heapBytes;
 
   /** Copied from {@link #visitedVersion}, so that a put touches no further cache line. */
   private long cellIndexBytes;
@@ -222,6 +223,19 @@ public final class Memtable {
     return workspace.versions.size() == 1 ? newest : workspace.mergeVersions();
   }
 
+  /** Returns the versions of a chain, newest first, without copying them. */
+  List<SeekableVersion> listVersions(long headAddress) {
+    checkRetained();
+    Workspace workspace = new Workspace();
+    List<SeekableVersion> versions = new ArrayList<>();
+    for (long address = headAddress; address != NO_ADDRESS; address = workspace.previousAddress) {
+      readHeader(address, workspace);
+      versions.add(
+          new ArenaVersion(arena).wrap(address + RECORD_HEADER_BYTES, workspace.versionLength));
+    }
+    return versions;
+  }
+
   private void copyChain(long headAddress, ColumnSet columns, Workspace workspace) {
     checkRetained();
     workspace.clearVersions();
@@ -353,7 +367,9 @@ public final class Memtable {
 
   private void setMemoryBytes(long newMemoryBytes) {
     if (newMemoryBytes != memoryBytes) {
-      pool.addUsedBytes(newMemoryBytes - memoryBytes);
+      long newHeapBytes = newMemoryBytes - arena.getCapacity();
+      pool.addUsedBytes(newMemoryBytes - memoryBytes, newHeapBytes - heapBytes);
+      heapBytes = newHeapBytes;
       memoryBytes = newMemoryBytes;
     }
   }

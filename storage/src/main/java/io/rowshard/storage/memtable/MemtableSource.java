@@ -89,6 +89,11 @@ public final class MemtableSource implements EntrySource {
 
   @Override
   public CompletableFuture<FragmentSource> openFragments() {
-    return CompletableFuture.completedFuture(requireNonNull(chain).openFragments());
+    VersionChain versions = requireNonNull(chain);
+    // Only a flush retains the memtable until the last fragment.
+    return CompletableFuture.completedFuture(
+        columns == null
+            ? new ChainFragmentSource(versions, largeEntryBytes)
+            : versions.openFragments());
   }
 }
