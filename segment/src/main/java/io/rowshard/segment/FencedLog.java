@@ -2,6 +2,7 @@ package io.rowshard.segment;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 
@@ -11,9 +12,16 @@ public interface FencedLog {
   record ReplayFilter(long rangeId, int epoch, long flushedLsn) {}
 
   /**
-   * Reads the records of as many leading {@code filters} as fit in memory, and always those of the
-   * first. It fails with an {@link java.io.IOException} that names the replicas, if none of a
-   * segment can be read.
+   * The oldest records that a filter selects, in the form of {@link #readRecords}.
+   *
+   * @param lastLsn the last group that was read, or empty if the read reached the end of the log
+   */
+  record Prefix(List<ByteBuf> records, OptionalLong lastLsn) {}
+
+  /**
+   * Reads the records of as many leading {@code filters} as fit in memory, which may be none. It
+   * fails with an {@link java.io.IOException} that names the replicas, if none of a segment can be
+   * read.
    *
    * @param reserver is given the size of the records so far, and returns whether they fit
    * @return for each of those filters, buffers of whole {@link LogRecords} in log order. They are
@@ -21,4 +29,10 @@ public interface FencedLog {
    */
   CompletableFuture<List<List<ByteBuf>>> readRecords(
       List<ReplayFilter> filters, LongPredicate reserver);
+
+  /**
+   * Like {@link #readRecords}, for records that do not fit in memory at once. It reads pages in log
+   * order, and ends after the first that {@code reserver} refuses.
+   */
+  CompletableFuture<Prefix> readPrefix(ReplayFilter filter, LongPredicate reserver);
 }

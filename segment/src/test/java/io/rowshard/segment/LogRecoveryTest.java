@@ -15,7 +15,9 @@ import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedDisk.Snapshot;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +97,31 @@ class LogRecoveryTest {
 
     assertThat(countBytes(readRecords(List.of(small, large), 41_920))).containsExactly(960, 40_960);
     assertThat(countBytes(readRecords(List.of(small, large), 41_919))).containsExactly(960);
-    assertThat(countBytes(readRecords(List.of(large, small), 1))).containsExactly(40_960);
+    assertThat(countBytes(readRecords(List.of(large, small), 40_960))).containsExactly(40_960);
+    assertThat(readRecords(List.of(large, small), 40_959)).isEmpty();
+  }
+
+  @Test
+  void prefixesTogetherHoldEachRecordOnceInLogOrder() {
+    log.commitGroups(99);
+    FencedLog fenced = simulation.await(newOwner.service.openLog(log.close(), 0));
+    List<ByteBuf> records = new ArrayList<>();
+    int prefixCount = 0;
+
+    for (OptionalLong lsn = OptionalLong.of(0); lsn.isPresent(); prefixCount++) {
+      ReplayFilter filter = new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, lsn.getAsLong());
+      FencedLog.Prefix prefix = simulation.await(fenced.readPrefix(filter, byteCount -> false));
+      assertThat(prefix.records()).as("pages beyond the limit").hasSizeLessThanOrEqualTo(1);
+      records.addAll(prefix.records());
+      lsn = prefix.lastLsn();
+    }
+
+    assertThat(prefixCount).isGreaterThan(2);
+    assertThat(records)
+        .isEqualTo(
+            readRecords(
+                    List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0)), Long.MAX_VALUE)
+                .get(0));
   }
 
   @Test

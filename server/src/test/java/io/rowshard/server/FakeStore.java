@@ -29,6 +29,8 @@ public final class FakeStore implements RangeStore {
   public int openLoadCount;
   public int startedLoadCount;
   public int replayCount;
+  public int flushCount;
+  public int replayedPartCount;
   public boolean isClosed;
 
   /** An increment needs a load. */
@@ -71,6 +73,12 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<Void> replayPart(List<ByteBuf> redoRecords) {
+    replayedPartCount++;
+    return replay;
+  }
+
+  @Override
   public void applyRedos(List<ByteBuf> redoRecords) {
     checkState(!isClosed, "the store is closed");
     redoRecords.forEach(redo -> appliedSequences.add(redo.getLong(redo.readerIndex())));
@@ -86,6 +94,7 @@ public final class FakeStore implements RangeStore {
 
   @Override
   public CompletableFuture<Void> flush(byte[] checkpoint) {
+    flushCount++;
     return flush;
   }
 

@@ -16,6 +16,7 @@ final class RangeClock {
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
+  private boolean isRowExpirySuspended;
 
   RangeClock(StorageClock clock, Supplier<TableInfo> table) {
 
@@ -44,12 +45,19 @@ final class RangeClock {
     return table.get().getOptions().getTimeToLiveMillis();
   }
 
+  /** While it is suspended, {@link #readCutoffs} expires no row, so nothing may reveal one. */
+  void setRowExpirySuspended(boolean isSuspended) {
+    isRowExpirySuspended = isSuspended;
+  }
+
   Cutoffs readCutoffs() {
     long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();
     rowCutoffMillis =
         Math.max(rowCutoffMillis, TableExpiry.computeRowCutoffMillis(info, expiryMillis));
     return new Cutoffs(
-        readMillis(), rowCutoffMillis, TableExpiry.computeKeyCutoffMillis(info, expiryMillis));
+        readMillis(),
+        isRowExpirySuspended ? 0 : rowCutoffMillis,
+        TableExpiry.computeKeyCutoffMillis(info, expiryMillis));
   }
 }

@@ -29,13 +29,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a memtable, which nothing else may use meanwhile, from redo records.
  *
  * <p>After a loss of log groups, an append's suffix can be an <em>orphan</em>: the record with the
  * value that it extends is gone. It then extends the value in the runs, as if the lost writes had
- * never happened. A complete log has no orphan, and its replay reads no run.
+ * never happened. A complete log has no orphan, and its replay reads only {@link FlushedBases}.
  */
 final class RedoReplay {
   private final RangeState state;
@@ -49,53 +52,132 @@ final class RedoReplay {
   /** The cells that orphans extend. One that a deletion of its row hides has no request. */
   private final Map<CellId, CellRequest> baseRequests = new HashMap<>();
 
-  RedoReplay(RangeState state, BatchLookup.Context lookupContext, Memtable memtable) {
+  private final List<ByteBuf> redoRecords;
+
+  /** Null unless earlier parts of the replay have been flushed. */
+  private final @Nullable FlushedBases flushedBases;
+
+  private final Set<EntryKey> keysWithMissingBases = new LinkedHashSet<>();
+  private final long newestRunMillis;
+  private int nextIndex;
+
+  RedoReplay(
+      RangeState state,
+      BatchLookup.Context lookupContext,
+      Memtable memtable,
+      List<ByteBuf> redoRecords,
+      boolean hasEarlierParts) {
     this.state = state;
     this.lookupContext = lookupContext;
     this.memtable = memtable;
+    this.redoRecords = redoRecords;
+    flushedBases = hasEarlierParts ? new FlushedBases(state, lookupContext) : null;
+    newestRunMillis = state.findNewestRunMillis();
   }
 
   /** Completes with the number of records, once every suffix in the memtable has its base there. */
-  CompletableFuture<Integer> replayRecords(List<ByteBuf> redoRecords) {
-    long newestRunMillis = state.findNewestRunMillis();
-    return state
-        .engine
-        .loop()
-        .submit(EventLoop.Pool.FLUSH, () -> applyRecords(redoRecords, newestRunMillis))
-        .thenCompose(orphanRowCount -> orphanRowCount == 0 ? completedFuture(0) : resolveOrphans())
+  CompletableFuture<Integer> replayRecords() {
+    CompletableFuture<Void> applied = new CompletableFuture<>();
+    applyRemainingRecords(applied);
+    return applied
+        .thenCompose(unused -> keysWithOrphans.isEmpty() ? completedFuture(0) : resolveOrphans())
         .thenApply(unused -> redoRecords.size());
   }
 
-  /** Returns the number of rows with an orphan. */
-  private int applyRecords(List<ByteBuf> redoRecords, long newestRunMillis) throws IOException {
+  private void applyRemainingRecords(CompletableFuture<Void> applied) {
+    EventLoop loop = state.engine.loop();
+    loop.observe(
+        loop.submit(EventLoop.Pool.FLUSH, this::tryApplyRecords),
+        isComplete -> {
+          if (isComplete) {
+            applied.complete(null);
+          } else {
+            loop.observe(
+                requireNonNull(flushedBases).loadCells(),
+                loaded -> applyRemainingRecords(applied),
+                applied::completeExceptionally);
+          }
+        },
+        applied::completeExceptionally);
+  }
+
+  /** Returns false if the record at {@link #nextIndex} needs a load of {@link #flushedBases}. */
+  private boolean tryApplyRecords() throws IOException {
     RedoRecord record = new RedoRecord();
-    Set<EntryKey> keysWithSuffixes = new LinkedHashSet<>();
-    for (ByteBuf bytes : redoRecords) {
-      RedoRecord.checkFormat(bytes);
-      record.readFrom(bytes);
-      record.visitSuffixes(
-          (key, columns) -> {
-            keysWithSuffixes.add(key);
-            addUnguardedBases(key, columns);
-          });
+    for (; nextIndex < redoRecords.size(); nextIndex++) {
+      readRecord(nextIndex, record);
+      if (flushedBases != null && requestMissingBases(record, flushedBases)) {
+        return false;
+      }
+      record.visitSuffixes(this::addUnguardedBases);
       record.replayInto(memtable, workspace, newestRunMillis);
     }
-    keysWithSuffixes.forEach(this::findOrphans);
-    return keysWithOrphans.size();
+    keysWithMissingBases.forEach(this::findOrphans);
+    return true;
+  }
+
+  private void readRecord(int index, RedoRecord target) throws IOException {
+    RedoRecord.checkFormat(redoRecords.get(index));
+    target.readFrom(redoRecords.get(index));
+  }
+
+  /** Returns whether {@code record} needs a load. It is then overwritten by the read-ahead. */
+  private boolean requestMissingBases(RedoRecord record, FlushedBases flushed) throws IOException {
+    visitUnresolvedBases(record, flushed::requireCell);
+    if (!flushed.needsLoad()) {
+      return false;
+    }
+    flushed.discardCells();
+    visitUnresolvedBases(record, flushed::requireCell);
+    int endIndex = Math.min(redoRecords.size(), nextIndex + FlushedBases.MAX_READ_AHEAD_COUNT);
+    for (int index = nextIndex + 1; index < endIndex; index++) {
+      readRecord(index, record);
+      visitUnresolvedBases(record, flushed::prefetchCell);
+    }
+    return true;
+  }
+
+  /** Passes each cell that {@code record} extends, and that the memtable does not determine. */
+  private void visitUnresolvedBases(RedoRecord record, Consumer<CellId> visitor) {
+    record.visitSuffixes(
+        (key, columns) -> lookUpColumns(key, columns, (id, index) -> visitor.accept(id)));
+  }
+
+  /** Fills {@link #lookup} from the memtable, and passes each unresolved column with its index. */
+  private void lookUpColumns(
+      EntryKey key,
+      SortedMap<Slice, ColumnLookup.Need> columns,
+      ObjIntConsumer<CellId> onUnresolved) {
+    lookup.start(columns, Long.MIN_VALUE);
+    memtable.visitVersions(key, workspace, lookup::offerActive);
+    for (int index = lookup.findUnresolved(0);
+        index < lookup.getColumnCount();
+        index = lookup.findUnresolved(index + 1)) {
+      onUnresolved.accept(
+          new CellId(key, Slice.of(lookup.getColumn(index).name.toByteArray())), index);
+    }
   }
 
   /**
    * A suffix extends the column's previous cell, which must not be guarded. It was not in the
    * writer's memtable, but that may have merged other versions than this one. This adds the current
-   * value of each of {@code columns} whose newest cell is guarded.
+   * value of each of {@code columns} whose newest cell is guarded, or is in an earlier part.
    */
   private void addUnguardedBases(EntryKey key, SortedMap<Slice, ColumnLookup.Need> columns) {
-    lookup.start(columns, Long.MIN_VALUE);
-    memtable.visitVersions(key, workspace, lookup::offerActive);
+    lookUpColumns(
+        key,
+        columns,
+        (id, index) -> {
+          if (flushedBases != null) {
+            lookup.offerLoaded(index, flushedBases.getCell(id));
+          }
+        });
     Version.appendHeader(bases.clear(), 0, memtable.getNewestTimestampMillis());
     for (int index = 0; index < lookup.getColumnCount(); index++) {
       ColumnLookup.Column column = lookup.getColumn(index);
-      if (column.exists && !column.isInActiveMemtable) {
+      if (!column.exists) {
+        keysWithMissingBases.add(key);
+      } else if (!column.isInActiveMemtable) {
         bases.appendShort(column.name.getLength()).appendInt(column.valueLength);
         bases.append(column.name).append(column.value, 0, column.valueLength);
       }

@@ -49,7 +49,7 @@ public record ReplayPage(long lastLsn, Long2ObjectMap<ByteBuf> recordsByRangeId)
     int checksum = page.readInt();
     ByteBuf records =
         new GroupPayload(page, checksum)
-            .decode(Unpooled::buffer, TARGET_BYTES + GroupPayload.MAX_RECORD_BYTES);
+            .decode(page.alloc()::ioBuffer, TARGET_BYTES + GroupPayload.MAX_RECORD_BYTES);
     if (records == null) {
       throw new IOException("replay page up to lsn=" + lastLsn + " is malformed");
     }

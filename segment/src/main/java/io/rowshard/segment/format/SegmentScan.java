@@ -1,7 +1,7 @@
 package io.rowshard.segment.format;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
 import io.rowshard.segment.LogRecords;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a {@link ReplayPage} for each of several requests in one pass over a segment. It
- * decompresses a group once, and visits each record once. Consecutive passes reuse its buffers;
- * they may run on any thread, one at a time.
+ * decompresses a group once, and visits each record once. Its working buffers are off the heap.
+ * Passes may run on any thread, one at a time.
  */
 public final class SegmentScan {
   private static final class PageBuilder {
@@ -41,8 +41,11 @@ public final class SegmentScan {
 
   private final List<PageBuilder> pages = new ArrayList<>();
   private final Long2ObjectMap<Target> targetsByRangeId = new Long2ObjectOpenHashMap<>();
-  private final List<ByteBuf> recordBuffers = new ArrayList<>();
-  private final ByteBuf scratch = Unpooled.buffer();
+  private final ByteBufAllocator allocator;
+
+  public SegmentScan(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
 
   /** Returns the first page of each request, whose groups {@code content} must hold. */
   public List<ByteBuf> encodePages(SegmentContent content, List<ReadSegmentRequest> requests)
@@ -50,19 +53,20 @@ public final class SegmentScan {
     pages.clear();
     targetsByRangeId.clear();
     requests.forEach(this::addRequest);
-    for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
-      addGroup(lsn, content.getGroup(lsn));
+    try {
+      for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
+        addGroup(lsn, content.getGroup(lsn));
+      }
+      return pages.stream()
+          .map(page -> ReplayPage.encode(page.lastLsn, page.records, page.request.getRemote()))
+          .toList();
+    } finally {
+      pages.forEach(page -> page.records.release());
     }
-    return pages.stream()
-        .map(page -> ReplayPage.encode(page.lastLsn, page.records, page.request.getRemote()))
-        .toList();
   }
 
   private void addRequest(ReadSegmentRequest request) {
-    if (recordBuffers.size() == pages.size()) {
-      recordBuffers.add(Unpooled.buffer());
-    }
-    PageBuilder page = new PageBuilder(request, recordBuffers.get(pages.size()).clear());
+    PageBuilder page = new PageBuilder(request, allocator.ioBuffer());
     pages.add(page);
     for (RecordFilter filter : request.getFiltersList()) {
       long rangeId = filter.getRangeId();
@@ -81,10 +85,7 @@ public final class SegmentScan {
     if (!isNeeded) {
       return;
     }
-    ByteBuf records =
-        group.decode(
-            byteCount -> scratch.clear().ensureWritable(byteCount).retain(),
-            GroupPayload.MAX_RECORD_BYTES);
+    ByteBuf records = group.decode(allocator::ioBuffer, GroupPayload.MAX_RECORD_BYTES);
     if (records == null) {
       throw new IOException("the group with lsn=" + lsn + " cannot be decoded");
     }

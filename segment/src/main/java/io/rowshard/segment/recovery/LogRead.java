@@ -29,6 +29,7 @@ final class LogRead {
 
   private final SegmentContext context;
   private final Peers peers;
+  private final PageDecoder decoder;
   private final List<FencedSegment> segments;
   private final LongPredicate reserver;
   private final List<Selection> selections = new ArrayList<>();
@@ -40,6 +41,7 @@ final class LogRead {
   LogRead(
       SegmentContext context,
       Peers peers,
+      PageDecoder decoder,
       List<FencedSegment> segments,
       List<ReplayFilter> filters,
       LongPredicate reserver) {
@@ -50,6 +52,7 @@ final class LogRead {
     long baseLsn = filters.stream().mapToLong(ReplayFilter::flushedLsn).min().orElseThrow();
     this.context = context;
     this.peers = peers;
+    this.decoder = decoder;
     this.segments =
         segments.stream()
             .map(segment -> segment.skipGroups(baseLsn))
@@ -78,7 +81,12 @@ final class LogRead {
   private CompletableFuture<Void> readSegment(int index) {
     SegmentRead read =
         new SegmentRead(
-            context, peers, segments.get(index), this::listFilters, page -> addPage(index, page));
+            context,
+            peers,
+            decoder,
+            segments.get(index),
+            this::listFilters,
+            page -> addPage(index, page));
     runningReads.add(read);
     CompletableFuture<Void> result = read.start();
     context.loop().observe(result, completed -> finishRead(read), failure -> finishRead(read));
@@ -117,14 +125,17 @@ final class LogRead {
         byteCount += records.readableBytes();
       }
     }
-    while (!reserver.test(byteCount) && selections.size() > 1) {
+    while (!selections.isEmpty() && !reserver.test(byteCount)) {
       Selection dropped = selections.remove(selections.size() - 1);
       byteCount -=
           dropped.recordsBySegment.values().stream().mapToLong(ByteBuf::readableBytes).sum();
     }
+    if (selections.isEmpty()) {
+      List.copyOf(runningReads).forEach(SegmentRead::stop);
+    }
   }
 
-  private static RecordFilter toMessage(ReplayFilter filter) {
+  static RecordFilter toMessage(ReplayFilter filter) {
     return RecordFilter.newBuilder()
         .setRangeId(filter.rangeId())
         .setEpoch(filter.epoch())

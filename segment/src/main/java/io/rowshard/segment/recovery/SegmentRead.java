@@ -1,11 +1,8 @@
 package io.rowshard.segment.recovery;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
-import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
 import io.rowshard.segment.peer.Peers;
@@ -27,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRead {
   private final SegmentContext context;
   private final Peers peers;
+  private final PageDecoder decoder;
   private final FencedSegment segment;
   private final Supplier<List<RecordFilter>> filters;
   private final Consumer<ReplayPage> onPage;
@@ -40,11 +38,13 @@ final class SegmentRead {
   SegmentRead(
       SegmentContext context,
       Peers peers,
+      PageDecoder decoder,
       FencedSegment segment,
       Supplier<List<RecordFilter>> filters,
       Consumer<ReplayPage> onPage) {
     this.context = context;
     this.peers = peers;
+    this.decoder = decoder;
     this.segment = segment;
     this.filters = filters;
     this.onPage = onPage;
@@ -66,6 +66,11 @@ final class SegmentRead {
     }
     segment.holders().forEach(holder -> holder.addListener(this::advanceRead));
     return result;
+  }
+
+  /** Completes the read without its remaining pages. */
+  void stop() {
+    result.complete(null);
   }
 
   /** Also requests the next page from another holder, if one has responded to the fence. */
@@ -135,29 +140,28 @@ final class SegmentRead {
         Traffic.BULK,
         SegmentMethods.READ_SEGMENT,
         request,
-        response ->
-            decodePage(
-                holder,
-                request.getFirstLsn(),
-                Unpooled.wrappedBuffer(ByteBufUtil.getBytes(response))),
+        response -> decodePage(holder, request.getFirstLsn(), response),
         failure -> handleFailure(holder, failure));
   }
 
   private void decodePage(Holder holder, long firstLsn, ByteBuf response) {
     context.metrics().recoveredBytes.increment(response.readableBytes());
+    if (result.isDone()) {
+      return;
+    }
     context
         .loop()
         .observe(
-            context
-                .loop()
-                .submit(
-                    Pool.REPLICA, () -> ReplayPage.decode(response, firstLsn, segment.lastLsn())),
+            decoder.decodePage(response, firstLsn, segment.lastLsn()),
             page -> acceptPage(holder, firstLsn, page),
             failure -> handleFailure(holder, failure));
   }
 
   private void acceptPage(Holder holder, long firstLsn, ReplayPage page) {
     requestCount--;
+    if (result.isDone()) {
+      return;
+    }
     if (firstLsn != nextLsn) {
       unusedHolders.add(holder); // The faster holder may still fail.
       advanceRead();
@@ -167,7 +171,7 @@ final class SegmentRead {
     onPage.accept(page);
     if (nextLsn > segment.lastLsn()) {
       result.complete(null);
-    } else {
+    } else if (!result.isDone()) {
       requestPage(holder);
     }
   }

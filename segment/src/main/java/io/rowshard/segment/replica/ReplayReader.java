@@ -48,7 +48,7 @@ final class ReplayReader {
   private final BiConsumer<ReplicaName, Throwable> onCorruption;
   private final Map<ReplicaName, List<Read>> waitingReads = new LinkedHashMap<>();
 
-  /** Null while no read waits, so that its buffers are freed. */
+  /** Null while no read waits. */
   private @Nullable SegmentScan scan;
 
   /** The time of each step since the reader was idle. */
@@ -69,7 +69,7 @@ final class ReplayReader {
     Read read = new Read(request, new CompletableFuture<>());
     waitingReads.computeIfAbsent(name, unused -> new ArrayList<>()).add(read);
     if (scan == null) {
-      scan = new SegmentScan();
+      scan = new SegmentScan(context.allocator());
       stepStartNanos = context.getNowNanos();
       startScan();
     }
@@ -135,7 +135,9 @@ final class ReplayReader {
     }
     List<ReadSegmentRequest> requests = reads.stream().map(Read::request).toList();
     context.metrics().scannedSegments.increment();
-    prefetchContent();
+    if (2 * content.getByteCount() <= context.config().recoveryCacheBytes()) {
+      prefetchContent();
+    }
     SegmentScan current = requireNonNull(scan);
     context
         .loop()

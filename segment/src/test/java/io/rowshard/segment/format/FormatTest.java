@@ -156,7 +156,7 @@ class FormatTest {
             .build();
     byte[] page =
         ByteBufUtil.getBytes(
-            new SegmentScan()
+            new SegmentScan(UnpooledByteBufAllocator.DEFAULT)
                 .encodePages(parseLog(loadFixture(LOG), LOG), List.of(request))
                 .get(0));
     page[offset] ^= mask;

@@ -8,34 +8,68 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** An asynchronous semaphore whose waiters may change their priority while they wait. */
 final class PrioritySemaphore<T> {
+  private record Waiter<T>(T caller, long sequence, Runnable onAcquired) {}
+
   private final EventLoop loop;
   private final int permitCount;
-  private final Comparator<T> order;
-  private final Map<T, Runnable> waiters = new LinkedHashMap<>();
+  private final Map<T, Waiter<T>> waiters = new LinkedHashMap<>();
+  private final NavigableSet<Waiter<T>> queue;
+  private long nextSequence;
 
   /** Not iterated. */
   private final Set<T> holders = new HashSet<>();
 
-  /** The least waiter in {@code order} gets the next permit. */
+  /**
+   * The least waiter in {@code order} gets the next permit. Only {@link #changePriority} may change
+   * the order.
+   */
   PrioritySemaphore(EventLoop loop, int permitCount, Comparator<T> order) {
     this.loop = loop;
     this.permitCount = permitCount;
-    this.order = order;
+    queue =
+        new TreeSet<>(
+            Comparator.comparing(Waiter<T>::caller, order).thenComparingLong(Waiter::sequence));
   }
 
   /** Runs {@code onAcquired}, possibly during this call, unless {@code caller} is removed first. */
   void acquirePermit(T caller, Runnable onAcquired) {
-    waiters.put(caller, onAcquired);
+    removeWaiter(caller);
+    addWaiter(new Waiter<>(caller, nextSequence++, onAcquired));
     grantPermits();
+  }
+
+  /** Runs {@code change}, which may move {@code caller} in the order. It need not be waiting. */
+  void changePriority(T caller, Runnable change) {
+    Waiter<T> waiter = removeWaiter(caller);
+    change.run();
+    if (waiter != null) {
+      addWaiter(waiter);
+    }
+  }
+
+  private void addWaiter(Waiter<T> waiter) {
+    waiters.put(waiter.caller, waiter);
+    queue.add(waiter);
+  }
+
+  private @Nullable Waiter<T> removeWaiter(T caller) {
+    Waiter<T> waiter = waiters.remove(caller);
+    if (waiter != null) {
+      queue.remove(waiter);
+    }
+    return waiter;
   }
 
   /** Releases the permit of {@code caller}, or ends its wait. It may have neither. */
   void remove(T caller) {
-    waiters.remove(caller);
+    removeWaiter(caller);
     if (holders.remove(caller) && !waiters.isEmpty()) {
       loop.execute(this::grantPermits);
     }
@@ -52,9 +86,9 @@ final class PrioritySemaphore<T> {
 
   private void grantPermits() {
     while (!waiters.isEmpty() && holders.size() < permitCount) {
-      T next = Collections.min(waiters.keySet(), order);
+      T next = queue.first().caller;
       holders.add(next);
-      requireNonNull(waiters.remove(next)).run();
+      requireNonNull(removeWaiter(next)).onAcquired.run();
     }
   }
 }

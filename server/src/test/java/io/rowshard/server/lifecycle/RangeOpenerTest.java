@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -49,6 +50,7 @@ final class RangeOpenerTest {
   private static final int LIMIT_BYTES = 1_000;
   private static final int REDO_BYTES = 400;
   private static final int BLOCKED_LOG_ID = 8;
+  private static final int PART_COUNT = 3;
   private static final int RECORD_BYTES = createRecord(1).readableBytes();
 
   private record LogRead(
@@ -83,6 +85,8 @@ final class RangeOpenerTest {
   private CompletableFuture<Long> fence = CompletableFuture.completedFuture(1L);
   private int fenceCount;
   private int logOpenCount;
+  private final List<Long> prefixLsns = new ArrayList<>();
+  private int failingPrefixNumber;
   private final RangeOpener opener =
       new RangeOpener(
           loop,
@@ -117,7 +121,29 @@ final class RangeOpenerTest {
     logOpenCount++;
     return log.getLogId() == BLOCKED_LOG_ID
         ? new CompletableFuture<>()
-        : CompletableFuture.completedFuture(this::readRecords);
+        : CompletableFuture.completedFuture(new FakeFencedLog());
+  }
+
+  /** A read of a prefix returns one record, and ends at group {@link #PART_COUNT}. */
+  private final class FakeFencedLog implements FencedLog {
+    @Override
+    public CompletableFuture<List<List<ByteBuf>>> readRecords(
+        List<ReplayFilter> filters, LongPredicate reserver) {
+      return RangeOpenerTest.this.readRecords(filters, reserver);
+    }
+
+    @Override
+    public CompletableFuture<Prefix> readPrefix(ReplayFilter filter, LongPredicate reserver) {
+      long lsn = filter.flushedLsn() + 1;
+      prefixLsns.add(lsn);
+      if (prefixLsns.size() == failingPrefixNumber) {
+        return CompletableFuture.failedFuture(new IOException("no replica can be read"));
+      }
+      return CompletableFuture.completedFuture(
+          new Prefix(
+              List.of(createRecord(filter.rangeId(), lsn)),
+              lsn < PART_COUNT ? OptionalLong.of(lsn) : OptionalLong.empty()));
+    }
   }
 
   private CompletableFuture<List<List<ByteBuf>>> readRecords(
@@ -136,9 +162,13 @@ final class RangeOpenerTest {
   }
 
   private static ByteBuf createRecord(long rangeId) {
+    return createRecord(rangeId, 1);
+  }
+
+  private static ByteBuf createRecord(long rangeId, long sessionNumber) {
     ByteBuf record = Unpooled.buffer();
     int offset = LogRecords.begin(record, rangeId, 0);
-    new SessionId(1, 1).write(record);
+    new SessionId(1, sessionNumber).write(record);
     record.writeLong(7).writeLong(30_000).writeLong(0).writeInt(REDO_BYTES).writeZero(REDO_BYTES);
     LogRecords.end(record, offset);
     return record;
@@ -493,5 +523,74 @@ final class RangeOpenerTest {
     assertThat(memory.getUsedBytes()).isZero();
     store.flush.complete(null);
     assertThat(recoveredRanges).isEmpty();
+  }
+
+  @Test
+  void rangeThatExceedsMemoryIsReplayedInPartsAndKeepsAllSessions() {
+    Range range = recoverRanges(1).get(0);
+    reads.remove().result.complete(List.of());
+    runTasks();
+    store.replay.complete(null);
+    runTasks();
+    assertThat(prefixLsns).as("parts read before the first flush").containsExactly(1L);
+
+    completeReplayAndFlush();
+
+    assertThat(prefixLsns).containsExactly(1L, 2L, 3L);
+    assertThat(store.replayedPartCount).isEqualTo(2);
+    assertThat(store.replayCount).isEqualTo(1);
+    assertThat(recoveredRanges).containsExactly(range);
+    assertThat(prefixLsns)
+        .allMatch(lsn -> range.getSessions().getHighestSequence(new SessionId(1, lsn)) == 7);
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void failureBetweenPartsRestartsTheReplayInANewStore() {
+    failingPrefixNumber = 2;
+    Range range = recoverRanges(1).get(0);
+    reads.remove().result.complete(List.of());
+    completeReplayAndFlush();
+    reads.remove().result.complete(List.of());
+    runTasks();
+
+    assertThat(prefixLsns).containsExactly(1L, 2L, 1L, 2L, 3L);
+    assertThat(openedRanges).containsExactly(range, range);
+    assertThat(recoveredRanges).containsExactly(range);
+  }
+
+  /** With a full session pool, only one recovery at a time gets a reservation. */
+  @Test
+  void partsOfSeveralRangesDoNotDeadlockOnSessionMemory() {
+    RangeRecord.Builder record = createRange(1).getRecord().toBuilder();
+    record.getManifestBuilder().setSessionBytes(2 * sessionPool.getLimitBytes());
+    List<Range> ranges =
+        LongStream.of(1, 2)
+            .mapToObj(rangeId -> new Range(record.setRangeId(rangeId).build(), new ClusterMap()))
+            .toList();
+    opener.recover(ranges, List.of(LogInfo.getDefaultInstance()), LIMIT_BYTES);
+
+    for (completeReplayAndFlush(); !reads.isEmpty(); runTasks()) {
+      reads.remove().result.complete(List.of());
+    }
+
+    assertThat(recoveredRanges).containsExactlyInAnyOrderElementsOf(ranges);
+  }
+
+  @Test
+  void restoredRangesAreFlushedAFewAtATime() {
+    RangeManifest.Builder manifest = RangeManifest.newBuilder().setIgnoresCheckpoint(true);
+    for (int rangeId = 1; rangeId <= 500; rangeId++) {
+      opener.open(
+          new Range(
+              RangeRecord.newBuilder().setRangeId(rangeId).setManifest(manifest).build(),
+              new ClusterMap()));
+    }
+    runTasks();
+    assertThat(store.flushCount).isEqualTo(RangeOpener.MAX_CONCURRENT_REPLAYS);
+
+    completeReplayAndFlush();
+
+    assertThat(recoveredRanges).hasSize(500);
   }
 }
