@@ -53,8 +53,8 @@ public record ServerConfig(
     checkArgument(maxLogBytes > 0, "maxLogBytes is %s, but must be positive", maxLogBytes);
     checkArgument(timeSliceNanos > 0, "timeSliceNanos is %s, but must be positive", timeSliceNanos);
     coordinators = List.copyOf(coordinators);
-    // A recovery by a server of the same size reads the log a bounded number of times.
-    maxLogBytes = Math.min(maxLogBytes, memoryBytes / 6);
+    // A bulk load must reach the log limit, which paces it, before the memtables are full.
+    maxLogBytes = Math.min(maxLogBytes, memoryBytes / 9);
   }
 
   /**
@@ -63,6 +63,11 @@ public record ServerConfig(
    */
   public long computeSplitBytes(long meanStoredBytes) {
     return Math.max(splitBytes, meanStoredBytes / 100);
+  }
+
+  /** Returns the heap that the pools of a server with {@code memoryBytes} need. */
+  public static long computeHeapBytes(long memoryBytes) {
+    return MemoryBudget.computeHeapBytes(memoryBytes);
   }
 
   public static Builder builder(

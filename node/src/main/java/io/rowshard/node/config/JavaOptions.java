@@ -1,6 +1,6 @@
 package io.rowshard.node.config;
 
-import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.ServerConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,7 +56,7 @@ final class JavaOptions {
   }
 
   private static long getServerHeapMebibytes(long memoryMebibytes) {
-    return MemoryBudget.computeHeapBytes(memoryMebibytes << 20) >> 20;
+    return ServerConfig.computeHeapBytes(memoryMebibytes << 20) >> 20;
   }
 
   private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {

@@ -138,7 +138,7 @@ public final class Settings {
           SERVER,
           ValueType.createSize("1MiB", "64GiB"),
           formatQuantity(SERVER_DEFAULTS.maxLogBytes(), SIZE_UNITS),
-          "The log growth within which every range is flushed. Smaller shortens failover and writes more runs. At most a sixth of the memory applies.");
+          "The log growth within which every range is flushed. Smaller shortens failover and writes more runs. At most a ninth of the memory applies.");
   static final Setting<Long> SPLIT_SIZE =
       new Setting<>(
           "split-size",

@@ -271,7 +271,7 @@ class PendingWriteScenarioTest {
     holdFlushes();
     killOwner();
 
-    // A range's bound is an eighth of the memtables, which get 30% of 8 MiB.
+    // A range's bound is an eighth of the memtables, which get 20% of 8 MiB.
     List<CompletableFuture<WriteResult>> puts =
         IntStream.range(0, 500)
             .mapToObj(
@@ -280,7 +280,7 @@ class PendingWriteScenarioTest {
                         new Put(TABLE, toBytes("key" + index)).add("value", new byte[1_000])))
             .toList();
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(puts.stream().filter(CompletableFuture::isDone).count()).isBetween(250L, 315L);
+    assertThat(puts.stream().filter(CompletableFuture::isDone).count()).isBetween(167L, 210L);
 
     releaseFrames();
     puts.forEach(simulation::await);
