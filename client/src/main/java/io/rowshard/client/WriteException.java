@@ -1,5 +1,6 @@
 package io.rowshard.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The failure of one mutation. It has no stack trace, because it arises on an I/O thread. */
@@ -9,6 +10,7 @@ public final class WriteException extends RowshardException {
   private final WriteStatus status;
   private final transient Mutation mutation;
   private final transient @Nullable Object nonce;
+  private final AtomicBoolean isListed = new AtomicBoolean();
 
   /** For the client's implementation; {@code nonce} identifies the write to {@code resolve}. */
   public WriteException(
@@ -46,6 +48,11 @@ public final class WriteException extends RowshardException {
    */
   public Mutation getMutation() {
     return mutation;
+  }
+
+  /** Returns true for the first {@link FlushException} that lists this failure. */
+  boolean markListed() {
+    return isListed.compareAndSet(false, true);
   }
 
   /** Returns the opaque identity of a write whose status is unknown, otherwise null. */

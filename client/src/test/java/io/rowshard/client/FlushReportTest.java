@@ -137,6 +137,42 @@ final class FlushReportTest {
     assertThat(listFailedKeys(client.flush())).containsExactly("", "a");
   }
 
+  @Test
+  void failureInTwoReportsIsListedOnce() {
+    var timedOut = flushBatch("a");
+    assertTimeout(timedOut);
+    FlushException first = test.awaitFailure(timedOut, FlushException.class);
+    FlushException second = test.awaitFailure(client.flush(), FlushException.class);
+
+    assertThat(second.getFailures()).hasSize(1).isEqualTo(second.getFailures());
+    assertThat(first.getFailures()).isEmpty();
+    assertThat(first.getFailureCount()).isOne();
+  }
+
+  static List<Mutation> createLargeMutations() {
+    byte[] key = {'a'};
+    byte[] value = new byte[8 << 20];
+    return List.of(
+        new Put("t", key).add("c", value),
+        new RowMutations("t", key).add(new Put("t", key).add("c", value)),
+        new Delete("t", key).condition(Condition.isEqual("c", value)),
+        new Delete("t", key).addRange(new byte[0], value));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createLargeMutations")
+  void listOfFailuresIsBoundedInBytes(Mutation mutation) {
+    test.await(client.close(ofSeconds(1)));
+    for (int index = 0; index < 12; index++) {
+      var unused = client.write(mutation);
+    }
+
+    FlushException report = test.awaitFailure(client.flush(), FlushException.class);
+
+    assertThat(report.getFailureCount()).isEqualTo(12);
+    assertThat(report.getFailures()).hasSize(8);
+  }
+
   private static void assertTimeout(CompletableFuture<?> future) {
     assertThatThrownBy(() -> future.get(1, NANOSECONDS)).isInstanceOf(TimeoutException.class);
   }

@@ -268,7 +268,10 @@ class RowshardClientTest {
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get())
           .containsExactly(mutation);
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get()).isEmpty();
-      assertThat(listFailedMutations(barrier)).containsExactly(mutation);
+      FlushException report = catchThrowableOfType(FlushException.class, barrier::run);
+      assertThat(report).hasMessageContaining(mutation.toString());
+      assertThat(report.getFailureCount()).isOne();
+      assertThat(report.getFailures()).as("failures that were listed twice").isEmpty();
       assertThat(listFailedMutations(barrier)).isEmpty();
     }
   }

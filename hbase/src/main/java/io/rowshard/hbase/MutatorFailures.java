@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
@@ -57,10 +58,20 @@ final class MutatorFailures {
         if (!failure.writer().equals(Thread.currentThread())) {
           thrownToOthersByWriter
               .computeIfAbsent(failure.writer(), writer -> new BatchFailures())
-              .add(failure.mutation(), failure.cause());
+              .add(failure.mutation(), createRepeatedCause(failure.cause()));
         }
       }
       throw e;
     }
+  }
+
+  /** The thread that got the first report may retry the row, so its writer must not. */
+  private static IOException createRepeatedCause(IOException cause) {
+    return cause instanceof DoNotRetryIOException
+        ? cause
+        : new DoNotRetryIOException(
+            "this failure was already reported to thread=%s, which may retry it: %s"
+                .formatted(Thread.currentThread().getName(), cause.getMessage()),
+            cause);
   }
 }

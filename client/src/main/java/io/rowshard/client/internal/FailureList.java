@@ -1,5 +1,7 @@
 package io.rowshard.client.internal;
 
+import io.rowshard.client.Condition;
+import io.rowshard.client.Delete;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowMutations;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureList {
   private static final int MAX_LISTED_COUNT = 1_000;
+  private static final long MUTATION_OVERHEAD_BYTES = 160;
+  private static final long ARRAY_OVERHEAD_BYTES = 24;
 
   final List<WriteException> listed = new ArrayList<>();
   long count;
@@ -83,9 +87,20 @@ final class FailureList {
   }
 
   private static long computeBytes(Mutation mutation) {
-    long byteCount = 0;
+    byte[] idempotencyKey = mutation.getIdempotencyKey();
+    long byteCount = MUTATION_OVERHEAD_BYTES + mutation.getRowKey().length;
+    byteCount += idempotencyKey == null ? 0 : idempotencyKey.length;
     for (int i = 0; i < mutation.getColumnCount(); i++) {
-      byteCount += mutation.getColumn(i).length + (long) mutation.getValue(i).length;
+      byteCount += computePairBytes(mutation.getColumn(i), mutation.getValue(i));
+    }
+    Condition condition = mutation.getCondition();
+    if (condition != null) {
+      byteCount += computePairBytes(condition.getColumn(), condition.getValue());
+    }
+    if (mutation instanceof Delete delete) {
+      for (Delete.ColumnRange range : delete.getRanges()) {
+        byteCount += computePairBytes(range.start(), range.end());
+      }
     }
     if (mutation instanceof RowMutations row) {
       for (Mutation step : row.getMutations()) {
@@ -93,5 +108,9 @@ final class FailureList {
       }
     }
     return byteCount;
+  }
+
+  private static long computePairBytes(byte[] first, byte[] second) {
+    return 2 * ARRAY_OVERHEAD_BYTES + first.length + second.length;
   }
 }
