@@ -8,7 +8,8 @@ import java.time.Duration;
 /**
  * The settings of a table.
  *
- * @param timeToLive how long a cell is kept after it was written; zero keeps it forever
+ * @param timeToLive how long a cell is kept after its timestamp, which is the time of its write
+ *     unless a put sets one; zero keeps it forever
  * @param idempotencyKeyRetention how long an idempotency key suppresses a repeated mutation
  */
 public record TableOptions(Duration timeToLive, Duration idempotencyKeyRetention) {

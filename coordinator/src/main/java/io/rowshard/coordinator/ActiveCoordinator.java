@@ -147,7 +147,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void runTick() {
     clocks.pollClocks();
-    expiryTime.advanceTo(clocks.getTime());
+    expiryTime.advanceTo(clocks.getTime(), clocks.findExpiryLimitMillis());
     evaluateHealth();
     assigner.cancelStaleMoves();
     drainer.drainServers();

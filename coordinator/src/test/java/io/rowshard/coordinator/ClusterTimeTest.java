@@ -55,7 +55,10 @@ final class ClusterTimeTest {
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder().setLogId(cluster.servers.get(0).getLogId()).build();
     cluster.getActiveCoordinator().kill();
-    cluster.simulation.getMachines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(8)));
+    cluster
+        .simulation
+        .getMachines()
+        .forEach(machine -> machine.jumpWallClock(Duration.ofMinutes(8)));
     cluster.store.mode = InMemoryMetadata.Mode.DELAYED;
     cluster.runForSeconds(1);
     ClusterTime time = cluster.callAndWait(Methods.HEARTBEAT, request).getTime();
@@ -97,6 +100,18 @@ final class ClusterTimeTest {
             cluster.getActiveCoordinator().getWallClockMillis()
                 - cluster.readCluster().getExpiryTimeMillis())
         .isBetween(0L, 700L);
+  }
+
+  @Test
+  void deadCoordinatorOfAnEarlierTermCountsAsItsMachine() {
+    ControlPlane shared = new ControlPlane(5, 5, config -> config.machine("server-0:7000"));
+    shared.runForSeconds(1);
+    assertThat(shared.getStatus().getClocks().getMachineCount()).isEqualTo(5);
+
+    shared.getActiveCoordinator().kill();
+    shared.runForSeconds(3);
+
+    assertThat(shared.getStatus().getClocks().getMachineCount()).isEqualTo(5);
   }
 
   private void removeServer(int index, boolean isDeclaredLost) {

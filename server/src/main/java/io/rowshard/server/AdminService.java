@@ -168,6 +168,8 @@ final class AdminService {
             .setMachine(config.machine())
             .setWallClockMillis(loop.getWallClockMillis())
             .setClusterTimeMillis(clock.getTimeMillis())
+            .setMeasuredMillis(clock.getMeasuredMillis())
+            .setExpiryLimitMillis(clock.getExpiryLimitMillis())
             .build());
   }
 

@@ -1,9 +1,14 @@
 package io.rowshard.storage;
 
-/** The two times that the engine uses, in epoch milliseconds. Called on the event loop. */
+/** The times that the engine uses, in epoch milliseconds. Called on the event loop. */
 public interface StorageClock {
-  /** Returns the timestamp for a write. */
+  /** Returns an estimate of the current time. */
   long getTimeMillis();
+
+  /** Returns the timestamp for a write. */
+  default long getTimestampMillis() {
+    return getTimeMillis();
+  }
 
   /**
    * Returns the time by which entries expire. Expiry cannot be undone, so this may lag behind

@@ -7,17 +7,21 @@ import io.rowshard.coordinator.clock.ClockVote.Role;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link ClockVote} of all machines current, for servers and for operators. */
@@ -32,6 +36,12 @@ public final class ClockMonitor {
   private final Function<Address, RpcChannel> channelFactory;
   private final Set<ClockSource> sources = new LinkedHashSet<>();
   private final Map<Integer, ServerSource> sourcesByServerId = new HashMap<>();
+  private final Map<Address, ClockSource> sourcesByCoordinator = new LinkedHashMap<>();
+  private final ClockStepDetector stepDetector;
+
+  /** The sources at the start of the term. Any of them may have an earlier term's measured time. */
+  private final List<ClockSource> initialSources;
+
   private ClockVote vote = new ClockVote();
 
   /** The result of the vote at {@link #voteNanos}. */
@@ -39,6 +49,9 @@ public final class ClockMonitor {
 
   private long initialMillis;
   private long voteNanos;
+
+  /** How far the result of the vote is ahead of the measured time, or 0 if it was accepted. */
+  private long rejectedStepMillis;
 
   /** {@code loop} is the process's own, whose monotonic clock also advances during a pause. */
   public ClockMonitor(
@@ -49,8 +62,14 @@ public final class ClockMonitor {
     this.loop = loop;
     this.metadata = metadata;
     this.channelFactory = channelFactory;
-    coordinators.forEach(
-        address -> addSource(Role.COORDINATOR, address, address.toString(), address.host()));
+    stepDetector = new ClockStepDetector(loop);
+    for (Address address : coordinators) {
+      String machine = metadata.getCoordinatorMachine(address);
+      sourcesByCoordinator.put(
+          address, addSource(Role.COORDINATOR, address, address.toString(), machine));
+    }
+    metadata.getServers().forEach(server -> updateSource(server.info));
+    initialSources = List.copyOf(sources);
   }
 
   private ClockSource addSource(Role role, Address address, String displayAddress, String machine) {
@@ -62,6 +81,8 @@ public final class ClockMonitor {
 
   /** Requests the samples that are due, and counts the votes again. Call this at each tick. */
   public void pollClocks() {
+    sourcesByCoordinator.forEach(
+        (address, source) -> metadata.setCoordinatorMachine(address, source.getMachine()));
     metadata.getServers().forEach(server -> updateSource(server.info));
     long nowNanos = loop.getMonotonicNanos();
     sources.stream()
@@ -101,8 +122,42 @@ public final class ClockMonitor {
         source ->
             vote.addProcess(
                 source.getRole(), source.getMachine(), source.findWallClock(voteNanos)));
+    streamLearnedMillis(ReadClockResponse::getMeasuredMillis).forEach(stepDetector::advanceTo);
+    if (isAwaitingMeasuredTime()) {
+      return;
+    }
     bounds = vote.computeBounds();
     initialMillis = chooseInitialMillis();
+    long earliestMillis = bounds == null ? 0 : bounds.earliestMillis();
+    rejectedStepMillis = stepDetector.getStepMillis(Math.max(earliestMillis, initialMillis));
+    if (rejectedStepMillis == 0) {
+      // Until a new cluster has a table, most of its machines may not have registered.
+      if (metadata.getExpiryTimeMillis() != 0) {
+        stepDetector.advanceTo(vote.computeCertainMillis());
+      }
+    } else {
+      rejectStep(earliestMillis);
+    }
+  }
+
+  private boolean isAwaitingMeasuredTime() {
+    return stepDetector.getMeasuredMillis() == 0
+        && initialSources.stream()
+            .anyMatch(source -> sources.contains(source) && !source.hasCompletedCall());
+  }
+
+  /** Replaces the result of the vote with a time that is continuous with earlier results. */
+  private void rejectStep(long earliestMillis) {
+    long inheritedMillis = findInheritedMillis();
+    long continuousMillis =
+        Math.min(
+            stepDetector.getMeasuredMillis(),
+            inheritedMillis != 0 ? inheritedMillis : earliestMillis);
+    initialMillis = getSetbackMillis(continuousMillis) > 0 ? 0 : continuousMillis;
+    if (bounds != null) {
+      // Servers raise their estimates to this bound, so truncation errors must not accumulate.
+      bounds = new Interval(Math.min(earliestMillis, continuousMillis - 1), bounds.latestMillis());
+    }
   }
 
   /** Returns the time for a starting server from the most reliable source that has one, or 0. */
@@ -118,7 +173,22 @@ public final class ClockMonitor {
     // Clocks that are behind the committed expiry time are wrong, and their cells would expire
     // early.
     long serverMillis = vote.computeServerMajorityMillis();
-    return getSetbackMillis(serverMillis) > 0 ? 0 : serverMillis;
+    return getSetbackMillis(serverMillis) > 0 || mayBeMinorityAhead(serverMillis)
+        ? 0
+        : serverMillis;
+  }
+
+  /**
+   * Returns whether under half of the machines show {@code timeMillis}, while another shows an
+   * earlier time that is consistent with the committed expiry time.
+   */
+  private boolean mayBeMinorityAhead(long timeMillis) {
+    long toleranceMillis = ClockVote.TOLERANCE_MILLIS;
+    Interval agreeing = new Interval(timeMillis - toleranceMillis, timeMillis + toleranceMillis);
+    Interval earlier =
+        new Interval(metadata.getExpiryTimeMillis() - toleranceMillis, agreeing.earliestMillis());
+    return 2 * vote.countMachines(agreeing) < vote.getMachineCount()
+        && vote.countMachines(earlier) > 0;
   }
 
   /**
@@ -135,19 +205,28 @@ public final class ClockMonitor {
    */
   private long findInheritedMillis() {
     long[] timesMillis =
-        sources.stream()
-            .map(source -> source.findClusterTime(voteNanos))
-            .filter(Objects::nonNull)
-            .mapToLong(Interval::earliestMillis)
-            .sorted()
-            .toArray();
+        streamLearnedMillis(ReadClockResponse::getClusterTimeMillis).sorted().toArray();
     return timesMillis.length == 0 ? 0 : timesMillis[timesMillis.length / 2];
+  }
+
+  /** Returns a lower bound of {@code field} at the last vote, for each node that reports it. */
+  private LongStream streamLearnedMillis(ToLongFunction<ReadClockResponse> field) {
+    return sources.stream()
+        .map(source -> source.findLearnedTime(field, voteNanos))
+        .filter(Objects::nonNull)
+        .mapToLong(Interval::earliestMillis);
+  }
+
+  /** Returns the highest limit of the expiry time that a running server holds, or 0. */
+  public long findExpiryLimitMillis() {
+    return streamLearnedMillis(ReadClockResponse::getExpiryLimitMillis).max().orElse(0);
   }
 
   /** Returns the result of the last vote, advanced to the present. */
   public ClusterTime getTime() {
     long elapsedMillis = NANOSECONDS.toMillis(loop.getMonotonicNanos() - voteNanos);
-    ClusterTime.Builder time = ClusterTime.newBuilder();
+    ClusterTime.Builder time =
+        ClusterTime.newBuilder().setMeasuredMillis(stepDetector.getMeasuredMillis());
     if (bounds != null) {
       time.setEarliestMillis(bounds.earliestMillis() + elapsedMillis)
           .setLatestMillis(bounds.latestMillis() + elapsedMillis + 1);
@@ -159,11 +238,13 @@ public final class ClockMonitor {
   }
 
   public ClockStatus getStatus() {
+    Interval votedBounds = vote.computeBounds();
     ClockStatus.Builder status =
         ClockStatus.newBuilder()
             .setMachineCount(vote.getMachineCount())
             .setRespondingMachineCount(vote.getRespondingMachineCount())
-            .setMajorityMissing(bounds == null || !bounds.isWithinTolerance())
+            .setMajorityMissing(votedBounds == null || !votedBounds.isWithinTolerance())
+            .setRejectedStepMillis(rejectedStepMillis)
             .setSetbackMillis(bounds == null ? 0 : getSetbackMillis(bounds.latestMillis()));
     Interval reference = initialMillis == 0 ? bounds : new Interval(initialMillis, initialMillis);
     for (ClockSource source : sources) {

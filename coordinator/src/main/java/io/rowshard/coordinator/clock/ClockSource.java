@@ -10,6 +10,7 @@ import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.EventLoop;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Samples the clocks of one server or coordinator. */
@@ -36,6 +37,7 @@ final class ClockSource {
   private String machine;
   private @Nullable Sample sample;
   private long nextSampleNanos;
+  private boolean hasCompletedCall;
 
   /** {@code machine} stands for the node's machine until the node names it. */
   ClockSource(
@@ -64,16 +66,22 @@ final class ClockSource {
     return nowNanos >= nextSampleNanos;
   }
 
+  /** Returns whether any call has succeeded or failed. */
+  boolean hasCompletedCall() {
+    return hasCompletedCall;
+  }
+
   void requestSample() {
     long startNanos = loop.getMonotonicNanos();
     nextSampleNanos = startNanos + SAMPLE_INTERVAL_NANOS;
     loop.observe(
         channel.call(Methods.READ_CLOCK, Empty.getDefaultInstance(), TIMEOUT_NANOS),
         response -> {
+          hasCompletedCall = true;
           machine = response.getMachine();
           sample = new Sample(response, startNanos, loop.getMonotonicNanos());
         },
-        failure -> {}); // The previous sample expires.
+        failure -> hasCompletedCall = true); // The previous sample expires.
   }
 
   /**
@@ -86,12 +94,12 @@ final class ClockSource {
         : recent.extrapolateReading(recent.response.getWallClockMillis(), nowNanos);
   }
 
-  /** Returns the cluster time that the node has learned earlier, or null. */
-  @Nullable Interval findClusterTime(long nowNanos) {
+  /** Returns the time in {@code field}, which the node has learned earlier, or null. */
+  @Nullable Interval findLearnedTime(ToLongFunction<ReadClockResponse> field, long nowNanos) {
     Sample recent = findRecentSample(nowNanos);
-    return recent == null || recent.response.getClusterTimeMillis() == 0
+    return recent == null || field.applyAsLong(recent.response) == 0
         ? null
-        : recent.extrapolateReading(recent.response.getClusterTimeMillis(), nowNanos);
+        : recent.extrapolateReading(field.applyAsLong(recent.response), nowNanos);
   }
 
   private @Nullable Sample findRecentSample(long nowNanos) {

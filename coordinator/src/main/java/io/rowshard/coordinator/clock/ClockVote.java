@@ -112,6 +112,16 @@ final class ClockVote {
                 && tally.serverCount() > coordinatorCount - tally.coordinatorCount());
   }
 
+  /** Returns how many machines' readings overlap {@code interval}. */
+  long countMachines(Interval interval) {
+    return readingsByMachine.values().stream()
+        .filter(
+            reading ->
+                Math.max(reading.earliestMillis(), interval.earliestMillis())
+                    <= Math.min(reading.latestMillis(), interval.latestMillis()))
+        .count();
+  }
+
   /**
    * Returns whether {@code tally} is a majority of the names, and at least half of the machines
    * even if each of its coordinators shares a machine with one of its servers.

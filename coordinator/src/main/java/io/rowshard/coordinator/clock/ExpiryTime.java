@@ -1,7 +1,9 @@
 package io.rowshard.coordinator.clock;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -22,10 +24,17 @@ public final class ExpiryTime {
   private static final long STEP_MILLIS = 500;
 
   /**
-   * Within a term, expiry follows a jump of most clocks at no more than this multiple of real time.
-   * A faulty time server misleads all machines at once, and this leaves time to correct it.
+   * Expiry closes a gap that no monotonic clock has measured at this multiple of real time. After a
+   * restart of all nodes, a long outage looks like a faulty time server, and this leaves time to
+   * correct the latter.
    */
   private static final int MAX_RATE = 2;
+
+  /**
+   * A gap up to this length is closed at once, so that an ordinary restart delays no expiry. It is
+   * thus also the most lifetime that a restart with wrong clocks can remove at once.
+   */
+  private static final long MAX_UNMEASURED_GAP_MILLIS = MINUTES.toMillis(15);
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -46,36 +55,52 @@ public final class ExpiryTime {
     this.metadata = metadata;
     this.committer = committer;
     committedMillis = metadata.getExpiryTimeMillis();
+    limitNanos = loop.getMonotonicNanos();
   }
 
-  /** Advances to the time that a majority of the machines say has passed. */
-  public void advanceTo(ClusterTime time) {
-    // Until a new cluster has a table, most of its machines may not have registered.
-    if (time.getLatestMillis() != 0 && metadata.streamStoredTables().findAny().isPresent()) {
-      commitStep(time);
+  /**
+   * Advances to the time that a majority of the machines say has passed.
+   *
+   * @param serverLimitMillis the highest limit that a running server holds, or 0
+   */
+  public void advanceTo(ClusterTime time, long serverLimitMillis) {
+    if (time.getLatestMillis() != 0) {
+      // Until a new cluster has a table, most of its machines may not have registered.
+      boolean hasTables = metadata.streamStoredTables().findAny().isPresent();
+      // The limit follows the upper bound, which a minority's slow clocks cannot lower.
+      limitMillis =
+          hasTables
+              ? Math.min(time.getLatestMillis(), computeReachableMillis(time, serverLimitMillis))
+              : time.getEarliestMillis();
+      limitNanos = loop.getMonotonicNanos();
+      if (hasTables) {
+        commitStep(Math.min(time.getEarliestMillis(), limitMillis));
+      }
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
     }
   }
 
-  private void commitStep(ClusterTime time) {
-    updateLimit(time.getLatestMillis());
-    long targetMillis = Math.min(time.getEarliestMillis(), limitMillis);
+  private void commitStep(long targetMillis) {
     if (targetMillis - metadata.getExpiryTimeMillis() >= STEP_MILLIS) {
       metadata.setExpiryTimeMillis(targetMillis);
       committer.runAfterCommit(() -> committedMillis = targetMillis);
     }
   }
 
-  /** The limit follows the upper bound, which a minority's slow clocks cannot lower. */
-  private void updateLimit(long latestMillis) {
-    long nowNanos = loop.getMonotonicNanos();
-    long reachableMillis =
-        Math.max(limitMillis, metadata.getExpiryTimeMillis())
-            + MAX_RATE * NANOSECONDS.toMillis(nowNanos - limitNanos);
-    limitMillis = limitMillis == 0 ? latestMillis : Math.min(latestMillis, reachableMillis);
-    limitNanos = nowNanos;
+  private long computeReachableMillis(ClusterTime time, long serverLimitMillis) {
+    long expiryMillis = metadata.getExpiryTimeMillis();
+    boolean isVoteTrusted =
+        expiryMillis == 0 || time.getEarliestMillis() - expiryMillis <= MAX_UNMEASURED_GAP_MILLIS;
+    return Longs.max(
+        Math.max(limitMillis, expiryMillis) + MAX_RATE * getLimitAgeMillis(),
+        serverLimitMillis,
+        isVoteTrusted ? time.getEarliestMillis() : 0);
+  }
+
+  private long getLimitAgeMillis() {
+    return NANOSECONDS.toMillis(loop.getMonotonicNanos() - limitNanos);
   }
 
   /** Adds {@code time} and the expiry time to a response for the owner of the open {@code log}. */
@@ -83,6 +108,9 @@ public final class ExpiryTime {
     // A server opens its ranges once it has a time, and must not serve what expired during an
     // outage.
     response.setTime(hasCaughtUp ? time : time.toBuilder().clearInitialMillis().build());
+    if (limitMillis != 0) {
+      response.setExpiryLimitMillis(limitMillis + getLimitAgeMillis());
+    }
     if (metadata.enforcesTableChanges(log)) {
       response.setExpiryTimeMillis(committedMillis);
     }

@@ -23,6 +23,11 @@ final class ClockProblems {
           "most clocks are %s behind a time that they had reached, so ranges can refuse writes for that long"
               .formatted(formatMillis(clocks.getSetbackMillis())));
     }
+    if (clocks.getRejectedStepMillis() > 0) {
+      problems.add(
+          "the cluster time ignores a forward step of %s of most servers' clocks; correct the clocks, or if they are correct, stop all nodes and start them again"
+              .formatted(formatMillis(clocks.getRejectedStepMillis())));
+    }
     for (ClockStatus.Skew skew : clocks.getSkewsList()) {
       problems.add(
           "the clock of %s on machine %s is %s %s"

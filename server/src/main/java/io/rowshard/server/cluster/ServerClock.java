@@ -2,6 +2,7 @@ package io.rowshard.server.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.protocol.cluster.ExtrapolatedTime;
 import io.rowshard.protocol.cluster.TimeEstimate;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -11,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The cluster time on one server, which it uses for timestamps, deadlines and expiry. The server's
- * own wall clock is only one vote at the coordinator. Confined to the event loop.
+ * own wall clock is one vote at the coordinator, and is used only within the vote's bounds.
+ * Confined to the event loop.
  *
  * <p>Without a coordinator the time advances with the monotonic clock, so writes continue. The
  * expiry time is a value from committed metadata, and stands still.
@@ -21,17 +23,41 @@ public final class ServerClock implements StorageClock {
   private static final long MAX_INITIAL_ROUND_TRIP_NANOS = SECONDS.toNanos(1);
 
   private final TimeEstimate time;
+  private final TimestampClock timestamps;
+
+  /** Held for the next coordinator, as is {@link #expiryLimit}. */
+  private final ExtrapolatedTime measuredTime;
+
+  private final ExtrapolatedTime expiryLimit;
   private final CompletableFuture<Void> firstMeasurement = new CompletableFuture<>();
   private long expiryTimeMillis;
 
   public ServerClock(EventLoop loop) {
     time = new TimeEstimate(loop);
+    timestamps = new TimestampClock(loop);
+    measuredTime = new ExtrapolatedTime(loop);
+    expiryLimit = new ExtrapolatedTime(loop);
   }
 
   /** Returns the cluster time, or 0 until it {@link #isSet}. No range opens before that. */
   @Override
   public long getTimeMillis() {
     return time.getMillis();
+  }
+
+  @Override
+  public long getTimestampMillis() {
+    return timestamps.chooseTimestampMillis(time.getMillis());
+  }
+
+  /** Returns the highest {@code measured_millis} of a heartbeat, advanced to the present, or 0. */
+  public long getMeasuredMillis() {
+    return measuredTime.getMillis();
+  }
+
+  /** Returns the last {@code expiry_limit_millis} of a heartbeat, advanced to the present, or 0. */
+  public long getExpiryLimitMillis() {
+    return expiryLimit.getMillis();
   }
 
   @Override
@@ -52,6 +78,16 @@ public final class ServerClock implements StorageClock {
   void applyHeartbeat(HeartbeatResponse response, long roundTripNanos) {
     advanceExpiryTime(response.getExpiryTimeMillis());
     ClusterTime reported = response.getTime();
+    if (response.getExpiryLimitMillis() != 0) {
+      expiryLimit.setMillis(response.getExpiryLimitMillis());
+    }
+    if (roundTripNanos <= MAX_INITIAL_ROUND_TRIP_NANOS) {
+      measuredTime.advanceTo(reported.getMeasuredMillis());
+    }
+    if (reported.getLatestMillis() != 0) {
+      timestamps.addMeasurement(
+          reported.getEarliestMillis(), reported.getLatestMillis(), roundTripNanos);
+    }
     if (!time.isSet()) {
       if (reported.getInitialMillis() != 0 && roundTripNanos <= MAX_INITIAL_ROUND_TRIP_NANOS) {
         time.addMeasurement(

@@ -164,7 +164,6 @@ class PendingWriteScenarioTest {
     Duration timeToLive = Duration.ofSeconds(60);
     simulation.await(
         scenario.getAdmin().alterTable(TABLE, new TableOptions(timeToLive, timeToLive)));
-    jumpClocks(Duration.ofSeconds(20));
     cutOffFromCoordinators(scenario.getOwner());
     jumpClocks(Duration.ofSeconds(-20));
     scenario.save(createPut("older"));

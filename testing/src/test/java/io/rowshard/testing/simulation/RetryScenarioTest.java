@@ -141,6 +141,7 @@ class RetryScenarioTest {
   /** The clocks jump past the deadline while the first attempt is unanswered. */
   @Test
   void duplicateAfterItsDeadlineGetsItsOutcome() {
+    setAllClocksBack();
     scenario.blockReplies();
     CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(5));
     simulation.runFor(ROUND_TRIP_TIME);
@@ -153,6 +154,7 @@ class RetryScenarioTest {
 
   @Test
   void deadlineRefusalAfterUnansweredAttemptIsUnknown() {
+    setAllClocksBack();
     scenario.interceptRequests();
     CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(5));
     advanceAllClocksPastDeadline();
@@ -165,8 +167,19 @@ class RetryScenarioTest {
         .isEqualTo(WriteStatus.NOT_APPLIED);
   }
 
+  /** The cluster time follows a forward step only if it ends a setback. */
+  private void setAllClocksBack() {
+    Duration setback = Scenario.DELIVERY_TIMEOUT.multipliedBy(2);
+    simulation.runFor(setback.multipliedBy(2)); // Keeps new deadlines above the range's floor.
+    jumpAllClocks(setback.negated());
+    scenario.save(createPut("updates the client's estimate of the time"));
+  }
+
   private void advanceAllClocksPastDeadline() {
-    Duration offset = Scenario.DELIVERY_TIMEOUT.multipliedBy(2);
+    jumpAllClocks(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));
+  }
+
+  private void jumpAllClocks(Duration offset) {
     scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
     simulation.runFor(Duration.ofSeconds(3));
   }

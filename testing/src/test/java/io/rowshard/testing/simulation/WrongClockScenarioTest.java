@@ -100,18 +100,17 @@ final class WrongClockScenarioTest {
     assertNothingExpired();
   }
 
-  /** Expiry follows a majority at twice real time, which would remove the cell after 30 s. */
+  /** If expiry followed the wrong clocks, it would remove the cell after 30 s. */
   @Test
   void cellOutlastsAPartitionWithOnlyClocksAhead() {
     setTimeToLive(Duration.ofSeconds(60));
     scenario.save(Scenario.createPut("second"));
     Node coordinator = requireNonNull(scenario.cluster.findActiveCoordinator());
     List<Node> wrongNodes = List.of(coordinator, scenario.getOwner(), scenario.findOtherServer());
-    jumpClocks(wrongNodes, Duration.ofDays(40));
     scenario.cluster.getServers().stream()
         .filter(server -> !wrongNodes.contains(server))
         .forEach(server -> scenario.network.block(server.getMachine(), coordinator.getMachine()));
-    scenario.simulation.runFor(Duration.ofSeconds(50));
+    runWithFastClocks(wrongNodes);
 
     assertThat(isRowVisible()).as("the value's visibility").isTrue();
   }
@@ -188,8 +187,7 @@ final class WrongClockScenarioTest {
     List.of("", "").forEach(scenario.cluster::addServer);
     setTimeToLive(Duration.ofSeconds(60));
     scenario.save(Scenario.createPut("second"));
-    jumpClocks(listNodesOfSharedMachines(3), Duration.ofDays(40));
-    scenario.simulation.runFor(Duration.ofSeconds(50));
+    runWithFastClocks(listNodesOfSharedMachines(3));
 
     assertThat(isRowVisible()).as("the value's visibility").isTrue();
   }
@@ -220,6 +218,19 @@ final class WrongClockScenarioTest {
         .toList();
   }
 
+  /**
+   * Runs the clocks of {@code nodes} at twice real time for 40 s, in steps so small that only the
+   * vote can reject them, and then 40 days ahead for 10 s.
+   */
+  private void runWithFastClocks(List<Node> nodes) {
+    for (int second = 0; second < 40; second++) {
+      jumpClocks(nodes, Duration.ofSeconds(1));
+      scenario.simulation.runFor(Duration.ofSeconds(1));
+    }
+    jumpClocks(nodes, Duration.ofDays(40));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+  }
+
   private static void jumpClocks(List<Node> nodes, Duration offset) {
     nodes.forEach(node -> node.getMachine().jumpWallClock(offset));
   }
@@ -227,7 +238,13 @@ final class WrongClockScenarioTest {
   /** As after a suspension, which stops the client's monotonic clock. */
   @Test
   void clientWhoseEstimateIsBehindSavesItsWritesInOrder() {
-    jumpClocks(scenario.cluster.getNodes(), Duration.ofMinutes(5));
+    // The cluster time follows a forward step only if it ends a setback.
+    scenario.simulation.runFor(Duration.ofMinutes(2));
+    jumpClocks(scenario.cluster.getNodes(), Duration.ofMinutes(-1));
+    scenario.simulation.runFor(Duration.ofSeconds(3));
+    scenario.save(Scenario.createPut("updates the client's estimate of the time"));
+    assertThat(scenario.getCount("server.write.refusals")).isZero();
+    jumpClocks(scenario.cluster.getNodes(), Duration.ofMinutes(1));
     scenario.simulation.runFor(Duration.ofSeconds(3));
 
     Stream.of("a", "b", "c")
@@ -261,12 +278,13 @@ final class WrongClockScenarioTest {
   }
 
   @Test
-  void firstReadAfterLongOutageReturnsNoExpiredCell() {
+  void firstReadAfterOutageReturnsNoExpiredCell() {
+    setTimeToLive(Duration.ofMinutes(7));
     scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     scenario
         .cluster
         .getNodes()
-        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(8)));
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(8)));
     scenario.cluster.getNodes().forEach(Node::start);
 
     assertThat(isRowVisible()).isFalse();
@@ -306,13 +324,13 @@ final class WrongClockScenarioTest {
   }
 
   @Test
-  void expiryFollowsJumpOfAllClocksAtTwiceRealTime() {
-    setTimeToLive(Duration.ofMinutes(10));
+  void expiryIgnoresJumpOfAllClocks() {
+    setTimeToLive(Duration.ofMinutes(5));
     scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(ONE_YEAR));
-    scenario.simulation.runFor(Duration.ofMinutes(4));
+    scenario.simulation.runFor(Duration.ofSeconds(290));
     assertNothingExpired();
 
-    scenario.simulation.runFor(Duration.ofMinutes(2));
+    scenario.simulation.runFor(Duration.ofSeconds(11));
     assertThat(isRowVisible()).isFalse();
   }
 

@@ -1,0 +1,26 @@
+# A forward step of all clocks deleted every row, and blocked writes after its correction
+
+**Found by** a model-run test of the known limits, which stepped all clocks 40 days ahead for 15 s and restarted the active coordinator.
+
+**Symptom.** All 100 rows with a time to live of 30 days were gone, and a keyed increment counted twice. The manual also admitted that after a correction,
+ranges refuse writes until the time reaches their session floors.
+
+**Cause.** Each term started its limit on expiry at the voted time. Timestamps, deadlines and floors followed the vote without any limit.
+
+**Fix.** Heartbeats give servers the highest voted time and the expiry limit. Servers advance both by their monotonic clocks, and the next term reads them back.
+A vote more than 5 s ahead of that measured time is rejected, and the running servers' time continues. Following it slowly was considered: timestamps and floors
+would then be ahead after the correction, in proportion to the fault's duration.
+
+After a restart of all nodes, nothing distinguishes wrong clocks from an outage. Expiry then resumes at the committed time, at twice real time. It closes a gap of up to
+15 minutes at once, because otherwise every ordinary restart would return expired cells.
+
+**Cost.**
+- After an outage of all nodes of more than 15 minutes, expiry is late, for about as long again. Snapshots taken meanwhile show the late time.
+- A true forward step, as after a suspension of all machines, is ignored until all nodes have been stopped together. `status` reports it.
+- `HeartbeatResponse`, `ClusterTime`, `ReadClockResponse` and `ClockStatus` have new fields.
+
+**Open.** If all servers and the active coordinator restart with most clocks ahead, timestamps and floors take that time, since a true outage requires it. Floors cannot be lowered
+afterwards without risking a second application. `rangeAcceptsWritesAfterARestartWithAllClocksAheadIsCorrected` is expected to fail.
+
+**Tests.** `ClockStepScenarioTest`. Tests that moved the cluster time with a forward step now use a setback and its end. The two scenarios that detect a faulty vote
+now use fast clocks, whose small steps only the vote can reject.

@@ -1,0 +1,169 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Wall clocks that are ahead of the time that monotonic clocks have measured. */
+@ForEachSeed
+final class ClockStepScenarioTest {
+  private static final Duration STEP = Duration.ofDays(40);
+
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final List<Node> nodes;
+
+  ClockStepScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+    nodes = scenario.cluster.getNodes();
+    setTimeToLive(Duration.ofDays(30));
+    saveKeyedIncrement();
+  }
+
+  private void setTimeToLive(Duration timeToLive) {
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, TableOptions.DEFAULT.withTimeToLive(timeToLive)));
+  }
+
+  private WriteResult saveKeyedIncrement() {
+    return scenario.save(createIncrement(7).idempotencyKey(toBytes("event")));
+  }
+
+  private static void stepClocks(List<Node> steppedNodes, Duration offset) {
+    steppedNodes.forEach(node -> node.getMachine().jumpWallClock(offset));
+  }
+
+  private void restartWithClocksAhead() {
+    nodes.forEach(Node::kill);
+    stepClocks(nodes, STEP);
+    nodes.forEach(Node::start);
+  }
+
+  private boolean isRowVisible() {
+    return simulation.await(scenario.observer.get(TABLE, KEY)).isPresent();
+  }
+
+  private long fetchRejectedStepMillis() {
+    return simulation
+        .await(scenario.getAdmin().getClusterStatus())
+        .getClocks()
+        .getRejectedStepMillis();
+  }
+
+  private void assertPutWithCurrentTimeIsVisible() {
+    scenario.save(createPut("latest").timestamp(scenario.observerProcess.getWallClockMillis()));
+    assertThat(scenario.readText("value")).isEqualTo("latest");
+  }
+
+  @Test
+  void stepOfAllClocksExpiresNothingAfterAFailover() {
+    stepClocks(nodes, STEP);
+    simulation.runFor(Duration.ofSeconds(5));
+    requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(isRowVisible()).isTrue();
+    assertThat(saveKeyedIncrement().isDuplicate()).isTrue();
+    assertThat(fetchRejectedStepMillis()).isBetween(STEP.toMillis() - 1000, STEP.toMillis() + 1000);
+
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    assertThat(fetchRejectedStepMillis()).isZero();
+  }
+
+  @Test
+  void stepOfAllClocksLeavesNoFloorOrTimestampAhead() {
+    stepClocks(nodes, STEP);
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    scenario.save(createPut("during the step"));
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(scenario.getCount("server.session.expirations")).isPositive();
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    scenario.save(createPut("updates the client's estimate of the time"));
+
+    assertPutWithCurrentTimeIsVisible();
+  }
+
+  /** No node can distinguish this from an outage of 40 days. */
+  @Test
+  void expiryRunsAtTwiceRealTimeAfterARestartWithAllClocksAhead() {
+    setTimeToLive(Duration.ofSeconds(100));
+    restartWithClocksAhead();
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(isRowVisible()).isTrue();
+    assertThat(saveKeyedIncrement().isDuplicate()).isTrue();
+
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(isRowVisible()).isFalse();
+  }
+
+  @Test
+  void expiryCatchesUpAtOnceAfterAnOutageThatServersHaveMeasured() {
+    setTimeToLive(Duration.ofMinutes(15));
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    simulation.runFor(Duration.ofMinutes(16));
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(isRowVisible()).isFalse();
+  }
+
+  /** Four of ten machines are wrong, but they are most of the servers' machines. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void minorityOfClocksAheadSetsNoTimestampAfterARestart(boolean restartsCoordinators) {
+    List.of("", "").forEach(scenario.cluster::addServer);
+    List<Node> servers = scenario.cluster.getServers();
+    simulation.runUntil(() -> servers.stream().allMatch(scenario.cluster::isReady));
+    List<Node> restartedNodes = restartsCoordinators ? scenario.cluster.getNodes() : servers;
+    restartedNodes.forEach(Node::kill);
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    stepClocks(servers.subList(0, 4), STEP);
+    restartedNodes.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    CompletableFuture<WriteResult> put = scenario.client.write(createPut("after the restart"));
+    simulation.runFor(Duration.ofSeconds(10));
+    stepClocks(servers.subList(0, 4), STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    simulation.await(put);
+
+    assertPutWithCurrentTimeIsVisible();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No node has measured the time, so the range's floor takes that of the wrong clocks",
+      withExceptions = AssertionError.class)
+  void rangeAcceptsWritesAfterARestartWithAllClocksAheadIsCorrected() {
+    restartWithClocksAhead();
+    simulation.runFor(Duration.ofSeconds(15));
+    ClientCore earlierClient = scenario.addClient("earlier-client", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(earlierClient.write(createPut("during the step")));
+    simulation.runFor(Duration.ofMinutes(1));
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+
+    ClientCore laterClient = scenario.addClient("later-client", Scenario.DELIVERY_TIMEOUT);
+    CompletableFuture<WriteResult> put = laterClient.write(createPut("latest"));
+    simulation.runUntil(put::isDone);
+    assertThat(put).isCompleted();
+  }
+}
