@@ -35,7 +35,7 @@ final class RangeClock {
 
   /** Returns the timestamp for a write, which is never already expired. */
   long readMillis() {
-    advanceTo(Math.max(clock.getTimeMillis(), clock.getExpiryTimeMillis()));
+    advanceTo(Math.max(clock.getTimestampMillis(), clock.getExpiryTimeMillis()));
     advanceTo(table.get().getExpiredBeforeMillis());
     return nowMillis;
   }

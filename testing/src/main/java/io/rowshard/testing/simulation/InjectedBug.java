@@ -228,11 +228,10 @@ enum InjectedBug {
               "addProcess",
               "$1 = io.rowshard.coordinator.clock.ClockVote.Role.SERVER;");
       case LOCAL_CLOCK_TIMESTAMPS ->
-          replaceUses(
-              "protocol.cluster.TimeEstimate",
-              "getMillis",
-              "offsetMillis",
-              "$_ = Math.max($proceed(), loop.getWallClockMillis() - getMonotonicMillis());");
+          replaceBody(
+              "server.cluster.TimestampClock",
+              "chooseTimestampMillis",
+              "return Math.max($1, loop.getWallClockMillis());");
       case WRONG_PARITY ->
           replaceUses("segment.format.ReedSolomon", "computeCoefficients", "gfInvertMatrix", "");
       case SHARDS_IN_ONE_RACK ->
