@@ -60,7 +60,8 @@ public final class WriteResult {
 
   /**
    * Returns whether an earlier mutation with the same idempotency key suppressed this one. The
-   * client's own retries do not make a mutation a duplicate.
+   * client's own retries do not make a mutation a duplicate. A duplicate has no cells if its row
+   * was absent during a {@link Admin#purgeTable purge} since the first mutation.
    */
   public boolean isDuplicate() {
     return isDuplicate;

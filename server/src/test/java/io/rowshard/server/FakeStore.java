@@ -165,6 +165,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public boolean hasHashedKeys() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long getStoredBytes() {
     throw new UnsupportedOperationException();
   }

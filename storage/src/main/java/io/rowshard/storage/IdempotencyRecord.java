@@ -1,21 +1,31 @@
 package io.rowshard.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.client.CompoundResult;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.storage.RangeStore.Result;
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The version that is stored under one mutation's idempotency key. It has one cell, whose name is
  * the mutation's fingerprint and whose value is its result. Its retention starts at the cell's
  * timestamp. Reusable.
+ *
+ * <p>Under a hashed key, the fingerprint is hashed together with the original key, and the value is
+ * only whether a compound's condition held.
  */
 final class IdempotencyRecord {
   private final ByteBuilder bytes = new ByteBuilder();
@@ -39,6 +49,60 @@ final class IdempotencyRecord {
         && cell.getName().compare(computeFingerprint(mutation)) == 0) {
       return new Result.Applied(cell.getValue().toByteArray(), true);
     }
+    return createConflict(mutation);
+  }
+
+  /** Returns the hashed form of {@code version}, or of its first fragment. Thread-safe. */
+  static byte[] createHashedVersion(Slice key, Slice version) {
+    VersionCursor cell = new VersionCursor().wrap(version);
+    checkArgument(cell.next(), "the version of an idempotency key has no cell");
+    // The mutation's type is not stored, so every result is treated as a compound's.
+    Slice result = cell.getValue();
+    boolean isApplied = !result.isEmpty() && result.getArray()[result.getOffset()] == 1;
+    int flags =
+        Version.HIDES_OLDER
+            | Version.HAS_CELL_FLAGS
+            | (Version.getFlags(version) & Version.HAS_FINGERPRINT);
+    ByteBuilder hashedVersion = new ByteBuilder();
+    Version.appendHeader(hashedVersion, flags, Version.getTimestampMillis(version));
+    return hashedVersion
+        .appendShort(Version.CELL_TIMESTAMP | Long.BYTES)
+        .appendInt(1)
+        .appendLong(cell.getTimestampMillis())
+        .append(hashFingerprint(key, cell.getName()))
+        .appendByte(isApplied ? 1 : 0)
+        .toByteArray();
+  }
+
+  /** Without {@code key}, the result cannot be tested against guessed operands. */
+  private static Slice hashFingerprint(Slice key, Slice fingerprint) {
+    return Slice.of(
+        Arrays.copyOf(
+            Hashing.sha256()
+                .newHasher()
+                .putBytes(key.toByteArray())
+                .putBytes(fingerprint.toByteArray())
+                .hash()
+                .asBytes(),
+            Long.BYTES));
+  }
+
+  /** As {@link #answerRepetition}, for the hashed form of {@code key}. The result has no cells. */
+  Result answerHashedRepetition(MutationView mutation, Slice key, Slice hashedVersion) {
+    if (!cell.wrap(hashedVersion).next()
+        || (Version.hasFlag(hashedVersion, Version.HAS_FINGERPRINT)
+            && cell.getName().compare(hashFingerprint(key, computeFingerprint(mutation))) != 0)) {
+      return createConflict(mutation);
+    }
+    boolean isApplied = cell.getValue().compare(new byte[] {1}) == 0;
+    return new Result.Applied(
+        mutation.getType() == MutationType.COMPOUND
+            ? CompoundResult.withoutCells(isApplied).encode()
+            : Bytes.EMPTY,
+        true);
+  }
+
+  private static Result createConflict(MutationView mutation) {
     return new Result.Rejected(
         WriteOutcome.KEY_CONFLICT,
         describeKey(mutation)

@@ -44,8 +44,11 @@ final class LoadRound {
   /** The heap that records which block of one run may answer a request. */
   private static final int REQUEST_BYTES_PER_RUN = 100;
 
-  /** An idempotency record of the same mutation is at most this much longer than its cells. */
-  private static final int RECORD_OVERHEAD_BYTES = 32;
+  /**
+   * The idempotency record of the same mutation and its hashed form are together at most this much
+   * longer than its cells.
+   */
+  private static final int RECORD_OVERHEAD_BYTES = 64;
 
   /** What is set aside for a cell that an append extends, as far as the round's limit allows. */
   private static final int LONG_CELL_BYTES = 256 << 10;
@@ -113,8 +116,13 @@ final class LoadRound {
     }
     if (mutation.getIdempotencyKeyLength() > 0) {
       byteCount += REQUEST_BYTES + mutation.getKeyLength() + mutation.getIdempotencyKeyLength();
+      byteCount += selectRunsWithHashedKeys(state).isEmpty() ? 0 : REQUEST_BYTES;
     }
     return byteCount + computeRecordBytes(mutation);
+  }
+
+  private static List<Run> selectRunsWithHashedKeys(RangeState state) {
+    return state.selectRunsWithHashedKeys(state.clock.readCutoffs());
   }
 
   private static boolean hasColumnRanges(MutationView mutation) {
@@ -207,6 +215,10 @@ final class LoadRound {
     if (mutation.getIdempotencyKeyLength() > 0) {
       EntryKey key = EntryKey.forMutation(Namespace.IDEMPOTENCY_KEY, mutation);
       missingCells.add(new MissingCell(CellId.forWholeVersion(key), true));
+      if (!selectRunsWithHashedKeys(state).isEmpty()) {
+        EntryKey hashedKey = EntryKey.computeHashedKey(key.getBytes());
+        missingCells.add(new MissingCell(CellId.forWholeVersion(hashedKey), true));
+      }
     }
     return missingCells;
   }
@@ -243,6 +255,11 @@ final class LoadRound {
   /** Returns the newest cell in {@code run} and all older runs, or null if it is not known. */
   @Nullable StoredCell findCell(Run run, CellId id) {
     if (!endsWith(run)) {
+      return null;
+    }
+    // Unlike other merges, a purge adds entries, which this round has not seen.
+    if (EntryKey.isHashed(id.key().getBytes())
+        && !runs.containsAll(selectRunsWithHashedKeys(state))) {
       return null;
     }
     CellRequest request = requests.get(id);

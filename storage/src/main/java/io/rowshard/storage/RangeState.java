@@ -105,6 +105,14 @@ final class RangeState {
     return sortedRuns;
   }
 
+  /** Returns the runs that may have an unexpired hashed key. */
+  List<Run> selectRunsWithHashedKeys(Cutoffs cutoffs) {
+    return runs.stream()
+        .filter(run -> run.getSummary().hasHashedKeys())
+        .filter(run -> run.getSummary().hasLiveEntries(Namespace.IDEMPOTENCY_KEY, cutoffs))
+        .toList();
+  }
+
   /** Returns the newest write time of a row in the runs, or 0 if they have none. */
   long findNewestRunMillis() {
     return runs.stream().mapToLong(run -> run.getSummary().newestRowMillis()).max().orElse(0);

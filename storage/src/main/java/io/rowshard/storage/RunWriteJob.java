@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class RunWriteJob {
     /** Returns whether the first output belongs to the sorted run before it. */
     boolean isContinuation();
 
-    /** Returns whether to drop the idempotency keys of the rows that the output lacks. */
+    /** Returns whether to hash the idempotency keys of the rows that the output lacks. */
     default boolean isPurge() {
       return false;
     }
@@ -64,6 +65,7 @@ final class RunWriteJob {
     NEEDS_FETCH,
     NEEDS_ROW_FETCH,
     AT_LARGE_ROW,
+    HASHED_KEYS_DUE,
     CHUNK_FULL,
     FILE_FULL,
     FINISHED
@@ -95,8 +97,16 @@ final class RunWriteJob {
   private VersionMerger merger = new VersionMerger();
   private final List<Run> outputs = new ArrayList<>();
 
-  /** They protect the files of {@link #outputs} from garbage collection. */
+  /** What a purge has hashed since the last of {@link #hashedKeyRuns}. */
+  private final HashedKeyBatch hashedKeys;
+
+  private final List<Run> hashedKeyRuns = new ArrayList<>();
+
+  /** They protect the files of the finished runs from garbage collection. */
   private final List<RunFiles.Writer> finishedWriters = new ArrayList<>();
+
+  /** Takes over the {@link #finishedWriters} after a success. */
+  private Consumer<RunFiles.Writer> writerReleaser = RunFiles.Writer::close;
 
   private byte[] checkpoint = {};
   private boolean isCancelled;
@@ -144,6 +154,7 @@ final class RunWriteJob {
     config = state.engine.config();
     loop = state.engine.loop();
     isFlush = writeClass.isFlush();
+    hashedKeys = new HashedKeyBatch(config.getHashedKeyBatchBytes());
     rangeCutoffs = state.clock.readCutoffs();
     cutoffs =
         RangeState.countExpiredRuns(olderRuns, rangeCutoffs) == olderRuns.size()
@@ -214,7 +225,8 @@ final class RunWriteJob {
    */
   private boolean hasDamagedOutput() {
     RunFiles files = state.runContext.files();
-    return outputs.stream().anyMatch(run -> files.isDamaged(run.getInfo().getFile()));
+    return Stream.concat(hashedKeyRuns.stream(), outputs.stream())
+        .anyMatch(run -> files.isDamaged(run.getInfo().getFile()));
   }
 
   private void submitStep() {
@@ -237,8 +249,31 @@ final class RunWriteJob {
       case AT_LARGE_ROW ->
           continueWith(
               Futures.collectAll(requireNonNull(cursor).openFragments()), this::startLargeRow);
+      case HASHED_KEYS_DUE -> writeHashedKeys();
       case CHUNK_FULL, FILE_FULL, FINISHED -> writeChunk(step);
     }
+  }
+
+  private void writeHashedKeys() {
+    CompletableFuture<List<Run>> written = new CompletableFuture<>();
+    RunWriteJob job =
+        new RunWriteJob(
+            state,
+            hashedKeys,
+            RunFiles.WriteClass.MERGE,
+            List.of(),
+            counters,
+            written::complete,
+            written::completeExceptionally);
+    job.writerReleaser = finishedWriters::add;
+    job.submitStep();
+    continueWith(
+        written,
+        runs -> {
+          hashedKeyRuns.addAll(runs);
+          hashedKeys.clear();
+          submitStep();
+        });
   }
 
   private void startLargeRow(List<FragmentSource> versions) {
@@ -289,18 +324,18 @@ final class RunWriteJob {
         }
         continue;
       }
+      if (hashedKeys.isFull()) {
+        return Step.HASHED_KEYS_DUE;
+      }
       Status status = outputRows != null && outputRows.isSeeking() ? Status.READY : cursor.next();
       if (status == Status.READY) {
         if (!isInRange(cursor.getKey())) {
           continue;
         }
-        if (outputRows != null) {
-          if (!outputRows.trySeek(cursor.getKey())) {
-            return Step.NEEDS_ROW_FETCH;
-          }
-          if (!outputRows.hasRowOf(cursor.getKey())) {
-            continue;
-          }
+        if (outputRows != null
+            && !EntryKey.isHashed(cursor.getKey())
+            && !outputRows.trySeek(cursor.getKey())) {
+          return Step.NEEDS_ROW_FETCH;
         }
         if (isAtEndOfRun()) {
           builder.finish(Bytes.EMPTY);
@@ -316,6 +351,8 @@ final class RunWriteJob {
       } else if (namespace == Namespace.ROW) {
         namespace = Namespace.IDEMPOTENCY_KEY;
         cursor = null;
+      } else if (!hashedKeys.isEmpty()) {
+        return Step.HASHED_KEYS_DUE;
       } else {
         builder.finish(checkpoint);
         return Step.FINISHED;
@@ -332,12 +369,21 @@ final class RunWriteJob {
 
   /** Idempotency keys do not sort by row key alone, so no interval selects a range's share. */
   private boolean isInRange(Slice key) {
-    return namespace == Namespace.ROW || state.containsRow(EntryKey.sliceRowKey(key, rowKeyView));
+    return namespace == Namespace.ROW
+        || EntryKey.isHashed(key)
+        || state.containsRow(EntryKey.sliceRowKey(key, rowKeyView));
+  }
+
+  /** Returns whether a purge must hash {@code key}, at which the last seek has ended. */
+  private boolean needsHashing(Slice key) {
+    return outputRows != null && !EntryKey.isHashed(key) && !outputRows.hasRowOf(key);
   }
 
   private Status mergeFragment(Slice key, FragmentMerger row) throws IOException {
     Status status = row.mergeCells(config.getLargeEntryBytes(), Long.MAX_VALUE);
-    if (status == Status.READY) {
+    if (status == Status.READY && needsHashing(key)) {
+      addEntry(key, List.of(row.takeFragment()));
+    } else if (status == Status.READY) {
       builder.addFragment(key, row.takeFragment());
     } else if (status == Status.EXHAUSTED) {
       largeRow = null;
@@ -355,6 +401,10 @@ final class RunWriteJob {
   private void addEntry(Slice key, List<Slice> versions) throws IOException {
     Slice version = merger.merge(versions, mode, cutoffs.getCutoffMillis(namespace));
     if (version == null) {
+      return;
+    }
+    if (needsHashing(key)) {
+      hashedKeys.addKey(key, version);
       return;
     }
     builder.add(key, version);
@@ -384,8 +434,9 @@ final class RunWriteJob {
       startNextRun();
     } else {
       state.engine.metrics().continuationRuns.increment(outputs.size() - 1);
+      outputs.addAll(0, hashedKeyRuns);
       onSuccess.accept(outputs);
-      finishedWriters.forEach(RunFiles.Writer::close);
+      finishedWriters.forEach(writerReleaser);
     }
   }
 
@@ -407,6 +458,7 @@ final class RunWriteJob {
     }
     finishedWriters.forEach(RunFiles.Writer::close);
     outputs.forEach(Run::evictPartitions);
+    hashedKeyRuns.forEach(Run::evictPartitions);
     onFailure.accept(failure);
   }
 }

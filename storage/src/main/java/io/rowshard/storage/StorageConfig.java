@@ -113,6 +113,11 @@ public record StorageConfig(
     return (int) Math.min(ioBytes / 2, Math.max(ioBytes / 16, cacheBytes / 8 / inputCount));
   }
 
+  /** Returns the heap in which a purge sorts hashed keys. */
+  long getHashedKeyBatchBytes() {
+    return Math.max(ioBytes, cacheBytes / 16);
+  }
+
   /** A flush is soon merged, so it saves CPU. Its rows are recent, so its indexes are cached. */
   RunBuilder.Layout getFlushLayout() {
     return createLayout(Codec.LZ4, blockBytes, Long.MAX_VALUE);

@@ -103,8 +103,13 @@ final class ReferenceStore {
     return values.toString();
   }
 
-  private static @Nullable String applyCompound(
+  private @Nullable String applyCompound(
       CompoundMutation compound, Map<String, Cell> row, long nowMillis) {
+    if (compound.steps().stream()
+        .filter(step -> step.kind() == CompoundMutation.Kind.PUT && step.hasTimestamp())
+        .anyMatch(step -> !isLive(new Cell("", step.timestampMillis()), nowMillis))) {
+      return null;
+    }
     Check check = compound.check();
     if (check != null && !testCondition(check, row.get(toText(check.column())))) {
       return toText(CompoundResult.withoutCells(false).encode());

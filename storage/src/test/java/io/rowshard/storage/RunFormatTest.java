@@ -189,9 +189,9 @@ class RunFormatTest {
   @Test
   void refusesNewerFormatVersion() {
     selectRun(3);
-    summary[0] = 4;
+    summary[0] = 5;
     assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
-        .hasMessageContaining("format version 4, expected 1 to 3");
+        .hasMessageContaining("format version 5, expected 1 to 4");
     List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {3}));
     assertThatThrownBy(() -> fixture.simulation.await(fixture.store.replay(records)))
         .hasMessageContaining("format version 3, expected 1 to 2");

@@ -214,8 +214,11 @@ public final class WriteCommands {
     @Override
     void printResult(WriteResult result) {
       Map<String, Long> values = new LinkedHashMap<>();
-      splitAssignments(
-          assignments, (column, delta) -> values.put(column, result.getLong(parseColumn(column))));
+      if (!result.getColumns().isEmpty()) { // A purge removes the values of a duplicate.
+        splitAssignments(
+            assignments,
+            (column, delta) -> values.put(column, result.getLong(parseColumn(column))));
+      }
       output.printResult(
           values.entrySet().stream().map(String::valueOf).collect(Collectors.joining("\n")),
           Output.createObject(

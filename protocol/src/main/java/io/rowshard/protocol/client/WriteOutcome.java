@@ -56,8 +56,9 @@ public enum WriteOutcome {
   OVERLOADED(7),
   /**
    * Saved without effect, because an earlier mutation had the same idempotency key. The payload is
-   * that of the earlier mutation's {@link #SAVED}. A retry of a mutation that did take effect is
-   * never a duplicate. For a resolve: the original was a duplicate.
+   * that of the earlier mutation's {@link #SAVED}, without the values that a purge has removed. A
+   * retry of a mutation that did take effect is never a duplicate. For a resolve: the original was
+   * a duplicate.
    */
   DUPLICATE(8),
   /** As {@link #REJECTED}, because a different mutation has used the idempotency key. */
@@ -65,8 +66,8 @@ public enum WriteOutcome {
   /** As {@link #REJECTED}, because an earlier use of the idempotency key may have expired. */
   KEY_EXPIRED(10),
   /**
-   * A timestamp of the mutation has expired, so no attempt from now on has an effect, though an
-   * earlier one may have had. The payload is a UTF-8 message.
+   * A timestamp of a put has expired, so no attempt from now on has an effect, though an earlier
+   * one may have had. The payload is a UTF-8 message.
    */
   TIMESTAMP_EXPIRED(11);
 

@@ -62,7 +62,8 @@ final class RangeMerger {
 
   /**
    * Returns whether an open range should merge with a neighbor of which the same holds. A manifest
-   * has no key bounds for a run, so an unreadable one would fail the neighbor's reads too.
+   * has no key bounds for a run, so an unreadable one would fail the neighbor's reads too. Hashed
+   * keys have no bounds either, so the neighbor's expired copy could hide a later use of the key.
    */
   boolean isMergeable(Range range, long splitBytes) {
     RangeStore store = range.getStore();
@@ -72,7 +73,8 @@ final class RangeMerger {
         && store.getStoredBytes() <= MAX_SPLIT_SHARE * splitBytes
         && requestsPerSecond <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
         && isIdle(range)
-        && !store.hasUnreadableRuns();
+        && !store.hasUnreadableRuns()
+        && !store.hasHashedKeys();
   }
 
   /**

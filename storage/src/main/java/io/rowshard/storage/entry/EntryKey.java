@@ -1,5 +1,6 @@
 package io.rowshard.storage.entry;
 
+import com.google.common.hash.Hashing;
 import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * row:             0:u8  rowKey
  * idempotency key: 1:u8  rowKey  idempotencyKey  rowKeyLength:u16
+ * hashed key:      2:u8  hash:u128
  * </pre>
+ *
+ * A hashed key replaces an idempotency key whose row a purge found absent. It is in the same
+ * namespace, but has no row key, so it belongs to every range that holds it.
  */
 public final class EntryKey {
+  private static final byte HASHED_PREFIX = 2;
+  private static final int HASH_BYTES = 16;
+
   /** What an entry holds. Each namespace expires on its own schedule. */
   public enum Namespace {
     ROW(0),
@@ -38,7 +46,8 @@ public final class EntryKey {
 
     /** As {@link #getLowerBound}, but an empty {@code endKey} means the end of the namespace. */
     public byte[] getUpperBound(byte[] endKey) {
-      return endKey.length == 0 ? new byte[] {(byte) (prefix + 1)} : getLowerBound(endKey);
+      byte lastPrefix = this == ROW ? prefix : HASHED_PREFIX;
+      return endKey.length == 0 ? new byte[] {(byte) (lastPrefix + 1)} : getLowerBound(endKey);
     }
   }
 
@@ -79,7 +88,21 @@ public final class EntryKey {
     }
   }
 
-  /** Points {@code view} at the row key within {@code key}. */
+  /** Returns the hashed key that replaces the entry key of an idempotency key. */
+  public static EntryKey computeHashedKey(Slice key) {
+    byte[] bytes = new byte[1 + HASH_BYTES];
+    bytes[0] = HASHED_PREFIX;
+    Hashing.sha256()
+        .hashBytes(key.getArray(), key.getOffset(), key.getLength())
+        .writeBytesTo(bytes, 1, HASH_BYTES);
+    return new EntryKey(bytes);
+  }
+
+  public static boolean isHashed(Slice key) {
+    return key.getArray()[key.getOffset()] == HASHED_PREFIX;
+  }
+
+  /** Points {@code view} at the row key within {@code key}, which must not be hashed. */
   public static Slice sliceRowKey(Slice key, Slice view) {
     int length =
         Namespace.of(key) == Namespace.ROW
@@ -91,6 +114,7 @@ public final class EntryKey {
   public static boolean isValid(Slice key) {
     return key.getLength() > 1
         && (Namespace.of(key) == Namespace.ROW
+            || isHashed(key)
             || Bytes.getUnsignedShort(key.getArray(), key.getEndOffset() - Short.BYTES)
                 < key.getLength() - 1 - Short.BYTES);
   }

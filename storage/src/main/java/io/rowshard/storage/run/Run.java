@@ -352,7 +352,8 @@ public final class Run {
             parts ->
                 parts.stream()
                     .flatMap(List::stream)
-                    .filter(sample -> EntryKey.isValid(sample.key))
+                    .filter(
+                        sample -> EntryKey.isValid(sample.key) && !EntryKey.isHashed(sample.key))
                     .filter(
                         sample ->
                             sample.key.compare(startKey) >= 0 && sample.key.compare(endKey) < 0)

@@ -20,6 +20,7 @@ import io.rowshard.storage.entry.StoredBlock;
 import io.rowshard.storage.run.SectionIndex.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class RunBuilder {
   private boolean wasExpectedBlockChanged;
   private Namespace namespace = Namespace.ROW;
   private long rowsEndOffset;
+  private OptionalLong hashedKeysOffset = OptionalLong.empty();
   private RunFooter footer = RunFooter.getDefaultInstance();
   private int footerBytes;
 
@@ -176,6 +178,10 @@ public final class RunBuilder {
 
   private void startEntry(Slice key, Slice firstFragment) throws IOException {
     enterNamespace(Namespace.of(key));
+    if (hashedKeysOffset.isEmpty() && EntryKey.isHashed(key)) {
+      endBlock();
+      hashedKeysOffset = OptionalLong.of(fileBytes);
+    }
     if (firstKey.length == 0) {
       firstKey = key.toByteArray();
     }
@@ -324,6 +330,7 @@ public final class RunBuilder {
             cutoffs.rowMillis(),
             footerBuilder.getLeadMillis(Namespace.ROW),
             footerBuilder.getLeadMillis(Namespace.IDEMPOTENCY_KEY),
+            footer.getDirectoryOffset() - hashedKeysOffset.orElse(footer.getDirectoryOffset()),
             null);
     return new Run(
         context,

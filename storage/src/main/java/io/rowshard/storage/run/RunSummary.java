@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCutoffMillis cells older than this were left out, so they are expired in every run
  * @param rowLeadMillis by how much a cell's timestamp exceeds {@code newestRowMillis}, or 0
  * @param idempotencyKeyLeadMillis likewise, for the event time of an idempotency key
+ * @param hashedKeyBytes the file bytes of hashed keys, or 0 if there is none
  * @param derivedFooter stands in for the footer that format versions 1 and 2 lack
  */
 public record RunSummary(
@@ -33,11 +34,16 @@ public record RunSummary(
     long rowCutoffMillis,
     long rowLeadMillis,
     long idempotencyKeyLeadMillis,
+    long hashedKeyBytes,
     @Nullable RunFooter derivedFooter) {
   /** Below every write time, because a range's clock starts at 1. */
   public static final long NO_TIMESTAMP = 0;
 
   private static final int FIRST_VERSION_WITH_FOOTER = 3;
+
+  public boolean hasHashedKeys() {
+    return hashedKeyBytes > 0;
+  }
 
   public boolean hasRows() {
     return newestRowMillis != NO_TIMESTAMP;
@@ -80,9 +86,12 @@ public record RunSummary(
         }) {
       output.writeUInt64NoTag(field);
     }
-    if (rowLeadMillis > 0 || idempotencyKeyLeadMillis > 0) {
+    if (rowLeadMillis > 0 || idempotencyKeyLeadMillis > 0 || hasHashedKeys()) {
       output.writeUInt64NoTag(rowLeadMillis);
       output.writeUInt64NoTag(idempotencyKeyLeadMillis);
+    }
+    if (hasHashedKeys()) {
+      output.writeUInt64NoTag(hashedKeyBytes);
     }
     output.flush();
     return bytes.toByteString();
@@ -109,6 +118,7 @@ public record RunSummary(
         input.readUInt64(),
         input.readUInt64(),
         input.readUInt64(),
+        input.isAtEnd() ? 0 : input.readUInt64(),
         input.isAtEnd() ? 0 : input.readUInt64(),
         input.isAtEnd() ? 0 : input.readUInt64(),
         null);
@@ -144,6 +154,7 @@ public record RunSummary(
         newestKeyMillis,
         input.readUInt64(),
         input.readUInt64(),
+        0,
         0,
         0,
         footer.build());

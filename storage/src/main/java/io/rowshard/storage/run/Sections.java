@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * payload}. The checksum covers everything after it.
  */
 final class Sections {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;

@@ -98,7 +98,7 @@ final class PurgeScenarioTest {
 
   @ParameterizedTest
   @MethodSource(SEEDS)
-  void onlyDeletedRowsLoseTheirIdempotencyKeys(long seed) {
+  void onlyDeletedRowsLoseTheResultsOfTheirIdempotencyKeys(long seed) {
     start(seed);
     Random random = new Random(seed);
     // Each row key is a prefix of others, so the idempotency keys of different rows interleave.
@@ -117,8 +117,39 @@ final class PurgeScenarioTest {
 
     purgeTable();
 
-    assertThat(increments.stream().filter(each -> !scenario.save(each).isDuplicate()))
+    assertThat(increments).allMatch(each -> scenario.save(each).isDuplicate());
+    assertThat(increments.stream().filter(each -> scenario.save(each).getColumns().isEmpty()))
         .isEqualTo(deleted);
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void keyOfAFalseConditionSurvivesPurgesASplitAndAFailover(long seed) {
+    start(seed);
+    List<Increment> increments =
+        Stream.of("!lowest", "~highest")
+            .map(
+                rowKey ->
+                    new Increment(TABLE, toBytes(rowKey))
+                        .add("cents", 7)
+                        .condition(Condition.isPresent("contract"))
+                        .idempotencyKey(createSecret(2)))
+            .toList();
+    increments.forEach(scenario::save);
+    deleteSecret();
+
+    purgeTable();
+    assertThat(findSecrets()).isEmpty();
+    simulation.await(scenario.startSplit());
+    purgeTable();
+    scenario.crashOwner();
+
+    for (Increment increment : increments) {
+      scenario.save(new Put(TABLE, increment.getRowKey()).add("contract", new byte[1]));
+      WriteResult replay = scenario.save(increment);
+      assertThat(replay.isDuplicate()).isTrue();
+      assertThat(replay.isApplied()).isFalse();
+    }
   }
 
   @ParameterizedTest

@@ -91,7 +91,7 @@ final class WriteReply {
           result.isApplied(),
           isDuplicate);
     }
-    if (write.type != MutationType.INCREMENT) {
+    if (write.type != MutationType.INCREMENT || isResultPurged(index)) {
       return isDuplicate ? EMPTY_DUPLICATE : WriteResult.EMPTY;
     }
     byte[][] values = new byte[write.columnCount][];
@@ -104,6 +104,10 @@ final class WriteReply {
         Mutation.NO_TIMESTAMP,
         /* isApplied= */ true,
         isDuplicate);
+  }
+
+  private boolean isResultPurged(int index) {
+    return outcomes[index] == WriteOutcome.DUPLICATE && getPayloadLength(index) == 0;
   }
 
   private static boolean hasCompoundResult(PendingWrite write) {
@@ -181,6 +185,7 @@ final class WriteReply {
     }
     if (outcome.isSaved()
         && write.type == MutationType.INCREMENT
+        && !isResultPurged(index)
         && getPayloadLength(index) != write.columnCount * Long.BYTES) {
       return "has "
           + getPayloadLength(index)
