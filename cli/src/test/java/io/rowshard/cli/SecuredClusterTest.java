@@ -11,13 +11,19 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.cli.certs.CertificateAuthority;
+import io.rowshard.client.Append;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Condition;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.Permission;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TlsSettings;
+import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.GetMapRequest;
@@ -254,6 +260,40 @@ final class SecuredClusterTest {
       text.append(Files.readString(node.getLogFile()));
     }
     return text.toString();
+  }
+
+  @Test
+  void mutationThatRevealsACellNeedsTheReadGrant() {
+    byte[] value = {7};
+    Append append =
+        new Append("hidden", ROW_KEY).add("c", new byte[0]).returnCells().idempotencyKey(value);
+    try (RowshardClient admin = connect("admin");
+        RowshardClient client = connect("client")) {
+      admin.admin().createTable("hidden", List.of());
+      admin.admin().grant("hidden", "client", Set.of(Permission.READ, Permission.WRITE));
+      admin.write(new Put("hidden", ROW_KEY).add("c", value)).join();
+      assertThat(client.write(append).join().getValue("c")).isEqualTo(value);
+      admin.admin().revoke("hidden", "client", Set.of(Permission.READ));
+
+      long incrementCount = 0;
+      for (Mutation mutation :
+          List.of(
+              append,
+              new RowMutations("hidden", ROW_KEY)
+                  .add(new Append("hidden", ROW_KEY).add("c", value))
+                  .returnCells(),
+              new Put("hidden", ROW_KEY).add("c", ROW_KEY).condition(Condition.isEqual("c", value)),
+              new Put("hidden", ROW_KEY).add("c", ROW_KEY).condition(Condition.isPresent("c")))) {
+        CompletableFuture<WriteResult> denied = client.write(mutation);
+        CompletableFuture<WriteResult> permitted =
+            client.write(new Increment("hidden", ROW_KEY).add("count", 1).returnCells());
+        assertThatThrownBy(denied::join).hasMessageContaining("has no read grant");
+        assertThat(permitted.join().getLong("count")).isEqualTo(++incrementCount);
+      }
+      client.write(new Append("hidden", ROW_KEY).add("c", value)).join();
+      assertThatThrownBy(client::flush).isInstanceOf(RowshardException.class);
+      assertThat(admin.get("hidden", ROW_KEY).orElseThrow().getValue("c")).containsExactly(7, 7);
+    }
   }
 
   @Test

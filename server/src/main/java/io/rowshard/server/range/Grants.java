@@ -1,5 +1,6 @@
 package io.rowshard.server.range;
 
+import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.runtime.PeerIdentity;
@@ -18,6 +19,23 @@ public final class Grants {
   /** Returns why {@code caller} may not write {@code table}, or null if it may. */
   public static @Nullable String findWriteDenial(PeerIdentity caller, TableInfo table) {
     return findDenial(caller, table, table.getOptions().getWritersList(), "write");
+  }
+
+  /**
+   * Returns why a {@code caller} that may write {@code table} may not see the result of {@code
+   * compound}, or null if it may. A condition and the result of an append both reveal a cell.
+   */
+  public static @Nullable String findResultDenial(
+      PeerIdentity caller, TableInfo table, CompoundMutation compound) {
+    boolean revealsCells =
+        compound.check() != null
+            || (compound.returnsCells()
+                && compound.steps().stream()
+                    .anyMatch(step -> step.kind() == CompoundMutation.Kind.APPEND));
+    String denial = revealsCells ? findReadDenial(caller, table) : null;
+    return denial == null
+        ? null
+        : denial + ", which a condition or an append that returns cells needs";
   }
 
   /** Returns whether {@code caller} may see the table's routes, whose start keys are row keys. */
