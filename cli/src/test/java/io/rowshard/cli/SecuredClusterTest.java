@@ -232,6 +232,12 @@ final class SecuredClusterTest {
     String tls = "--tls-dir=" + tlsDirectory.resolve("admin");
     assertThat(
             List.of(
+                CommandResult.runCommand(
+                    "snapshot",
+                    "delete",
+                    "denied",
+                    servers,
+                    "--tls-dir=" + tlsDirectory.resolve("client")),
                 CommandResult.runCommand("backup", "create", "absent", location, servers, tls),
                 CommandResult.runCommand(
                     "table", "alter", "absent", "--time-to-live=1d", servers, tls)))
@@ -240,6 +246,7 @@ final class SecuredClusterTest {
     for (String pattern :
         List.of(
             "caller=.client. refused .*dropTable of table=flushed",
+            "caller=.client. refused .*deleteSnapshot of snapshot=denied",
             "caller=.admin. FlushRanges",
             "caller=.admin. Election .*127.0.0.1:1",
             "caller=.admin. .*dropTable of table=absent.*TABLE_NOT_FOUND",

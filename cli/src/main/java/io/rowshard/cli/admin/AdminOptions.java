@@ -50,7 +50,14 @@ final class AdminOptions {
 
   /** Runs {@code change}, which may take long, and confirms it with {@code message}. */
   void apply(Consumer<Admin> change, String message) {
-    query(Admin::getClusterStatus); // Reports an unreachable cluster within the short timeout.
+    try {
+      query(Admin::getClusterStatus); // Reports an unreachable cluster within the short timeout.
+    } catch (RowshardException e) {
+      // The change will be refused too, and the audit log must name it.
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+    }
     try (RowshardClient client = clientOptions.connect(LONG_TIMEOUT)) {
       change.accept(client.admin());
     }
