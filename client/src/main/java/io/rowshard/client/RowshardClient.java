@@ -268,6 +268,11 @@ public final class RowshardClient implements AutoCloseable {
     return admin;
   }
 
+  /** For the HBase adapter, not for applications. */
+  public SchemaAdmin getSchemaAdmin() {
+    return new SchemaAdmin(core.getAdmin(), dispatcher);
+  }
+
   /** Returns a live view of this client's counters, which stays readable after closing. */
   public ClientMetrics getMetrics() {
     return core.getMetrics();

@@ -6,10 +6,12 @@ import java.time.Duration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.exceptions.DeserializationException;
 
 /** Validates table descriptors, and converts their time to live to and from a table's. */
 final class Descriptors {
@@ -41,6 +43,15 @@ final class Descriptors {
       Unsupported.rejectIf(
           family.getScope() != HConstants.REPLICATION_SCOPE_LOCAL, "replication to other clusters");
       Unsupported.rejectIf(family.getEncryptionType() != null, "encryption at rest");
+    }
+  }
+
+  /** Decodes the descriptor of the table {@code name}, which a restore may have renamed. */
+  static TableDescriptor parseDescriptor(TableName name, byte[] encoded) {
+    try {
+      return TableDescriptorBuilder.copy(name, TableDescriptorBuilder.parseFrom(encoded));
+    } catch (DeserializationException e) {
+      throw new IllegalStateException("table=" + name + " has a malformed descriptor", e);
     }
   }
 

@@ -2,21 +2,11 @@ package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
-import io.rowshard.client.Delete;
-import io.rowshard.client.ReadOptions;
-import io.rowshard.client.Row;
-import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.RowshardException;
-import io.rowshard.client.TableDescription;
-import io.rowshard.client.TableOptions;
+import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.apache.hadoop.hbase.HConstants;
+import java.util.Optional;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -26,11 +16,9 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /** The methods of HBase's {@code Admin} that change a table's descriptor. */
 final class FamilyAdmin {
-  private static final int DELETE_BATCH_ROW_COUNT = 1_000;
-
-  /** Derives a table's next descriptor from its current one. */
+  /** Derives a table's next descriptor from its current version. */
   private interface DescriptorChange {
-    TableDescriptor apply(TableDescriptor current) throws IOException;
+    TableDescriptor apply(TableVersion table) throws IOException;
   }
 
   private final RowshardClient client;
@@ -43,8 +31,9 @@ final class FamilyAdmin {
 
   public void addColumnFamily(TableName name, ColumnFamilyDescriptor family) throws IOException {
     changeDescriptor(
-        name,
-        current -> {
+        schemas.loadTable(name),
+        table -> {
+          TableDescriptor current = table.getDescriptor();
           checkFamily(!current.hasColumnFamily(family.getName()), name, family.getName(), "exists");
           return TableDescriptorBuilder.newBuilder(current).setColumnFamily(family).build();
         });
@@ -52,18 +41,26 @@ final class FamilyAdmin {
 
   public void modifyColumnFamily(TableName name, ColumnFamilyDescriptor family) throws IOException {
     changeDescriptor(
-        name,
-        current -> {
+        schemas.loadTable(name),
+        table -> {
+          TableDescriptor current = table.getDescriptor();
           checkFamily(
               current.hasColumnFamily(family.getName()), name, family.getName(), "does not exist");
           return TableDescriptorBuilder.newBuilder(current).modifyColumnFamily(family).build();
         });
   }
 
+  /** Repeating an interrupted call completes it. */
   public void deleteColumnFamily(TableName name, byte[] family) throws IOException {
+    TableVersion initial = schemas.loadTable(name);
+    if (initial.getSchema().isDeletionPending(family)) {
+      completeDeletions(initial, initial.getSchema());
+      return;
+    }
     changeDescriptor(
-        name,
-        current -> {
+        initial,
+        table -> {
+          TableDescriptor current = table.getDescriptor();
           checkFamily(current.hasColumnFamily(family), name, family, "does not exist");
           checkFamily(current.getColumnFamilyCount() > 1, name, family, "is the only family");
           return TableDescriptorBuilder.newBuilder(current).removeColumnFamily(family).build();
@@ -73,11 +70,7 @@ final class FamilyAdmin {
   /** Also gives a descriptor to a table that Rowshard's own tools created. */
   public void modifyTable(TableDescriptor descriptor) throws IOException {
     Descriptors.validateDescriptor(descriptor);
-    TableName name = descriptor.getTableName();
-    if (schemas.loadSchema(name).descriptor() == null) {
-      schemas.saveDescriptor(descriptor);
-    }
-    changeDescriptor(name, current -> descriptor);
+    changeDescriptor(schemas.loadTable(descriptor.getTableName()), table -> descriptor);
   }
 
   public void modifyTable(TableName name, TableDescriptor descriptor) throws IOException {
@@ -89,66 +82,46 @@ final class FamilyAdmin {
     modifyTable(descriptor);
   }
 
-  /** Starts again if another connection has changed the descriptor meanwhile. */
-  private void changeDescriptor(TableName name, DescriptorChange change) throws IOException {
-    while (true) {
-      TableDescription table = schemas.describeTable(name);
-      SchemaRow row = schemas.loadRow(name);
-      TableDescriptor current =
-          Descriptors.applyTimeToLive(row.decodeSchema(table.id()).requireDescriptor(), table);
-      TableDescriptor next = change.apply(current);
+  /**
+   * Commits the descriptor, its time to live and a marker for each removed family in one step, and
+   * only then deletes cells. Starts again if another connection has changed the table meanwhile.
+   */
+  private void changeDescriptor(TableVersion initial, DescriptorChange change) throws IOException {
+    for (TableVersion table = initial; ; table = schemas.reloadTable(table)) {
+      TableDescriptor next = change.apply(table);
       Descriptors.validateDescriptor(next);
-      List<byte[]> removedFamilies =
-          current.getColumnFamilyNames().stream()
-              .filter(family -> !next.hasColumnFamily(family))
-              .toList();
-      // The cells are deleted first, so that the call can be repeated after a failure.
-      deleteCells(name, removedFamilies);
-      if (schemas.saveRow(name, row.encodeReplacement(table.id(), next))) {
-        alterTimeToLive(table, Descriptors.getTimeToLive(next));
-        if (!removedFamilies.isEmpty()) {
-          schemas.waitForLeases();
-          deleteCells(name, removedFamilies); // Those written under the previous descriptor.
-        }
+      if (next.getColumnFamilyNames().stream().anyMatch(table.getSchema()::isDeletionPending)) {
+        completeDeletions(table, table.getSchema()); // An added family must be empty.
+        continue;
+      }
+      Optional<Schema> committed = commitDescriptor(table, next);
+      if (committed.isPresent()) {
+        completeDeletions(table, committed.get());
         return;
       }
     }
   }
 
-  private void alterTimeToLive(TableDescription table, Duration timeToLive) throws IOException {
-    TableOptions options = table.options().withTimeToLive(timeToLive);
-    if (!options.equals(table.options())) {
-      Failures.run(() -> client.admin().alterTable(table.name(), table.options(), options));
-    }
+  private Optional<Schema> commitDescriptor(TableVersion table, TableDescriptor next)
+      throws IOException {
+    Duration timeToLive = Descriptors.getTimeToLive(next);
+    boolean keepsTimeToLive = timeToLive.equals(table.state().description().options().timeToLive());
+    return schemas.commitChange(
+        table,
+        changeId -> table.getSchema().withDescriptor(next, changeId),
+        encoded ->
+            client
+                .getSchemaAdmin()
+                .replaceSchema(table.state(), encoded, keepsTimeToLive ? null : timeToLive));
   }
 
-  private void deleteCells(TableName name, List<byte[]> families) throws IOException {
-    for (byte[] family : families) {
-      ReadOptions options =
-          ReadOptions.DEFAULT
-              .withKeysOnly()
-              .withColumnRange(
-                  Bytes.add(family, new byte[] {':'}), Bytes.add(family, new byte[] {':' + 1}));
-      try {
-        deleteSelectedCells(name.getNameAsString(), options);
-      } catch (RowshardException e) {
-        throw Failures.toIoException(e);
-      }
+  private void completeDeletions(TableVersion table, Schema schema) throws IOException {
+    if (schema.hasPendingDeletion()) {
+      schemas.waitForLeases();
     }
-  }
-
-  private void deleteSelectedCells(String table, ReadOptions options) throws IOException {
-    try (RowScanner scanner =
-        client.scan(table, HConstants.EMPTY_START_ROW, HConstants.EMPTY_END_ROW, options)) {
-      for (List<Row> rows : Iterables.partition(scanner, DELETE_BATCH_ROW_COUNT)) {
-        List<CompletableFuture<?>> writes = new ArrayList<>();
-        for (Row row : rows) {
-          Delete delete = new Delete(table, row.getKey());
-          row.getColumns().forEach(delete::add);
-          writes.add(client.write(delete));
-        }
-        Failures.await(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
-      }
+    for (var deletion : schema.deletionIdsByFamily().entrySet()) {
+      new FamilyDeletion(client, schemas, table, deletion.getKey(), deletion.getValue())
+          .completeDeletion();
     }
   }
 

@@ -65,12 +65,15 @@ final class ListingAdmin {
     return names.isEmpty() ? listTableDescriptors() : loadDescriptors(names);
   }
 
-  /** Omits the tables that do not exist. */
+  /** Omits the tables that do not exist or have no descriptor. */
   List<TableDescriptor> loadDescriptors(List<TableName> names) throws IOException {
     List<TableDescriptor> descriptors = new ArrayList<>();
     for (TableName name : names) {
       try {
-        descriptors.add(getDescriptor(name));
+        Schemas.TableVersion table = schemas.loadTable(name);
+        if (table.getSchema().descriptor() != null) {
+          descriptors.add(table.getDescriptor());
+        }
       } catch (TableNotFoundException e) {
         // It never existed, or was deleted after it was listed.
       }

@@ -87,9 +87,10 @@ final class ReadPlan {
 
     boolean filtersQualifiers = !pushdown.qualifiers().equals(KeyRanges.ALL);
     boolean selectsColumns = scan.hasFamilies() || (filtersQualifiers && !families.isEmpty());
+    // Unless the scan names its families, a row may have others than the cached descriptor.
     boolean isSelectionExact =
         isTimeRangeOnServer
-            && (selectsColumns || !filtersQualifiers)
+            && (scan.hasFamilies() || (!filtersQualifiers && !schema.hasPendingDeletion()))
             && scan.getRowOffsetPerColumnFamily() <= 0;
     acceptsEveryRow = isSelectionExact && pushdown.acceptsEveryRow();
     filterSeesSelection = isSelectionExact && scan.getMaxResultsPerColumnFamily() < 0;
@@ -97,8 +98,9 @@ final class ReadPlan {
     if (isExistenceCheck && acceptsEveryRow) {
       columnLimit = 1;
     } else if (filterSeesSelection) {
-      columnLimit = haveColumnOrder(families) ? pushdown.columnLimit() : columnLimit;
-    } else if (acceptsEveryRow && families.size() == 1) {
+      columnLimit =
+          scan.hasFamilies() && haveColumnOrder(families) ? pushdown.columnLimit() : columnLimit;
+    } else if (acceptsEveryRow && scan.numFamilies() == 1) {
       columnLimit = Math.max(1, scan.getMaxResultsPerColumnFamily());
     }
     selection =
@@ -143,6 +145,9 @@ final class ReadPlan {
   /** Returns the cells of the next {@code row} that belong to the result. */
   List<Cell> evaluateRow(Row row) throws IOException {
     List<Cell> cells = Cells.toCells(row);
+    if (schema.hasPendingDeletion()) {
+      cells.removeIf(cell -> schema.isDeletionPending(CellUtil.cloneFamily(cell)));
+    }
     if (!isTimeRangeOnServer) {
       cells.removeIf(cell -> !isInTimeRange(cell));
     }
@@ -178,7 +183,15 @@ final class ReadPlan {
         columns.add(KeyRanges.createRange(start, true, end, false));
       }
     }
+    if (!scan.hasFamilies()) {
+      columns.addAll(selectOtherFamilies(families).asRanges());
+    }
     return columns;
+  }
+
+  private static ImmutableRangeSet<Bytes> selectOtherFamilies(Collection<byte[]> families) {
+    return KeyRanges.ALL.difference(
+        KeyRanges.createPrefixSet(families.stream().map(Cells::getFamilyStart).toList()));
   }
 
   /** Returns the families that {@code scan} reads in HBase's order, or none if they are unknown. */
@@ -191,10 +204,9 @@ final class ReadPlan {
         : descriptor.getColumnFamilyNames().stream().sorted(Bytes.BYTES_COMPARATOR).toList();
   }
 
-  /** Returns whether Rowshard is known to order the columns of {@code families} as HBase does. */
+  /** Returns whether Rowshard orders the columns of {@code families} as HBase does. */
   private static boolean haveColumnOrder(Collection<byte[]> families) {
-    return !families.isEmpty()
-        && Comparators.isInOrder(
-            families.stream().map(Cells::getFamilyStart).toList(), Bytes.BYTES_COMPARATOR);
+    return Comparators.isInOrder(
+        families.stream().map(Cells::getFamilyStart).toList(), Bytes.BYTES_COMPARATOR);
   }
 }

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.TableDescription;
+import io.rowshard.client.SchemaAdmin;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.TableState;
+import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
@@ -29,23 +32,22 @@ import org.jspecify.annotations.Nullable;
 final class RowshardAdmin {
   private final Connection connection;
   private final io.rowshard.client.Admin admin;
+  private final SchemaAdmin schemaAdmin;
   private final Schemas schemas;
   private final int operationTimeoutMillis;
 
   private RowshardAdmin(
-      Connection connection,
-      io.rowshard.client.Admin admin,
-      Schemas schemas,
-      int operationTimeoutMillis) {
+      Connection connection, RowshardClient client, Schemas schemas, int operationTimeoutMillis) {
     this.connection = connection;
-    this.admin = admin;
+    this.admin = client.admin();
+    this.schemaAdmin = client.getSchemaAdmin();
     this.schemas = schemas;
     this.operationTimeoutMillis = operationTimeoutMillis;
   }
 
   static Admin create(
       Connection connection, RowshardClient client, Schemas schemas, int operationTimeoutMillis) {
-    var tables = new RowshardAdmin(connection, client.admin(), schemas, operationTimeoutMillis);
+    var tables = new RowshardAdmin(connection, client, schemas, operationTimeoutMillis);
     var listings = new ListingAdmin(client.admin(), schemas);
     var families = new FamilyAdmin(client, schemas);
     var namespaces = new NamespaceAdmin(client, schemas, listings);
@@ -114,9 +116,12 @@ final class RowshardAdmin {
         splitKeys == null
             ? List.of()
             : Stream.of(splitKeys).sorted(Bytes.BYTES_COMPARATOR).toList();
+    TableName name = descriptor.getTableName();
+    byte[] schema = new SchemaRecord(new Schema(name, descriptor, false)).encodeRecord();
+    schemas.createSchemaTable(); // Operators' grants and snapshots name it.
     Failures.run(
-        () -> admin.createTable(descriptor.getTableName().getNameAsString(), sortedKeys, options));
-    schemas.saveDescriptor(descriptor);
+        () -> schemaAdmin.createTable(name.getNameAsString(), sortedKeys, options, schema));
+    schemas.invalidateLease(name);
   }
 
   public void cloneTableSchema(TableName name, TableName newName, boolean preserveSplits)
@@ -149,39 +154,31 @@ final class RowshardAdmin {
                 Stream.of(splitKeys).sorted(Bytes.BYTES_COMPARATOR).toArray()));
   }
 
+  /** Returns when the change holds for every call that any connection starts afterwards. */
   public void disableTable(TableName name) throws IOException {
-    Schema schema = schemas.loadSchema(name);
-    if (schema.disabled()) {
-      throw new TableNotEnabledException(name);
-    }
-    schemas.saveDisabled(schema, true);
+    changeState(name, true, (state, schema) -> schemaAdmin.replaceSchema(state, schema, null));
+    schemas.waitForLeases();
   }
 
   public void enableTable(TableName name) throws IOException {
-    schemas.saveDisabled(loadDisabledSchema(name), false);
+    changeState(name, false, (state, schema) -> schemaAdmin.replaceSchema(state, schema, null));
   }
 
   public void deleteTable(TableName name) throws IOException {
-    Schema schema = loadDisabledSchema(name);
-    Failures.run(() -> admin.dropTable(name.getNameAsString()));
-    schemas.deleteSchema(schema);
+    for (TableVersion table = schemas.loadTable(name); ; table = schemas.reloadTable(table)) {
+      checkDisabled(table.getSchema(), true);
+      TableState state = table.state();
+      Failures.run(() -> schemaAdmin.dropTable(state));
+      if (!schemas.containsTable(table)) {
+        return;
+      }
+    }
   }
 
-  /** Deletes the table and creates it again, with the same options, grants and descriptor. */
+  /** Replaces the table with an enabled one that has the same options, grants and descriptor. */
   public void truncateTable(TableName name, boolean preserveSplits) throws IOException {
-    TableDescriptor descriptor = loadDisabledSchema(name).descriptor();
-    TableDescription table = schemas.describeTable(name);
-    List<byte[]> splitKeys = preserveSplits ? listSplitKeys(name) : List.of();
-    deleteTable(name);
-    Failures.run(() -> admin.createTable(table.name(), splitKeys, table.options()));
-    if (descriptor != null) {
-      schemas.saveDescriptor(descriptor);
-    }
-    Failures.run(
-        () ->
-            table
-                .grants()
-                .forEach((identity, granted) -> admin.grant(table.name(), identity, granted)));
+    changeState(
+        name, false, (state, schema) -> schemaAdmin.truncateTable(state, schema, preserveSplits));
   }
 
   public void flush(TableName name) throws IOException {
@@ -203,11 +200,26 @@ final class RowshardAdmin {
     return listRanges(name).stream().skip(1).map(RangeLocation::startKey).toList();
   }
 
-  private Schema loadDisabledSchema(TableName name) throws IOException {
-    Schema schema = schemas.loadSchema(name);
-    if (!schema.disabled()) {
-      throw new TableNotDisabledException(name);
+  /** Commits the state {@code disabled} through {@code command}, or throws if the table has it. */
+  private void changeState(TableName name, boolean disabled, BiConsumer<TableState, byte[]> command)
+      throws IOException {
+    for (TableVersion table = schemas.loadTable(name); ; table = schemas.reloadTable(table)) {
+      checkDisabled(table.getSchema(), !disabled);
+      Schema next = table.getSchema().withDisabled(disabled);
+      TableState state = table.state();
+      if (schemas
+          .commitChange(table, changeId -> next, encoded -> command.accept(state, encoded))
+          .isPresent()) {
+        return;
+      }
     }
-    return schema;
+  }
+
+  private static void checkDisabled(Schema schema, boolean expected) throws IOException {
+    if (schema.disabled() != expected) {
+      throw expected
+          ? new TableNotDisabledException(schema.name())
+          : new TableNotEnabledException(schema.name());
+    }
   }
 }

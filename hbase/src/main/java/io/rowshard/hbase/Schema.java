@@ -1,5 +1,7 @@
 package io.rowshard.hbase;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Collection;
 import org.apache.hadoop.hbase.TableName;
@@ -12,11 +14,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * What HBase knows about a table and Rowshard does not.
  *
- * @param tableId the ID of the Rowshard table that this schema belongs to
  * @param descriptor null for a table that was not created through the HBase API; such a table
  *     accepts any family
+ * @param deletionIdsByFamily the deleted families that may still have cells, each with the ID of
+ *     the change that deleted it
  */
-record Schema(TableName name, int tableId, @Nullable TableDescriptor descriptor, boolean disabled) {
+record Schema(
+    TableName name,
+    @Nullable TableDescriptor descriptor,
+    boolean disabled,
+    ImmutableMap<Bytes, Long> deletionIdsByFamily) {
+  Schema(TableName name, @Nullable TableDescriptor descriptor, boolean disabled) {
+    this(name, descriptor, disabled, ImmutableMap.of());
+  }
+
+  Schema withDisabled(boolean isDisabled) {
+    return new Schema(name, descriptor, isDisabled, deletionIdsByFamily);
+  }
+
+  /** Marks the families that {@code next} lacks as deleted by {@code changeId}. */
+  Schema withDescriptor(TableDescriptor next, long changeId) {
+    var deletionIds = ImmutableMap.<Bytes, Long>builder().putAll(deletionIdsByFamily);
+    if (descriptor != null) {
+      descriptor.getColumnFamilyNames().stream()
+          .filter(family -> !next.hasColumnFamily(family))
+          .forEach(family -> deletionIds.put(new Bytes(family), changeId));
+    }
+    return new Schema(name, next, disabled, deletionIds.buildOrThrow());
+  }
+
+  Schema withoutDeletion(Bytes family) {
+    var remaining = Maps.filterKeys(deletionIdsByFamily, other -> !family.equals(other));
+    return new Schema(name, descriptor, disabled, ImmutableMap.copyOf(remaining));
+  }
+
+  boolean hasPendingDeletion() {
+    return !deletionIdsByFamily.isEmpty();
+  }
+
+  boolean isDeletionPending(byte[] family) {
+    return deletionIdsByFamily.containsKey(new Bytes(family));
+  }
+
   /** Throws unless the table is enabled and has all {@code families}. */
   void checkAccess(Collection<byte[]> families) throws IOException {
     if (disabled) {

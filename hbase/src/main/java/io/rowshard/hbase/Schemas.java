@@ -1,34 +1,56 @@
 package io.rowshard.hbase;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
-import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableState;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 
 /**
- * Reads, caches and writes each table's {@link Schema}. A cached schema is a lease: no connection
- * uses it after {@link #LEASE_DURATION}, and disabling a table waits that long. Leases are renewed
- * in the background, so that operations continue during a failover of the schemas' range.
+ * Reads, caches and changes each table's {@link Schema}, which is part of the table's entry in the
+ * cluster map. A cached schema is a lease: no connection uses it after {@link #LEASE_DURATION}, and
+ * disabling a table waits that long. Leases are renewed in the background, by any server.
  * Thread-safe.
  */
 final class Schemas {
   private static final Duration LEASE_DURATION = Duration.ofSeconds(5);
   private static final Duration RENEWAL_AGE = Duration.ofSeconds(2);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** One version of a table, with its decoded schema. */
+  record TableVersion(TableState state, SchemaRecord record) {
+    Schema getSchema() {
+      return record.schema();
+    }
+
+    int getTableId() {
+      return state.description().id();
+    }
+
+    /** Returns the stored descriptor with the time to live that the table has. */
+    TableDescriptor getDescriptor() {
+      return Descriptors.applyTimeToLive(getSchema().requireDescriptor(), state.description());
+    }
+  }
 
   /** A schema whose read began at {@code startNanos}. */
-  private record Lease(Schema schema, long startNanos, AtomicBoolean isRenewalStarted) {}
+  private record Lease(TableVersion table, long startNanos, AtomicBoolean isRenewalStarted) {}
 
   private final RowshardClient client;
   private final Cache<TableName, Lease> leases =
@@ -39,65 +61,74 @@ final class Schemas {
   }
 
   /**
-   * Returns the latest stored schema. It may belong to a dropped table, but then any successor has
-   * no schema and permits every access, so only a refusal needs {@link #loadSchema}.
+   * Returns a schema that was current at most {@link #LEASE_DURATION} ago. That of a missing table
+   * permits every access, which the client then fails.
    */
   CompletableFuture<Schema> getCachedSchema(TableName name) {
     Lease lease = leases.getIfPresent(name);
     if (lease == null) {
-      return renewLease(name, 0);
+      return renewLease(name);
     }
     long ageNanos = System.nanoTime() - lease.startNanos();
     if (ageNanos >= LEASE_DURATION.toNanos()) {
-      return renewLease(name, lease.schema().tableId());
+      return renewLease(name);
     }
     if (ageNanos >= RENEWAL_AGE.toNanos() && !lease.isRenewalStarted().getAndSet(true)) {
-      var unused =
-          renewLease(name, lease.schema().tableId()); // After a failure, the lease expires.
+      var unused = renewLease(name); // After a failure, the lease expires.
     }
-    return CompletableFuture.completedFuture(lease.schema());
+    return completedFuture(lease.table().getSchema());
   }
 
   /** Returns the schema of the table that has {@code name} now. */
   Schema loadSchema(TableName name) throws IOException {
-    return loadSchema(name, describeTable(name).id());
+    return loadTable(name).getSchema();
   }
 
-  private Schema loadSchema(TableName name, int tableId) throws IOException {
-    long startNanos = System.nanoTime();
-    SchemaRow row = loadRow(name);
-    // An identity without a write grant leaves the migration to the next one that has it.
-    var unused = row.encodeMigration(tableId).map(client::tryWrite);
-    return cacheSchema(row.decodeSchema(tableId), startNanos);
-  }
-
-  /** Returns the stored descriptor with the time to live that the table has now. */
   TableDescriptor loadDescriptor(TableName name) throws IOException {
-    TableDescription table = describeTable(name);
-    return Descriptors.applyTimeToLive(loadSchema(name, table.id()).requireDescriptor(), table);
+    return loadTable(name).getDescriptor();
   }
 
-  SchemaRow loadRow(TableName name) throws IOException {
-    return Failures.await(fetchRow(name));
+  TableVersion loadTable(TableName name) throws IOException {
+    return Failures.await(fetchTable(name, /* reusesSchemaRow= */ false))
+        .orElseThrow(() -> new TableNotFoundException(name));
   }
 
-  Optional<TableDescription> findTable(TableName name) throws IOException {
-    return Failures.call(client.admin()::listTables).stream()
-        .filter(table -> table.name().equals(name.getNameAsString()))
-        .findAny();
+  /** Returns the current version of {@code table}, and never a later table of its name. */
+  TableVersion reloadTable(TableVersion table) throws IOException {
+    return requireSameTable(table, loadTable(table.getSchema().name()));
   }
 
-  void saveDescriptor(TableDescriptor descriptor) throws IOException {
-    TableName name = descriptor.getTableName();
-    saveRow(name, SchemaRow.encodeDescriptor(describeTable(name).id(), descriptor));
+  Optional<TableState> findTable(TableName name) throws IOException {
+    return Failures.await(client.getSchemaAdmin().findTable(name.getNameAsString()));
   }
 
-  /** Returns when the change holds for every call that any connection starts afterwards. */
-  void saveDisabled(Schema schema, boolean disabled) throws IOException {
-    saveRow(schema.name(), SchemaRow.encodeDisabled(schema, disabled));
-    if (disabled) {
-      waitForLeases();
+  /** Returns whether {@code table} has been neither deleted nor truncated. */
+  boolean containsTable(TableVersion table) throws IOException {
+    return findTable(table.getSchema().name())
+        .filter(state -> state.description().id() == table.getTableId())
+        .isPresent();
+  }
+
+  /**
+   * Commits a change of {@code base}. Returns the new schema, or nothing if another change of the
+   * table came first.
+   *
+   * @param schemaFactory derives the new schema from the ID of this change
+   * @param command sends the encoded schema, on condition that the table is still at {@code base}
+   */
+  Optional<Schema> commitChange(
+      TableVersion base, LongFunction<Schema> schemaFactory, Consumer<byte[]> command)
+      throws IOException {
+    long changeId = RANDOM.nextLong();
+    Schema schema = schemaFactory.apply(changeId);
+    Failures.run(
+        () -> command.accept(base.record().createSuccessor(schema, changeId).encodeRecord()));
+    TableVersion current = loadTable(schema.name());
+    if (current.record().includesChange(base.record(), changeId)) {
+      return Optional.of(schema);
     }
+    requireSameTable(base, current);
+    return Optional.empty();
   }
 
   /** Returns when no connection uses a schema that was read before this call. */
@@ -105,15 +136,9 @@ final class Schemas {
     Uninterruptibles.sleepUninterruptibly(LEASE_DURATION);
   }
 
-  void deleteSchema(Schema schema) throws IOException {
-    saveRow(schema.name(), SchemaRow.encodeDeletion(schema));
-  }
-
-  /** As {@link #saveRow(Mutation)}, for the row of the table {@code name}. */
-  boolean saveRow(TableName name, Mutation mutation) throws IOException {
-    boolean isApplied = saveRow(mutation);
+  /** Makes this connection's next call read the schema of {@code name}. */
+  void invalidateLease(TableName name) {
     leases.invalidate(name);
-    return isApplied;
   }
 
   /** Writes to {@link SchemaRow#TABLE}. Returns false if the mutation's condition does not hold. */
@@ -126,20 +151,82 @@ final class Schemas {
     }
   }
 
-  TableDescription describeTable(TableName name) throws IOException {
-    return findTable(name).orElseThrow(() -> new TableNotFoundException(name));
+  /** Creates {@link SchemaRow#TABLE} unless it exists. */
+  void createSchemaTable() throws IOException {
+    try {
+      if (findTable(TableName.valueOf(SchemaRow.TABLE)).isEmpty()) {
+        Failures.run(() -> client.admin().createTable(SchemaRow.TABLE, List.of()));
+      }
+    } catch (TableExistsException e) {
+      // Another connection created it.
+    }
   }
 
-  private CompletableFuture<Schema> renewLease(TableName name, int knownTableId) {
+  private static TableVersion requireSameTable(TableVersion expected, TableVersion current)
+      throws TableNotFoundException {
+    if (current.getTableId() != expected.getTableId()) {
+      throw new TableNotFoundException(
+          "table=" + expected.getSchema().name() + " was deleted or truncated during the call");
+    }
+    return current;
+  }
+
+  private CompletableFuture<Schema> renewLease(TableName name) {
+    return fetchTable(name, /* reusesSchemaRow= */ true)
+        .thenApply(
+            table ->
+                table.map(TableVersion::getSchema).orElseGet(() -> new Schema(name, null, false)));
+  }
+
+  private CompletableFuture<Optional<TableVersion>> fetchTable(
+      TableName name, boolean reusesSchemaRow) {
     long startNanos = System.nanoTime();
-    return fetchRow(name)
-        .thenApply(row -> row.decodeSchema(Math.max(knownTableId, row.getLatestTableId())))
-        .thenApply(schema -> cacheSchema(schema, startNanos));
+    return client
+        .getSchemaAdmin()
+        .findTable(name.getNameAsString())
+        .thenCompose(
+            state -> {
+              if (state.isEmpty()) {
+                invalidateLease(name);
+                return completedFuture(Optional.empty());
+              }
+              return fetchRecord(name, state.get(), reusesSchemaRow)
+                  .thenApply(
+                      record -> cacheTable(new TableVersion(state.get(), record), startNanos))
+                  .thenApply(Optional::of);
+            });
   }
 
-  private Schema cacheSchema(Schema schema, long startNanos) {
-    leases.put(schema.name(), new Lease(schema, startNanos, new AtomicBoolean()));
-    return schema;
+  private CompletableFuture<SchemaRecord> fetchRecord(
+      TableName name, TableState state, boolean reusesSchemaRow) {
+    if (state.schema().length > 0) {
+      return completedFuture(SchemaRecord.decodeRecord(name, state.schema()));
+    }
+    // No change goes to a schema row, so a renewal does not depend on that row's range.
+    int tableId = state.description().id();
+    Lease lease = leases.getIfPresent(name);
+    if (reusesSchemaRow && lease != null && lease.table().getTableId() == tableId) {
+      return completedFuture(lease.table().record());
+    }
+    return fetchRow(name)
+        .thenApply(
+            row -> {
+              if (!reusesSchemaRow) {
+                // An identity without a write grant leaves this to the next one that has it.
+                var unused = row.encodeMigration(tableId).map(client::tryWrite);
+              }
+              return new SchemaRecord(row.decodeSchema(tableId, state.isRestored()));
+            });
+  }
+
+  private TableVersion cacheTable(TableVersion table, long startNanos) {
+    leases
+        .asMap()
+        .merge(
+            table.getSchema().name(),
+            new Lease(table, startNanos, new AtomicBoolean()),
+            (cached, fetched) -> cached.startNanos() - startNanos > 0 ? cached : fetched);
+    return table;
   }
 
   private CompletableFuture<SchemaRow> fetchRow(TableName name) {
@@ -148,16 +235,8 @@ final class Schemas {
         .exceptionallyCompose(
             failure ->
                 Failures.toIoException(failure) instanceof TableNotFoundException
-                    ? CompletableFuture.completedFuture(Optional.empty())
+                    ? completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure))
         .thenApply(row -> new SchemaRow(name, row));
-  }
-
-  private void createSchemaTable() throws IOException {
-    try {
-      Failures.run(() -> client.admin().createTable(SchemaRow.TABLE, List.of()));
-    } catch (TableExistsException e) {
-      // Another connection created it.
-    }
   }
 }

@@ -42,12 +42,16 @@ final class TableCall {
 
   /**
    * Returns a schema that permits access to {@code families}, or throws. A refusal is never stale.
+   * Nor is a pending deletion if {@code families} is empty, because it hides a family from a read.
    */
   Schema checkAccess(Collection<byte[]> families) throws IOException {
     if (cachedSchema == null) {
       cachedSchema = context.schemas().getCachedSchema(context.name());
     }
     Schema schema = Failures.await(cachedSchema);
+    if (families.isEmpty() && schema.hasPendingDeletion()) {
+      schema = getCurrentSchema();
+    }
     try {
       schema.checkAccess(families);
     } catch (IOException e) {

@@ -64,6 +64,7 @@ public final class AdminService {
   private final ReplicaService replicas;
   private final MetadataStore.Term term;
   private final TableCommands tables;
+  private final ConditionalTableChanges conditionalChanges;
 
   private final SnapshotService snapshots;
   private final BackupCommands backups;
@@ -94,6 +95,7 @@ public final class AdminService {
     this.snapshots = snapshots;
     this.purges = purges;
     this.tables = new TableCommands(metadata, assigner);
+    this.conditionalChanges = new ConditionalTableChanges(metadata, assigner, tables);
     this.backups = new BackupCommands(loop, metadata, assigner, tables, snapshots);
   }
 
@@ -159,6 +161,7 @@ public final class AdminService {
   /** Answers the commands that are complete or have waited long enough. */
   public void advanceCommands() {
     snapshots.advanceAttempt();
+    conditionalChanges.publishTables();
     pendingCommands.removeIf(this::advanceCommand);
   }
 
@@ -230,6 +233,13 @@ public final class AdminService {
       case REPLICA_COMMAND -> {
         return startReplicaCommand(request.getReplicaCommand());
       }
+      case CHANGE_TABLE -> {
+        conditionalChanges.applyChange(request.getChangeTable());
+        Table table = metadata.getTable(request.getChangeTable().getName());
+        if (table != null && request.getChangeTable().hasTruncateTable()) {
+          return awaitPublication(table);
+        }
+      }
       case ALTER_TABLE -> tables.alterTable(request.getAlterTable(), baseVersion);
       case SET_GRANT -> tables.setGrant(request.getSetGrant(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
@@ -238,6 +248,15 @@ public final class AdminService {
     // A repeated command changes nothing, but must wait for its first attempt like that one did.
     long changeVersion = metadata.getTableChangeVersion();
     return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
+  }
+
+  private Operation awaitPublication(Table table) {
+    return () -> {
+      String waitReason = awaitOpenRanges(table).advanceCommand();
+      return waitReason == null && table.getInfo().getUnpublished()
+          ? "table '%s' is not published yet".formatted(table.getInfo().getName())
+          : waitReason;
+    };
   }
 
   private Operation awaitOpenRanges(Table table) {

@@ -28,6 +28,7 @@ final class TableCommands {
   private static final Pattern TABLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,255}");
   private static final int MAX_SPLIT_KEY_COUNT = 250_000;
   private static final int MAX_OPTIONS_BYTES = 64 << 10;
+  private static final int MAX_SCHEMA_BYTES = 128 << 10;
 
   private final Metadata metadata;
   private final Assigner assigner;
@@ -44,15 +45,17 @@ final class TableCommands {
       return existing;
     }
     TableOptions options = validateOptions(command.getOptions().toBuilder());
+    ByteString schema = validateSchema(command.getSchema());
     List<ByteString> splitKeys = sortSplitKeys(command.getSplitKeysList());
     // Each split key is the end of one range and the start of the next.
     long keyBytes = 2 * splitKeys.stream().mapToLong(ByteString::size).sum();
     metadata
         .getBudget()
-        .checkCapacity(splitKeys.size() + 1, keyBytes + options.getSerializedSize());
+        .checkCapacity(
+            splitKeys.size() + 1, keyBytes + options.getSerializedSize() + schema.size());
     Table table =
         addTable(
-            TableInfo.newBuilder().setName(command.getName()).setOptions(options),
+            TableInfo.newBuilder().setName(command.getName()).setOptions(options).setSchema(schema),
             command.getToken(),
             baseVersion);
     assigner.createRanges(table, splitKeys);
@@ -81,9 +84,7 @@ final class TableCommands {
 
   /** Stores a table under a new ID. The caller creates its ranges. */
   Table addTable(TableInfo.Builder info, long token, long baseVersion) throws RpcException {
-    if (assigner.listCandidates().isEmpty()) {
-      throw new RpcException(Code.UNAVAILABLE, "no server has registered yet");
-    }
+    requireServer();
     // Otherwise a former owner could still accept writes for a dropped table of the same name.
     String waitReason =
         TableChangeEnforcer.findWaitReason(metadata, metadata.getTableDropVersion());
@@ -91,7 +92,20 @@ final class TableCommands {
       throw new RpcException(Code.UNAVAILABLE, waitReason);
     }
     requireUnchanged(metadata.getTableDropVersion(), baseVersion);
-    return metadata.putTable(info.setTableId(metadata.allocateTableId()), token);
+    return metadata.putTable(info.clearUnpublished().setTableId(metadata.allocateTableId()), token);
+  }
+
+  void requireServer() throws RpcException {
+    if (assigner.listCandidates().isEmpty()) {
+      throw new RpcException(Code.UNAVAILABLE, "no server has registered yet");
+    }
+  }
+
+  static ByteString validateSchema(ByteString schema) throws RpcException {
+    requireValid(
+        schema.size() <= MAX_SCHEMA_BYTES,
+        "a schema of %d bytes exceeds the limit of %d".formatted(schema.size(), MAX_SCHEMA_BYTES));
+    return schema;
   }
 
   private static List<ByteString> sortSplitKeys(List<ByteString> keys) throws RpcException {
@@ -180,7 +194,7 @@ final class TableCommands {
   }
 
   /** Keeps everything expired that has expired under the options of {@code info}. */
-  private TableInfo.Builder recordCutoffs(TableInfo info) {
+  TableInfo.Builder recordCutoffs(TableInfo info) {
     long expiryTimeMillis = metadata.getExpiryTimeMillis();
     return info.toBuilder()
         .setExpiredBeforeMillis(TableExpiry.computeRowCutoffMillis(info, expiryTimeMillis))
@@ -210,7 +224,12 @@ final class TableCommands {
     // The change comes first, so that it retains the closed logs that only these ranges need.
     metadata.putTable(
         table.record.toBuilder()
-            .setTable(table.getInfo().toBuilder().clearOptions().setDropped(true)));
+            .setTable(
+                table.getInfo().toBuilder()
+                    .clearOptions()
+                    .clearSchema()
+                    .clearUnpublished()
+                    .setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);
     LOG.info("Dropped table '{}'", table.describeName());
   }
@@ -223,7 +242,7 @@ final class TableCommands {
     return table;
   }
 
-  private static TableOptions validateOptions(TableOptions.Builder builder) throws RpcException {
+  static TableOptions validateOptions(TableOptions.Builder builder) throws RpcException {
     if (builder.getIdempotencyKeyRetentionMillis() == 0) {
       builder.setIdempotencyKeyRetentionMillis(Limits.DEFAULT_KEY_RETENTION_MILLIS);
     }

@@ -273,7 +273,7 @@ public final class MapService {
     Map<String, KnownTable> previousTables = tablesByName;
     tablesByName = new HashMap<>();
     for (TableInfo table : map.getTables()) {
-      if (!table.getDropped() && table.getSnapshotId() == 0) {
+      if (!table.getDropped() && isVisibleToClients(table)) {
         KnownTable previous = previousTables.get(table.getName());
         tablesByName.put(
             table.getName(),
@@ -294,6 +294,10 @@ public final class MapService {
             && (previous.getLive() || !server.getLive()))) {
       serverChangeVersion = Math.max(serverChangeVersion, server.getMapVersion());
     }
+  }
+
+  private static boolean isVisibleToClients(TableInfo table) {
+    return table.getSnapshotId() == 0 && !table.getUnpublished();
   }
 
   private boolean isAnswerable(GetMapRequest poll) {
@@ -331,7 +335,7 @@ public final class MapService {
     Set<String> tableNames = new HashSet<>(query.tableNames());
     for (TableInfo table : map.getTables()) {
       if (!table.getDropped()
-          && table.getSnapshotId() == 0
+          && isVisibleToClients(table)
           && tableNames.contains(table.getName())
           && !Grants.canLocate(query.caller(), table)) {
         tableNames.remove(table.getName());
@@ -345,7 +349,7 @@ public final class MapService {
             .clearTables()
             .addAllTables(
                 update.getTablesList().stream()
-                    .filter(table -> table.getSnapshotId() == 0)
+                    .filter(MapService::isVisibleToClients)
                     .map(table -> Grants.redactGrants(query.caller(), table))
                     .toList()));
     return response.build().toByteArray();

@@ -19,6 +19,8 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.TableState;
+import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.Operations;
@@ -50,6 +52,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -96,7 +99,13 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Void> createTable(
       String table, List<byte[]> splitKeys, TableOptions options) {
-    AdminRequest.CreateTable.Builder command = AdminRequest.CreateTable.newBuilder().setName(table);
+    return createTable(table, splitKeys, options, ByteString.EMPTY);
+  }
+
+  public CompletableFuture<Void> createTable(
+      String table, List<byte[]> splitKeys, TableOptions options, ByteString schema) {
+    AdminRequest.CreateTable.Builder command =
+        AdminRequest.CreateTable.newBuilder().setName(table).setSchema(schema);
     splitKeys.stream()
         .map(ByteString::copyFrom)
         .sorted(ByteString.unsignedLexicographicalComparator())
@@ -168,6 +177,34 @@ public final class AsyncAdmin {
         info ->
             AdminRequest.newBuilder()
                 .setDropTable(AdminRequest.DropTable.newBuilder().setTableId(info.getTableId())));
+  }
+
+  public CompletableFuture<Void> changeTableConditionally(AdminRequest.ChangeTable command) {
+    return runCommand(
+        "changeTable of table=" + command.getName(),
+        operation -> sendCommand(operation, AdminRequest.newBuilder().setChangeTable(command)));
+  }
+
+  /** Unlike the other futures, this one completes through {@code dispatcher}. */
+  public CompletableFuture<Optional<TableState>> readTableState(
+      String table, CallbackDispatcher dispatcher) {
+    long deadlineNanos = operations.computeDeadlineNanos();
+    Consumer<Operation<Optional<TableState>>> attempt =
+        operation -> operation.refreshTables(() -> operation.complete(getCachedState(table)));
+    return operations.submit(
+        () -> operations.start(() -> "findTable of table=" + table, deadlineNanos, attempt),
+        dispatcher);
+  }
+
+  private Optional<TableState> getCachedState(String table) {
+    return Optional.ofNullable(cluster.get().cache().getTable(table))
+        .map(
+            info ->
+                new TableState(
+                    describeTable(info),
+                    info.getMapVersion(),
+                    info.getSchema().toByteArray(),
+                    info.getExpiryPausesCount() > 0));
   }
 
   public CompletableFuture<Void> grant(String table, String identity, Set<Permission> permissions) {

@@ -1,0 +1,71 @@
+package io.rowshard.client;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.proto.AdminRequest.ChangeTable;
+import io.rowshard.protocol.proto.Empty;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For the HBase adapter, not for applications. Administers tables together with their schemas:
+ * opaque values of up to 128 KiB, which snapshots and backups keep. Thread-safe.
+ *
+ * <p>A change needs role admin. It has no effect, and returns normally, unless the table still has
+ * the version of {@code expected}. So the caller learns the outcome from {@link #findTable}.
+ */
+public final class SchemaAdmin {
+  private final AsyncAdmin admin;
+  private final CallbackDispatcher dispatcher;
+
+  SchemaAdmin(AsyncAdmin admin, CallbackDispatcher dispatcher) {
+    this.admin = admin;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Reads one table as {@link Admin#listTables} does, from any server. */
+  public CompletableFuture<Optional<TableState>> findTable(String table) {
+    return admin.readTableState(table, dispatcher);
+  }
+
+  /** Like {@link Admin#createTable}. The table is never visible without {@code schema}. */
+  public void createTable(
+      String table, List<byte[]> splitKeys, TableOptions options, byte[] schema) {
+    Blocking.await(admin.createTable(table, splitKeys, options, ByteString.copyFrom(schema)));
+  }
+
+  /** Replaces the schema, and atomically the time to live unless {@code timeToLive} is null. */
+  public void replaceSchema(TableState expected, byte[] schema, @Nullable Duration timeToLive) {
+    var change = ChangeTable.ReplaceSchema.newBuilder().setSchema(ByteString.copyFrom(schema));
+    if (timeToLive != null) {
+      change.setTimeToLiveMillis(timeToLive.toMillis());
+    }
+    sendChange(expected, ChangeTable.newBuilder().setReplaceSchema(change));
+  }
+
+  /** Deletes a table and its data. */
+  public void dropTable(TableState expected) {
+    sendChange(expected, ChangeTable.newBuilder().setDropTable(Empty.getDefaultInstance()));
+  }
+
+  /**
+   * Replaces a table with an empty one that has {@code schema}, and the same name, options and
+   * grants. Clients briefly find no table, but the cluster completes the change without the caller.
+   */
+  public void truncateTable(TableState expected, byte[] schema, boolean preservesSplits) {
+    var change =
+        ChangeTable.TruncateTable.newBuilder()
+            .setSchema(ByteString.copyFrom(schema))
+            .setPreservesSplits(preservesSplits);
+    sendChange(expected, ChangeTable.newBuilder().setTruncateTable(change));
+  }
+
+  private void sendChange(TableState expected, ChangeTable.Builder command) {
+    command.setName(expected.description().name()).setExpectedMapVersion(expected.version());
+    Blocking.await(admin.changeTableConditionally(command.build()));
+  }
+}

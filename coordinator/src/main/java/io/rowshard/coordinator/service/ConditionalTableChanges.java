@@ -1,0 +1,108 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the schema of a table, drops it or truncates it, each in one batch, and only if the
+ * table is unchanged since the client read it. So a repeated or delayed command has no effect.
+ */
+final class ConditionalTableChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(ConditionalTableChanges.class);
+
+  private final Metadata metadata;
+  private final Assigner assigner;
+  private final TableCommands tables;
+  private final List<Table> unpublishedTables;
+
+  ConditionalTableChanges(Metadata metadata, Assigner assigner, TableCommands tables) {
+    this.metadata = metadata;
+    this.assigner = assigner;
+    this.tables = tables;
+    unpublishedTables =
+        metadata.getTables().stream()
+            .filter(table -> table.getInfo().getUnpublished())
+            .collect(toCollection(ArrayList::new));
+  }
+
+  void applyChange(AdminRequest.ChangeTable command) throws RpcException {
+    Table table = metadata.getTable(command.getName());
+    if (table == null || table.getInfo().getMapVersion() != command.getExpectedMapVersion()) {
+      return;
+    }
+    switch (command.getChangeCase()) {
+      case REPLACE_SCHEMA -> replaceSchema(table, command.getReplaceSchema());
+      case DROP_TABLE -> tables.dropTable(table);
+      case TRUNCATE_TABLE -> truncateTable(table, command.getTruncateTable());
+      case CHANGE_NOT_SET ->
+          throw new RpcException(Code.INVALID_ARGUMENT, "change_table has no known change");
+    }
+  }
+
+  private void replaceSchema(Table table, AdminRequest.ChangeTable.ReplaceSchema change)
+      throws RpcException {
+    TableInfo.Builder info = table.getInfo().toBuilder();
+    if (change.hasTimeToLiveMillis()) {
+      var options = info.getOptionsBuilder().setTimeToLiveMillis(change.getTimeToLiveMillis());
+      info =
+          tables.recordCutoffs(table.getInfo()).setOptions(TableCommands.validateOptions(options));
+    }
+    info.setSchema(TableCommands.validateSchema(change.getSchema()));
+    int addedBytes = info.getSchema().size() - table.getInfo().getSchema().size();
+    if (addedBytes > 0) {
+      metadata.getBudget().checkCapacity(0, addedBytes);
+    }
+    metadata.putTable(table.record.toBuilder().setTable(info));
+  }
+
+  private void truncateTable(Table table, AdminRequest.ChangeTable.TruncateTable change)
+      throws RpcException {
+    tables.requireServer();
+    TableInfo.Builder info =
+        TableInfo.newBuilder()
+            .setName(table.getInfo().getName())
+            .setOptions(table.getInfo().getOptions())
+            .setSchema(TableCommands.validateSchema(change.getSchema()))
+            .setUnpublished(true);
+    List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
+    tables.dropTable(table);
+    Table successor =
+        metadata.putTable(
+            info.setTableId(metadata.allocateTableId()), table.record.getCreationToken());
+    assigner.createRanges(successor, splitKeys);
+    unpublishedTables.add(successor);
+    LOG.info("Truncated table '{}' to {} empty ranges", info.getName(), successor.ranges.size());
+  }
+
+  private static List<ByteString> listSplitKeys(Table table) {
+    return table.ranges.stream()
+        .map(range -> range.decodeRecord().getStartKey())
+        .filter(key -> !key.isEmpty())
+        .sorted(ByteString.unsignedLexicographicalComparator())
+        .toList();
+  }
+
+  /** Publishes each successor of a truncated table for which no server accepts writes any more. */
+  void publishTables() {
+    for (Table table : unpublishedTables) {
+      TableInfo info = table.getInfo();
+      if (info.getUnpublished()
+          && TableChangeEnforcer.findWaitReason(metadata, info.getMapVersion()) == null) {
+        metadata.putTable(table.record.toBuilder().setTable(info.toBuilder().clearUnpublished()));
+      }
+    }
+    unpublishedTables.removeIf(table -> !table.getInfo().getUnpublished());
+  }
+}

@@ -1,0 +1,289 @@
+package io.rowshard.hbase;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.cli.LocalCluster;
+import io.rowshard.client.Permission;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TableDescription;
+import io.rowshard.hbase.Schemas.TableVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.InvalidFamilyOperationException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
+import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
+import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.assertj.core.api.Assertions;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
+final class SchemaChangeTest {
+  private static final byte[] KEY = Bytes.toBytes("key");
+  private static final byte[] FAMILY = Bytes.toBytes("f");
+  private static final byte[] OTHER_FAMILY = Bytes.toBytes("f1");
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static Connection connection;
+  private static Admin admin;
+  private static RowshardClient client;
+  private static Schemas schemas;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.builder(directory)
+            .serverCount(3)
+            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
+            .build();
+    cluster.start();
+    connection = openConnection();
+    admin = connection.getAdmin();
+    client = RowshardClient.connect(cluster.getBootstrapServers());
+    schemas = new Schemas(client);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try (LocalCluster unusedCluster = cluster;
+        RowshardClient unusedClient = client;
+        Connection unusedConnection = connection) {
+      // Closes whichever were opened.
+    }
+  }
+
+  @Test
+  void refusedChangeDeletesNoCell() throws IOException {
+    TableName name = createTable("refused", FAMILY, OTHER_FAMILY);
+    TableDescriptor oversized =
+        TableDescriptorBuilder.newBuilder(createDescriptor(name, FAMILY))
+            .setValue(KEY, new byte[11 << 20])
+            .build();
+    assertThatThrownBy(() -> admin.modifyTable(oversized)).hasMessageContaining("limit");
+    assertThat(admin.getDescriptor(name).getColumnFamilyCount()).isEqualTo(2);
+    assertThat(readRow(name).size()).isEqualTo(2);
+  }
+
+  @Test
+  void concurrentDeletionsKeepTheLastFamily() throws Exception {
+    TableName name = createTable("concurrent", FAMILY, OTHER_FAMILY);
+    var first = startCall(() -> admin.deleteColumnFamily(name, FAMILY));
+    var second = startCall(() -> admin.deleteColumnFamily(name, OTHER_FAMILY));
+
+    assertThat(Stream.concat(first.get().stream(), second.get().stream()))
+        .singleElement()
+        .isInstanceOf(InvalidFamilyOperationException.class);
+    assertThat(readRow(name).getNoVersionMap().keySet())
+        .containsExactly(first.get().isPresent() ? FAMILY : OTHER_FAMILY);
+  }
+
+  @Test
+  void repeatedCallCompletesTheDeletionOfAWideRow() throws IOException {
+    TableName name = createTable("interrupted", FAMILY, OTHER_FAMILY);
+    Put wideRow = new Put(KEY);
+    for (int index = 0; index < 70_000; index++) {
+      wideRow.addColumn(FAMILY, Bytes.toBytes(index), index, KEY);
+    }
+    connection.getTable(name).put(wideRow);
+    commitDeletion(name);
+    assertThat(admin.getDescriptor(name).hasColumnFamily(FAMILY)).isFalse();
+    assertThat(readRow(name).size()).isEqualTo(1);
+
+    admin.deleteColumnFamily(name, FAMILY);
+
+    assertThat(client.get("interrupted", KEY).orElseThrow().getColumns()).hasSize(1);
+    assertThatThrownBy(() -> admin.deleteColumnFamily(name, FAMILY))
+        .isInstanceOf(InvalidFamilyOperationException.class);
+  }
+
+  @Test
+  void familyAddedDuringItsDeletionHasOnlyNewCells() throws IOException {
+    TableName name = createTable("added_again", FAMILY, OTHER_FAMILY);
+    FamilyDeletion delayedDeletion = commitDeletion(name);
+
+    admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(FAMILY));
+    assertThat(readRow(name).containsColumn(FAMILY, KEY)).isFalse();
+    connection.getTable(name).put(createPut(FAMILY));
+    delayedDeletion.completeDeletion();
+
+    assertThat(readRow(name).getValue(FAMILY, KEY)).isEqualTo(KEY);
+  }
+
+  @Test
+  void readsIncludeAFamilyThatTheCachedDescriptorLacks() throws IOException {
+    TableName name = createTable("filtered", FAMILY);
+    byte[] qualifier = Bytes.toBytes("q");
+    try (Connection other = openConnection()) {
+      other.getAdmin().addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(OTHER_FAMILY));
+      other.getTable(name).put(createPut(OTHER_FAMILY).addColumn(OTHER_FAMILY, qualifier, KEY));
+      other.getTable(name).put(new Put(Bytes.toBytes("a")).addColumn(OTHER_FAMILY, KEY, KEY));
+    }
+    Table table = connection.getTable(name);
+    var filter = new ColumnPrefixFilter(qualifier);
+
+    assertThat(table.get(new Get(KEY).setFilter(filter)).size()).isEqualTo(1);
+    assertThat(table.exists(new Get(KEY).setFilter(filter))).isTrue();
+    try (ResultScanner scanner = table.getScanner(new Scan().setFilter(filter).setLimit(1))) {
+      assertThat(scanner.next(2)).extracting(Result::getRow).containsExactly(KEY);
+    }
+    assertThat(table.get(new Get(KEY).setMaxResultsPerColumnFamily(1)).size()).isEqualTo(2);
+    assertThat(table.get(new Get(KEY).setFilter(new FirstKeyOnlyFilter())).getValue(FAMILY, KEY))
+        .isEqualTo(KEY);
+  }
+
+  @Test
+  void tableIsNeverVisibleWithoutItsDescriptor() throws Exception {
+    TableName name = TableName.valueOf("created");
+    TableDescriptor initial = createDescriptor(name, FAMILY);
+    var creation = startCall(() -> admin.createTable(initial, FAMILY, KEY, 100));
+    while (!creation.isDone() && !admin.tableExists(name)) {
+      Thread.onSpinWait();
+    }
+    assertThat(admin.getDescriptor(name)).isEqualTo(initial);
+    admin.modifyTable(createDescriptor(name, FAMILY, OTHER_FAMILY));
+    assertThat(creation.get()).isEmpty();
+    assertThat(admin.getDescriptor(name).getColumnFamilyCount()).isEqualTo(2);
+  }
+
+  @Test
+  void restoredTableHasTheDescriptorOfItsSnapshot() throws IOException {
+    TableName name = createTable("original", FAMILY);
+    client.admin().createSnapshot("monday", List.of("original"));
+    admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(OTHER_FAMILY));
+    TableName copy = TableName.valueOf("copy");
+    saveVersion2Descriptor(createDescriptor(copy, OTHER_FAMILY), 1_000_000);
+
+    client.admin().restoreSnapshot("monday", "original", "copy");
+
+    assertThatThrownBy(() -> connection.getTable(copy).put(createPut(OTHER_FAMILY)))
+        .isInstanceOf(NoSuchColumnFamilyException.class);
+    assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
+  }
+
+  @Test
+  void descriptorOfFormatVersion2SurvivesARestoreAndMovesIntoItsTable() throws IOException {
+    TableName name = TableName.valueOf("version2");
+    TableDescriptor expected = createDescriptor(name, FAMILY);
+    client.admin().createTable("version2", List.of());
+    saveVersion2Descriptor(expected, schemas.loadTable(name).getTableId());
+    client.admin().createSnapshot("tuesday", List.of("version2"));
+    client.admin().dropTable("version2");
+    client.admin().restoreSnapshot("tuesday", "version2", "version2");
+
+    admin.modifyTable(admin.getDescriptor(name));
+    client.admin().dropTable(SchemaRow.TABLE);
+
+    assertThat(admin.getDescriptor(name)).isEqualTo(expected);
+  }
+
+  @Test
+  void listingOmitsATableWithoutADescriptor() throws IOException {
+    TableName name = createTable("listed", FAMILY);
+    client.admin().createTable("listed_native", List.of());
+    assertThat(admin.listTableDescriptors(Pattern.compile("listed.*")))
+        .containsExactly(createDescriptor(name, FAMILY));
+  }
+
+  @Test
+  void truncationKeepsTheGrantsAndIgnoresADelayedDrop() throws IOException {
+    TableName name = createTable("truncated", FAMILY);
+    client.admin().grant("truncated", "worker", Set.of(Permission.READ));
+    admin.disableTable(name);
+    TableVersion disabled = schemas.loadTable(name);
+
+    admin.truncateTable(name, false);
+    client.getSchemaAdmin().dropTable(disabled.state());
+
+    assertThat(readRow(name).isEmpty()).isTrue();
+    TableDescription table = schemas.loadTable(name).state().description();
+    assertThat(table.grants()).containsEntry("worker", Set.of(Permission.READ));
+  }
+
+  /** Commits the deletion of {@link #FAMILY}, as a caller does that then pauses or crashes. */
+  private static FamilyDeletion commitDeletion(TableName name) throws IOException {
+    TableVersion table = schemas.loadTable(name);
+    Schema schema =
+        schemas
+            .commitChange(
+                table,
+                id -> table.getSchema().withDescriptor(createDescriptor(name, OTHER_FAMILY), id),
+                encoded -> client.getSchemaAdmin().replaceSchema(table.state(), encoded, null))
+            .orElseThrow();
+    Bytes family = new Bytes(FAMILY);
+    return new FamilyDeletion(
+        client, schemas, table, family, requireNonNull(schema.deletionIdsByFamily().get(family)));
+  }
+
+  private static void saveVersion2Descriptor(TableDescriptor descriptor, int tableId)
+      throws IOException {
+    schemas.saveRow(
+        new io.rowshard.client.Put(SchemaRow.TABLE, descriptor.getTableName().getName())
+            .add("descriptor@" + tableId, TableDescriptorBuilder.toByteArray(descriptor)));
+  }
+
+  /** Runs {@code call} on a new thread. The result is its failure, if any. */
+  private static FutureTask<Optional<Throwable>> startCall(ThrowingCallable call) {
+    var task = new FutureTask<>(() -> Optional.ofNullable(Assertions.catchThrowable(call)));
+    new Thread(task).start();
+    return task;
+  }
+
+  /** Creates a table whose row {@link #KEY} has one cell in each family. */
+  private static TableName createTable(String text, byte[]... families) throws IOException {
+    TableName name = TableName.valueOf(text);
+    admin.createTable(createDescriptor(name, families));
+    for (byte[] family : families) {
+      connection.getTable(name).put(createPut(family));
+    }
+    return name;
+  }
+
+  private static TableDescriptor createDescriptor(TableName name, byte[]... families) {
+    return TableDescriptorBuilder.newBuilder(name)
+        .setColumnFamilies(Stream.of(families).map(ColumnFamilyDescriptorBuilder::of).toList())
+        .build();
+  }
+
+  private static Put createPut(byte[] family) {
+    return new Put(KEY).addColumn(family, KEY, KEY);
+  }
+
+  private static Result readRow(TableName name) throws IOException {
+    return connection.getTable(name).get(new Get(KEY));
+  }
+
+  private static Connection openConnection() throws IOException {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set("hbase.client.connection.impl", RowshardConnection.class.getName());
+    configuration.set(RowshardConnection.BOOTSTRAP_SERVERS_KEY, cluster.getBootstrapServers());
+    return ConnectionFactory.createConnection(configuration);
+  }
+}
