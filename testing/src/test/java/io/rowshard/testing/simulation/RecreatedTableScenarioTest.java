@@ -11,6 +11,7 @@ import io.rowshard.client.internal.ClientCore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client with the routes of a dropped table gets no reply from the former owner. */
 @ForEachSeed
@@ -80,6 +81,25 @@ final class RecreatedTableScenarioTest {
     assertThat(scenario.simulation.await(scenario.client.resolve(failure)))
         .isEqualTo(WriteStatus.UNKNOWN);
     assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restarted server does not know the age of a table",
+      withExceptions = AssertionError.class)
+  void writeAfterTheCreationIsSavedAfterAllServersRestart() {
+    recreateTable();
+    scenario.blockReplies();
+    var write = scenario.client.write(createIncrement(1));
+    scenario.simulation.runFor(Duration.ofMillis(200));
+    scenario.cluster.getServers().forEach(server -> server.getMachine().cutPower());
+    scenario.cluster.getServers().forEach(Node::start);
+    scenario.dropRepliesAndHeal();
+
+    String outcome =
+        scenario.simulation.await(write.handle((result, failure) -> String.valueOf(failure)));
+    assertThat(outcome).doesNotContain("the table was dropped");
+    assertThat(write.join().getLong("count")).isEqualTo(1);
   }
 
   private void recreateTable() {
