@@ -247,12 +247,12 @@ public final class RowshardClient implements AutoCloseable {
 
   /**
    * Determines the outcome of a write of this client whose status is {@link WriteStatus#UNKNOWN}.
-   * This works for at least 10 minutes after the failure, unless the server evicts the outcome for
-   * lack of memory.
+   * This works for at least 10 minutes after the failure and for this client's latest 1,048,576
+   * unknown writes, unless the server evicts the outcome for lack of memory.
    *
    * @return {@code SAVED} or {@code NOT_APPLIED}, both final; or {@code UNKNOWN} for an
-   *     unconditional put or delete of a row or named columns, an expired outcome, or a range that
-   *     is still unreachable
+   *     unconditional put or delete of a row or named columns, an expired outcome, a write that may
+   *     have reached a dropped table, or a range that is still unreachable
    */
   public WriteStatus resolve(WriteException failure) {
     dispatcher.checkCanAwaitCompletion();
