@@ -93,7 +93,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     Function<Address, RpcChannel> channelFactory =
         address -> new RpcChannel(processLoop, network, address);
     clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);
-    expiryTime = new ExpiryTime(processLoop, metadata, committer);
+    snapshots = new SnapshotService(loop, metadata, committer, assigner, channelFactory);
+    expiryTime = new ExpiryTime(processLoop, metadata, committer, snapshots::getAttemptTimeMillis);
     tableChanges = new TableChangeEnforcer(loop, metadata, committer, channelFactory);
     failureDetector =
         new FailureDetector(loop, config, metadata, this::evaluateHealth, channelFactory);
@@ -121,7 +122,6 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             expiryTime,
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
-    snapshots = new SnapshotService(loop, metadata, committer, assigner, channelFactory);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits = new CommitService(metadata, committer, assigner, snapshots, metrics);
     commitQueue =

@@ -248,7 +248,8 @@ final class ColumnLookup {
       isCurrent = !column.isGuarded || (!isTombstone && timestampMillis > column.timestampMillis);
       column.isGuarded |= isGuarded;
       if (isCurrent) {
-        column.setCell(timestampMillis, !isTombstone && timestampMillis >= cutoffMillis);
+        column.setCell(
+            timestampMillis, !isTombstone && cell.readExpiryTimestampMillis() >= cutoffMillis);
       }
     }
     if (isCurrent && column.exists) {

@@ -16,6 +16,10 @@ final class RangeClock {
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
   private long rowCutoffMillis;
+
+  /** The part of {@link #rowCutoffMillis} that may have been applied to runs. */
+  private long retentionCutoffMillis;
+
   private boolean isRowExpirySuspended;
 
   RangeClock(StorageClock clock, Supplier<TableInfo> table) {
@@ -31,6 +35,7 @@ final class RangeClock {
   void advanceTo(RunSummary summary) {
     advanceTo(summary.clockMillis());
     rowCutoffMillis = Math.max(rowCutoffMillis, summary.rowCutoffMillis());
+    retentionCutoffMillis = Math.max(retentionCutoffMillis, summary.rowCutoffMillis());
   }
 
   /** Returns the timestamp for a write, which is never already expired. */
@@ -38,6 +43,10 @@ final class RangeClock {
     advanceTo(Math.max(clock.getTimestampMillis(), clock.getExpiryTimeMillis()));
     advanceTo(table.get().getExpiredBeforeMillis());
     return nowMillis;
+  }
+
+  TableInfo getTable() {
+    return table.get();
   }
 
   /** Returns the table's time to live, or 0 for none. */
@@ -48,6 +57,19 @@ final class RangeClock {
   /** While it is suspended, {@link #readCutoffs} expires no row, so nothing may reveal one. */
   void setRowExpirySuspended(boolean isSuspended) {
     isRowExpirySuspended = isSuspended;
+  }
+
+  /** Returns the cutoffs below which flushes and compactions may remove entries. */
+  Cutoffs readRetentionCutoffs() {
+    long retentionMillis = clock.getRetentionTimeMillis();
+    TableInfo info = table.get();
+    retentionCutoffMillis =
+        Math.max(retentionCutoffMillis, TableExpiry.computeRowCutoffMillis(info, retentionMillis));
+    Cutoffs cutoffs = readCutoffs();
+    return new Cutoffs(
+        cutoffs.nowMillis(),
+        Math.min(cutoffs.rowMillis(), retentionCutoffMillis),
+        TableExpiry.computeKeyCutoffMillis(info, retentionMillis));
   }
 
   Cutoffs readCutoffs() {

@@ -297,7 +297,7 @@ final class RangeCompactor {
       sortedRuns.add(sortedRun.deferRowExpiry(olderMaxMillis));
       olderMaxMillis = Math.max(olderMaxMillis, sortedRun.rows().maxCellMillis());
     }
-    Cutoffs cutoffs = state.clock.readCutoffs();
+    Cutoffs cutoffs = state.clock.readRetentionCutoffs();
     return new RangeSummary(
         state.rangeId,
         sortedRuns,

@@ -155,7 +155,7 @@ final class RunWriteJob {
     loop = state.engine.loop();
     isFlush = writeClass.isFlush();
     hashedKeys = new HashedKeyBatch(config.getHashedKeyBatchBytes());
-    rangeCutoffs = state.clock.readCutoffs();
+    rangeCutoffs = state.clock.readRetentionCutoffs();
     cutoffs =
         RangeState.countExpiredRuns(olderRuns, rangeCutoffs) == olderRuns.size()
             ? rangeCutoffs

@@ -16,4 +16,12 @@ public interface StorageClock {
    * used.
    */
   long getExpiryTimeMillis();
+
+  /**
+   * Returns the time by which flushes and compactions remove entries. It is below {@link
+   * #getExpiryTimeMillis} while a snapshot that is being created needs entries that have expired.
+   */
+  default long getRetentionTimeMillis() {
+    return getExpiryTimeMillis();
+  }
 }

@@ -237,6 +237,17 @@ public final class ClockMonitor {
     return time.build();
   }
 
+  /**
+   * Returns the upper bound of the time, which slow clocks cannot lower, or 0 if there is none or
+   * it may come from a fast clock.
+   */
+  public long findPreciseLatestMillis() {
+    ClusterTime time = getTime();
+    return time.getLatestMillis() - time.getInitialMillis() <= ClockVote.TOLERANCE_MILLIS
+        ? time.getLatestMillis()
+        : 0;
+  }
+
   public ClockStatus getStatus() {
     Interval votedBounds = vote.computeBounds();
     ClockStatus.Builder status =

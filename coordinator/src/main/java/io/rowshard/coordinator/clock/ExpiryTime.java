@@ -10,6 +10,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;
+import java.util.function.LongSupplier;
 
 /**
  * Advances the time by which cells and idempotency keys expire.
@@ -39,6 +40,10 @@ public final class ExpiryTime {
   private final EventLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
+
+  /** The time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
+  private final LongSupplier snapshotTimeMillis;
+
   private long committedMillis;
 
   /** Whether this term has committed what passed while no coordinator was active. */
@@ -50,10 +55,15 @@ public final class ExpiryTime {
   private long limitNanos;
 
   /** {@code loop} is the process's own, whose monotonic clock also advances during a pause. */
-  public ExpiryTime(EventLoop loop, Metadata metadata, GroupCommitter committer) {
+  public ExpiryTime(
+      EventLoop loop,
+      Metadata metadata,
+      GroupCommitter committer,
+      LongSupplier snapshotTimeMillis) {
     this.loop = loop;
     this.metadata = metadata;
     this.committer = committer;
+    this.snapshotTimeMillis = snapshotTimeMillis;
     committedMillis = metadata.getExpiryTimeMillis();
     limitNanos = loop.getMonotonicNanos();
   }
@@ -112,7 +122,9 @@ public final class ExpiryTime {
       response.setExpiryLimitMillis(limitMillis + getLimitAgeMillis());
     }
     if (metadata.enforcesTableChanges(log)) {
-      response.setExpiryTimeMillis(committedMillis);
+      response
+          .setExpiryTimeMillis(committedMillis)
+          .setRetentionTimeMillis(Math.min(committedMillis, snapshotTimeMillis.getAsLong()));
     }
   }
 }

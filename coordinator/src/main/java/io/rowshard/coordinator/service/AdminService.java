@@ -198,7 +198,7 @@ public final class AdminService {
         return () -> snapshots.advanceCreation(request.getCreateSnapshot());
       }
       case RESTORE_SNAPSHOT -> {
-        long timeMillis = clocks.getTime().getEarliestMillis();
+        long timeMillis = clocks.findPreciseLatestMillis();
         return awaitOpenRanges(
             snapshots.restoreTable(request.getRestoreSnapshot(), baseVersion, timeMillis));
       }
@@ -303,7 +303,7 @@ public final class AdminService {
       case IMPORT_RANGE -> backups.importRange(snapshotId, command.getImportRange());
       case FINISH_IMPORT ->
           backups
-              .finishImport(snapshotId, clocks.getTime().getEarliestMillis())
+              .finishImport(snapshotId, clocks.findPreciseLatestMillis())
               .forEach(table -> waits.add(awaitOpenRanges(table)));
       case STEP_NOT_SET ->
           throw new RpcException(Code.INVALID_ARGUMENT, "the backup command has no known step");

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.service;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.coordinator.metadata.Log;
@@ -40,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotAttempt {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /**
+   * An attempt keeps compactions from removing expired data. On full disks, its flushes may be
+   * waiting for that space.
+   */
+  private static final long PROGRESS_TIMEOUT_MINUTES = 5;
+
   /** A source table, its map version at the start, and its copy in the snapshot. */
   private record Copy(Table source, long sourceVersion, Table target) {}
 
@@ -54,6 +61,7 @@ final class SnapshotAttempt {
   /** The ranges whose capture has not been committed, by their owner at the capture. */
   private final Map<Log, LongSet> missingRangeIds = new LinkedHashMap<>();
 
+  private long lastProgressNanos;
   private boolean isCutConfirmed;
   private @Nullable String failure;
 
@@ -68,6 +76,7 @@ final class SnapshotAttempt {
     this.snapshot = snapshot;
     this.channelFactory = channelFactory;
     this.onProgress = onProgress;
+    lastProgressNanos = loop.getMonotonicNanos();
     for (Table target : snapshot.tables()) {
       int sourceId = target.record.getSnapshot().getSourceTableId();
       Table source = requireNonNull(metadata.getTable(sourceId));
@@ -171,6 +180,7 @@ final class SnapshotAttempt {
     Table target = requireNonNull(copiesBySourceId.get(source.getTableId())).target;
     metadata.createRange(copyRange(source, capture.getManifest(), target), log);
     requireNonNull(missingRangeIds.get(log)).remove(capture.getRangeId());
+    lastProgressNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -215,6 +225,9 @@ final class SnapshotAttempt {
             fail("server " + log.server + " has lost its ranges before their flush");
           }
         });
+    if (loop.getMonotonicNanos() - lastProgressNanos > MINUTES.toNanos(PROGRESS_TIMEOUT_MINUTES)) {
+      fail("no range has been flushed for " + PROGRESS_TIMEOUT_MINUTES + " minutes");
+    }
     return failure;
   }
 

@@ -12,11 +12,12 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
-import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.RangeCapture;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.SnapshotInfo;
 import io.rowshard.protocol.proto.SnapshotMembership;
 import io.rowshard.protocol.proto.TableInfo;
@@ -187,6 +188,11 @@ public final class SnapshotService {
     return !isCutDue;
   }
 
+  /** Returns the time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
+  public long getAttemptTimeMillis() {
+    return attempt == null ? Long.MAX_VALUE : attempt.getSnapshot().getTimeMillis();
+  }
+
   boolean expectsCapture(Log log, RangeCapture capture) {
     return attempt != null && attempt.expectsCapture(log, capture);
   }
@@ -225,13 +231,6 @@ public final class SnapshotService {
 
   private void completeTable(Table table) {
     TableRecord.Builder record = table.record.toBuilder();
-    Table source = requireNonNull(metadata.getTable(record.getSnapshot().getSourceTableId()));
-    // The flushes may have dropped keys that expired after the snapshot began. A restored table
-    // must refuse their replays, and not apply them again.
-    record
-        .getTableBuilder()
-        .setKeysExpiredBeforeMillis(
-            TableExpiry.computeKeyCutoffMillis(source.getInfo(), metadata.getExpiryTimeMillis()));
     record.getSnapshotBuilder().setComplete(true);
     metadata.putTable(record);
   }
@@ -296,7 +295,7 @@ public final class SnapshotService {
 
   void checkRestorable(List<Table> sources, long timeMillis) throws RpcException {
     if (timeMillis == 0) {
-      throw new RpcException(Code.UNAVAILABLE, "no majority of the machines has reported the time");
+      throw new RpcException(Code.UNAVAILABLE, "no majority of the machines agrees on the time");
     }
     checkCapacity(sources);
   }
@@ -304,8 +303,11 @@ public final class SnapshotService {
   Table copyTable(Table source, String name, long token, long baseVersion, long timeMillis)
       throws RpcException {
     TableInfo.Builder info = source.getInfo().toBuilder().setName(name).clearSnapshotId();
-    info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1)
-        .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()));
+    ExpiryPause.Builder pause = info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1);
+    pause
+        .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()))
+        .setLeadMillis(Math.max(0, computeMaxTimestampMillis(source) + 1 - pause.getStartMillis()))
+        .setExpiredBeforeMillis(info.getExpiredBeforeMillis());
     Table table = tables.addTable(info, token, baseVersion);
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();
@@ -314,6 +316,20 @@ public final class SnapshotService {
     }
     LOG.info("Restored table '{}' as '{}'", source.describeName(), name);
     return table;
+  }
+
+  /** Returns an upper bound on the timestamps in {@code source}, plus their earlier pauses. */
+  private static long computeMaxTimestampMillis(Table source) {
+    long maxMillis = 0;
+    for (ExpiryPause pause : source.getInfo().getExpiryPausesList()) {
+      maxMillis = Math.max(maxMillis, pause.getEndMillis() + pause.getLeadMillis());
+    }
+    for (Range range : source.ranges) {
+      for (RunInfo run : Manifests.listRuns(range.decodeRecord().getManifest())) {
+        maxMillis = Math.max(maxMillis, Manifests.computeMaxTimestampMillis(run));
+      }
+    }
+    return maxMillis;
   }
 
   private Table getSnapshotTable(int snapshotId, String tableName) throws RpcException {

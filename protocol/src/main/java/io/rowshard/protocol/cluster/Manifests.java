@@ -29,6 +29,12 @@ public final class Manifests {
   /** The number of summary fields precedes them. The continuation flag and timestamp follow. */
   private static final int FIXED_COLUMN_COUNT = 3;
 
+  /** A run's summary starts with its format version. From this one on, it can have the leads. */
+  private static final int FIRST_VERSION_WITH_LEADS = 3;
+
+  private static final int ROW_LEAD_INDEX = 7;
+  private static final int KEY_LEAD_INDEX = 8;
+
   private Manifests() {}
 
   /** Returns a manifest with {@code runs}, oldest first. */
@@ -45,6 +51,20 @@ public final class Manifests {
     } catch (IOException e) {
       throw new UncheckedIOException("a run's summary is not a list of varints", e);
     }
+  }
+
+  /** Returns an upper bound on the timestamps of the cells and idempotency keys of {@code run}. */
+  public static long computeMaxTimestampMillis(RunInfo run) {
+    LongList fields;
+    try {
+      fields = parseSummaryFields(run);
+    } catch (IOException e) {
+      throw new UncheckedIOException("a run's summary is not a list of varints", e);
+    }
+    boolean hasLeads =
+        fields.size() > KEY_LEAD_INDEX && fields.getLong(0) >= FIRST_VERSION_WITH_LEADS;
+    return run.getNewestTimestampMillis()
+        + (hasLeads ? Math.max(fields.getLong(ROW_LEAD_INDEX), fields.getLong(KEY_LEAD_INDEX)) : 0);
   }
 
   public static boolean hasRuns(RangeManifest manifest) {
@@ -128,14 +148,18 @@ public final class Manifests {
     }
   }
 
+  private static LongList parseSummaryFields(RunInfo run) throws IOException {
+    LongList fields = new LongArrayList();
+    for (CodedInputStream input = run.getSummary().newCodedInput(); !input.isAtEnd(); ) {
+      fields.add(input.readUInt64());
+    }
+    return fields;
+  }
+
   private static ByteString packSummaries(List<RunInfo> runs) throws IOException {
     List<LongList> summaries = new ArrayList<>(runs.size());
     for (RunInfo run : runs) {
-      LongList fields = new LongArrayList();
-      for (CodedInputStream input = run.getSummary().newCodedInput(); !input.isAtEnd(); ) {
-        fields.add(input.readUInt64());
-      }
-      summaries.add(fields);
+      summaries.add(parseSummaryFields(run));
     }
     int fieldCount = summaries.stream().mapToInt(LongList::size).max().orElse(0);
     checkArgument(

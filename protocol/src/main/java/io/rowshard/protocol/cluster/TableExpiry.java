@@ -22,6 +22,50 @@ public final class TableExpiry {
         table.getKeysExpiredBeforeMillis(), subtractAge(table, expiryTimeMillis, ageMillis));
   }
 
+  /**
+   * Returns the value that row cutoffs are compared with, for a cell that is written now with
+   * {@code timestampMillis}. Cutoffs are lowered by the pauses, in which this cell did not exist,
+   * so its value is lowered equally.
+   */
+  public static long computeExpiryTimestampMillis(TableInfo table, long timestampMillis) {
+    long resultMillis = timestampMillis;
+    for (int index = table.getExpiryPausesCount() - 1; index >= 0; index--) {
+      ExpiryPause pause = table.getExpiryPauses(index);
+      if (isLoweredBy(pause, resultMillis)) {
+        resultMillis =
+            Math.max(resultMillis - getLengthMillis(pause), pause.getExpiredBeforeMillis());
+      }
+    }
+    return resultMillis;
+  }
+
+  /**
+   * Returns the least timestamp for which {@link #computeExpiryTimestampMillis} is at least {@code
+   * rowCutoffMillis}. A put with a lower one has already expired.
+   */
+  public static long computeMinTimestampMillis(TableInfo table, long rowCutoffMillis) {
+    long resultMillis = rowCutoffMillis;
+    for (ExpiryPause pause : table.getExpiryPausesList()) {
+      if (isLoweredBy(pause, resultMillis)) {
+        resultMillis =
+            Math.min(
+                resultMillis + getLengthMillis(pause),
+                pause.getEndMillis() + pause.getLeadMillis());
+      }
+    }
+    return resultMillis;
+  }
+
+  private static boolean isLoweredBy(ExpiryPause pause, long timestampMillis) {
+    return pause.hasExpiredBeforeMillis()
+        && timestampMillis > pause.getExpiredBeforeMillis()
+        && timestampMillis < pause.getEndMillis() + pause.getLeadMillis();
+  }
+
+  private static long getLengthMillis(ExpiryPause pause) {
+    return Math.max(0, pause.getEndMillis() - pause.getStartMillis());
+  }
+
   /** Returns the time {@code ageMillis} before {@code timeMillis}, not counting the pauses. */
   private static long subtractAge(TableInfo table, long timeMillis, long ageMillis) {
     long cutoffMillis = timeMillis - ageMillis;
@@ -29,7 +73,7 @@ public final class TableExpiry {
       ExpiryPause pause = table.getExpiryPauses(index);
       long endMillis =
           pause.hasEndMillis() ? Math.min(pause.getEndMillis(), timeMillis) : timeMillis;
-      if (cutoffMillis < endMillis) {
+      if (cutoffMillis < endMillis + pause.getLeadMillis()) {
         cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
       }
     }

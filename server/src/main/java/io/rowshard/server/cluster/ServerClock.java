@@ -31,6 +31,7 @@ public final class ServerClock implements StorageClock {
   private final ExtrapolatedTime expiryLimit;
   private final CompletableFuture<Void> firstMeasurement = new CompletableFuture<>();
   private long expiryTimeMillis;
+  private long retentionTimeMillis;
 
   public ServerClock(EventLoop loop) {
     time = new TimeEstimate(loop);
@@ -65,6 +66,11 @@ public final class ServerClock implements StorageClock {
     return expiryTimeMillis;
   }
 
+  @Override
+  public long getRetentionTimeMillis() {
+    return retentionTimeMillis;
+  }
+
   /** Returns whether this process has learned the cluster time. Thread-safe. */
   public boolean isSet() {
     return firstMeasurement.isDone();
@@ -77,6 +83,7 @@ public final class ServerClock implements StorageClock {
 
   void applyHeartbeat(HeartbeatResponse response, long roundTripNanos) {
     advanceExpiryTime(response.getExpiryTimeMillis());
+    retentionTimeMillis = Math.max(retentionTimeMillis, response.getRetentionTimeMillis());
     ClusterTime reported = response.getTime();
     if (response.getExpiryLimitMillis() != 0) {
       expiryLimit.setMillis(response.getExpiryLimitMillis());

@@ -255,6 +255,17 @@ public final class CellSeeker {
     return Bytes.getLong(window.getArray(), position);
   }
 
+  /** Returns the value to compare with a cutoff. */
+  public long readExpiryTimestampMillis() {
+    if (!hasFlag(Version.CELL_EXPIRY_TIMESTAMP)) {
+      return readTimestampMillis();
+    }
+    int position =
+        loadWindow(
+            cellOffset + Version.CELL_HEADER_BYTES + Long.BYTES, Long.BYTES, SCAN_WINDOW_BYTES);
+    return Bytes.getLong(window.getArray(), position);
+  }
+
   public int getValueLength() {
     return valueLength;
   }

@@ -55,7 +55,9 @@ public final class RowProjector {
 
   /** Returns the cells of the row's next merged fragment. */
   public Slice projectFragment(Slice fragment) {
-    Slice version = projection.keepsWholeColumns() ? fragment : filterCells(fragment);
+    boolean isUnchanged =
+        projection.keepsWholeColumns() && !Version.hasFlag(fragment, Version.HAS_EXPIRY_TIMESTAMPS);
+    Slice version = isUnchanged ? fragment : filterCells(fragment);
     int skippedBytes =
         version.getLength() == Version.HEADER_BYTES
             ? Version.HEADER_BYTES

@@ -5,7 +5,8 @@ package io.rowshard.storage.entry;
  *
  * <pre>
  * version: flags:u8  timestampMillis:u64  cell*
- * cell:    (cellFlags | nameLength):u16  valueLength:u32  [timestampMillis:u64]  name  value
+ * cell:    (cellFlags | nameLength):u16  valueLength:u32  [timestampMillis:u64]
+ *          [expiryTimestampMillis:u64]  name  value
  * </pre>
  *
  * Cells ascend by name. A cell with no flag is encoded as in a mutation and in a read's response,
@@ -28,6 +29,9 @@ public final class Version {
   /** The version of an idempotency key identifies its mutation. Format version 1 lacks this. */
   public static final int HAS_FINGERPRINT = 8;
 
+  /** Some cell may have {@link #CELL_EXPIRY_TIMESTAMP}, which must not reach a reader. */
+  public static final int HAS_EXPIRY_TIMESTAMPS = 0x20;
+
   /** The cell has its own timestamp, instead of the version's. */
   public static final int CELL_TIMESTAMP = 0x8000;
 
@@ -40,10 +44,16 @@ public final class Version {
   /** The cell replaces an older one only if that has no higher timestamp. It is a whole value. */
   public static final int CELL_GUARDED = 0x1000;
 
+  /**
+   * A second timestamp follows {@link #CELL_TIMESTAMP}, and replaces it in comparisons with a
+   * cutoff. See {@code TableExpiry.computeExpiryTimestampMillis}.
+   */
+  public static final int CELL_EXPIRY_TIMESTAMP = 0x0800;
+
   public static final int CELL_HEADER_BYTES = 6;
-  public static final int NAME_LENGTH_MASK = 0x0fff;
+  public static final int NAME_LENGTH_MASK = 0x07ff;
   private static final int CELL_FLAGS_MASK =
-      CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX | CELL_GUARDED;
+      CELL_TIMESTAMP | CELL_TOMBSTONE | CELL_SUFFIX | CELL_GUARDED | CELL_EXPIRY_TIMESTAMP;
 
   private Version() {}
 
@@ -81,7 +91,8 @@ public final class Version {
   /** Returns the bytes between a cell's header and its value, given the header's first field. */
   public static int getBytesBeforeValue(int flagsAndNameLength) {
     return (flagsAndNameLength & NAME_LENGTH_MASK)
-        + ((flagsAndNameLength & CELL_TIMESTAMP) == 0 ? 0 : Long.BYTES);
+        + ((flagsAndNameLength & CELL_TIMESTAMP) == 0 ? 0 : Long.BYTES)
+        + ((flagsAndNameLength & CELL_EXPIRY_TIMESTAMP) == 0 ? 0 : Long.BYTES);
   }
 
   /** Returns the offset after the cell at {@code cellOffset}. */

@@ -9,6 +9,7 @@ public final class VersionCursor {
   private int endOffset;
   private long versionTimestampMillis;
   private long timestampMillis;
+  private long expiryTimestampMillis;
   private int flagsAndNameLength;
   private int valueLength;
 
@@ -42,6 +43,11 @@ public final class VersionCursor {
       timestampMillis = Bytes.getLong(array, offset);
       offset += Long.BYTES;
     }
+    expiryTimestampMillis = timestampMillis;
+    if (hasFlag(Version.CELL_EXPIRY_TIMESTAMP)) {
+      expiryTimestampMillis = Bytes.getLong(array, offset);
+      offset += Long.BYTES;
+    }
     name.wrap(array, offset, flagsAndNameLength & Version.NAME_LENGTH_MASK);
     value.wrap(array, name.getEndOffset(), valueLength);
     nextOffset = value.getEndOffset();
@@ -53,6 +59,9 @@ public final class VersionCursor {
     target.appendShort(cellFlags | name.getLength()).appendInt(newValueLength);
     if ((cellFlags & Version.CELL_TIMESTAMP) != 0) {
       target.appendLong(timestampMillis);
+    }
+    if ((cellFlags & Version.CELL_EXPIRY_TIMESTAMP) != 0) {
+      target.appendLong(expiryTimestampMillis);
     }
     return target.append(name);
   }
@@ -87,6 +96,11 @@ public final class VersionCursor {
 
   public long getTimestampMillis() {
     return timestampMillis;
+  }
+
+  /** Returns the value to compare with a cutoff. */
+  public long getExpiryTimestampMillis() {
+    return expiryTimestampMillis;
   }
 
   public Slice getName() {

@@ -15,7 +15,7 @@ public final class VersionMerger {
 
     /** Returns whether the result includes {@code cell}, which is the current one of its column. */
     boolean keepsCell(VersionCursor cell, long cutoffMillis) {
-      return cell.getTimestampMillis() >= cutoffMillis
+      return cell.getExpiryTimestampMillis() >= cutoffMillis
           && (this == PARTIAL || !cell.hasFlag(Version.CELL_TOMBSTONE));
     }
 
@@ -25,8 +25,10 @@ public final class VersionMerger {
      * @param isGuarded whether all merged cells of the column are guarded
      */
     int getCellFlags(VersionCursor cell, long versionMillis, boolean isGuarded) {
-      boolean hasTimestamp = cell.getTimestampMillis() != versionMillis;
+      boolean hasExpiryTimestamp = cell.hasFlag(Version.CELL_EXPIRY_TIMESTAMP);
+      boolean hasTimestamp = hasExpiryTimestamp || cell.getTimestampMillis() != versionMillis;
       return (hasTimestamp ? Version.CELL_TIMESTAMP : 0)
+          | (hasExpiryTimestamp ? Version.CELL_EXPIRY_TIMESTAMP : 0)
           | (isGuarded && this == PARTIAL ? Version.CELL_GUARDED : 0)
           | (cell.hasFlag(Version.CELL_TOMBSTONE) ? Version.CELL_TOMBSTONE : 0);
     }
@@ -108,6 +110,9 @@ public final class VersionMerger {
       findLeastColumn();
       outputBytes += Version.CELL_HEADER_BYTES + Long.BYTES + column.get(0).getName().getLength();
       int currentIndex = findCurrentIndex();
+      if (column.get(currentIndex).hasFlag(Version.CELL_EXPIRY_TIMESTAMP)) {
+        outputBytes += Long.BYTES;
+      }
       for (int index = findBaseIndex(currentIndex); index >= currentIndex; index--) {
         outputBytes += column.get(index).getValueLength();
       }

@@ -120,6 +120,9 @@ final class CellExtractor {
         length <= Long.BYTES
             || (request.needsLongValue && budget.tryAcquire(Namespace.ROW, length));
     return new StoredCell(
-        cell.readTimestampMillis(), length, isKept ? cell.readValue() : Bytes.EMPTY);
+        cell.readTimestampMillis(),
+        cell.readExpiryTimestampMillis(),
+        length,
+        isKept ? cell.readValue() : Bytes.EMPTY);
   }
 }

@@ -160,7 +160,8 @@ public final class ColumnListing {
       byte[] value = length <= Long.BYTES ? cell.getValue().toByteArray() : Bytes.EMPTY;
       cells.put(
           Slice.of(cell.getName().toByteArray()),
-          new StoredCell(cell.getTimestampMillis(), length, value));
+          new StoredCell(
+              cell.getTimestampMillis(), cell.getExpiryTimestampMillis(), length, value));
       remainingBytes -= CELL_BYTES + cell.getName().getLength();
     }
     return status;

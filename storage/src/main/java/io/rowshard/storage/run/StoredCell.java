@@ -8,14 +8,17 @@ import io.rowshard.storage.entry.VersionCursor;
 /**
  * The newest content of a {@link CellId}.
  *
+ * @param expiryTimestampMillis the value to compare with a cutoff
  * @param value empty if the value was not needed or did not fit in memory
  */
 @SuppressWarnings("ArrayRecordComponent") // The value is never modified or compared.
-public record StoredCell(long timestampMillis, int valueLength, byte[] value) {
+public record StoredCell(
+    long timestampMillis, long expiryTimestampMillis, int valueLength, byte[] value) {
   private static final long ABSENT_MILLIS = -1;
 
   /** The cell was deleted or never written. */
-  public static final StoredCell ABSENT = new StoredCell(ABSENT_MILLIS, 0, Bytes.EMPTY);
+  public static final StoredCell ABSENT =
+      new StoredCell(ABSENT_MILLIS, ABSENT_MILLIS, 0, Bytes.EMPTY);
 
   /**
    * Describes the whole {@code version} of an idempotency key, of which {@code value} is a copy or
@@ -25,11 +28,11 @@ public record StoredCell(long timestampMillis, int valueLength, byte[] value) {
     VersionCursor cell = new VersionCursor().wrap(version);
     long timestampMillis =
         cell.next() ? cell.getTimestampMillis() : Version.getTimestampMillis(version);
-    return new StoredCell(timestampMillis, version.getLength(), value);
+    return new StoredCell(timestampMillis, timestampMillis, version.getLength(), value);
   }
 
   public boolean isLive(long cutoffMillis) {
-    return timestampMillis != ABSENT_MILLIS && timestampMillis >= cutoffMillis;
+    return timestampMillis != ABSENT_MILLIS && expiryTimestampMillis >= cutoffMillis;
   }
 
   public boolean hasValue() {
