@@ -10,6 +10,7 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.protocol.Methods;
+import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -111,6 +112,27 @@ final class RestoredExpiryScenarioTest {
     Row row = readRow().orElseThrow();
     assertThat(row.getValue("flushed")).isEqualTo(toBytes("a"));
     assertThat(row.getLong("count")).isEqualTo(5);
+  }
+
+  /** Its flushes may need the disk space of the expired data that it retains. */
+  @Test
+  void snapshotAttemptWithoutProgressEnds() {
+    scenario.save(createCounterPut(SOURCE, 0));
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            Scenario.getMethodId(content) == SegmentMethods.WRITE_RUN.id()
+                ? Verdict.HOLD
+                : Verdict.DELIVER);
+    CompletableFuture<?> creation = scenario.getAdmin().createSnapshot(SOURCE, List.of(SOURCE));
+    runForSeconds(305);
+    scenario.network.setFrameFilter(null);
+    simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
+    simulation.runUntil(creation::isDone);
+    simulation.await(scenario.getAdmin().flushTable(SOURCE));
+    runForSeconds(1);
+
+    assertThat(simulation.await(scenario.getAdmin().listSnapshots()))
+        .noneMatch(snapshot -> snapshot.time().toEpochMilli() < getTimeMillis(-300));
   }
 
   /** With one server down, two slow clocks determine the vote's lower bound. */
