@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 final class MapPages {
   private static final int LARGE_PAGE_BYTES = 64 << 10;
   private static final long MAX_CACHE_BYTES = 32 << 20;
+  private static final double MAX_CACHE_HEAP_SHARE = 0.03;
   private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
 
   /** Concatenated protobuf encodings merge, so this suffix marks any page as complete. */
@@ -28,12 +29,14 @@ final class MapPages {
   private record CachedPage(ByteString encoding, long version) {}
 
   private final ClusterMap map;
+  private final long maxCacheBytes;
   private final Long2ObjectMap<CachedPage> pagesByStartVersion = new Long2ObjectOpenHashMap<>();
   private long cacheBytes;
   private long expiryNanos;
 
-  MapPages(ClusterMap map) {
+  MapPages(ClusterMap map, long heapBytes) {
     this.map = map;
+    maxCacheBytes = Math.min(MAX_CACHE_BYTES, (long) (MAX_CACHE_HEAP_SHARE * heapBytes));
   }
 
   /** Returns a page that holds no entry, and tells the server to ask again. */
@@ -53,7 +56,7 @@ final class MapPages {
       cached =
           new CachedPage(
               update.toBuilder().clearComplete().build().toByteString(), update.getVersion());
-      if (cacheBytes > MAX_CACHE_BYTES) {
+      if (cacheBytes > maxCacheBytes) {
         clearCache();
       }
       pagesByStartVersion.put(sinceVersion, cached);

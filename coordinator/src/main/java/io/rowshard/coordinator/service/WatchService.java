@@ -44,7 +44,7 @@ public final class WatchService {
     this.loop = loop;
     this.metadata = metadata;
     this.committer = committer;
-    this.pages = new MapPages(metadata.getMap());
+    this.pages = new MapPages(metadata.getMap(), config.heapBytes());
     this.distributor = new MapDistributor(loop, config, metadata);
     this.notifiedMapVersion = metadata.getMap().getVersion();
   }

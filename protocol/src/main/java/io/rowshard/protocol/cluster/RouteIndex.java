@@ -27,13 +27,19 @@ import org.jspecify.annotations.Nullable;
 final class RouteIndex {
   private static final int EMPTY_SLOT = -1;
 
+  /**
+   * The keys of this many rows have at most 256 KiB. G1 never moves an array of 512 KiB or more, so
+   * a half-empty heap can lack the contiguous space for one with all keys.
+   */
+  private static final int BLOCK_ROW_COUNT = 64;
+
   private final long[] versions;
   private final long[] rangeIds;
   private final int[] tableIds;
   private final int[] epochs;
   private final int[] serverIds;
 
-  /** The start key of a row is in {@link #keys}, from its offset to that of the next row. */
+  /** For each row, the total length of the start keys of all earlier rows. */
   private final int[] keyOffsets;
 
   // Hash tables of row indexes, with linear probing. An entry is overwritten but never removed.
@@ -44,7 +50,7 @@ final class RouteIndex {
   private final Int2ObjectMap<ByteString> endKeys = new Int2ObjectOpenHashMap<>();
 
   private final BitSet replacedRows = new BitSet();
-  private byte[] keys;
+  private final byte[][] keyBlocks;
   private int rowCount;
   private int replacedRowCount;
   private boolean isSorted = true;
@@ -56,7 +62,7 @@ final class RouteIndex {
     epochs = new int[capacity];
     serverIds = new int[capacity];
     keyOffsets = new int[capacity + 1];
-    keys = new byte[capacity * Long.BYTES];
+    keyBlocks = new byte[capacity / BLOCK_ROW_COUNT + 1][0];
     rowsByKey = new int[capacity + capacity / 3 + 1];
     Arrays.fill(rowsByKey, EMPTY_SLOT);
     rowsByRangeId = rowsByKey.clone();
@@ -121,7 +127,7 @@ final class RouteIndex {
         tableIds[row] != bound.tableId()
             ? Integer.compare(tableIds[row], bound.tableId())
             : Arrays.compareUnsigned(
-                keys, keyOffsets[row], keyOffsets[row + 1], key, 0, key.length);
+                getKeyBlock(row), getKeyStart(row), getKeyEnd(row), key, 0, key.length);
   }
 
   private void markReplaced(int row) {
@@ -132,7 +138,32 @@ final class RouteIndex {
   }
 
   private ByteString getStartKey(int row) {
-    return ByteString.copyFrom(keys, keyOffsets[row], keyOffsets[row + 1] - keyOffsets[row]);
+    return ByteString.copyFrom(
+        getKeyBlock(row), getKeyStart(row), getKeyEnd(row) - getKeyStart(row));
+  }
+
+  private byte[] getKeyBlock(int row) {
+    return keyBlocks[row / BLOCK_ROW_COUNT];
+  }
+
+  /** Returns the offset of a row's key in its block. */
+  private int getKeyStart(int row) {
+    return keyOffsets[row] - keyOffsets[row - row % BLOCK_ROW_COUNT];
+  }
+
+  private int getKeyEnd(int row) {
+    return keyOffsets[row + 1] - keyOffsets[row - row % BLOCK_ROW_COUNT];
+  }
+
+  private void storeKey(int row, ByteString key) {
+    keyOffsets[row + 1] = Math.addExact(keyOffsets[row], key.size());
+    int endOffset = getKeyEnd(row);
+    boolean completesBlock = (row + 1) % BLOCK_ROW_COUNT == 0;
+    if (completesBlock || endOffset > getKeyBlock(row).length) {
+      keyBlocks[row / BLOCK_ROW_COUNT] =
+          Arrays.copyOf(getKeyBlock(row), completesBlock ? endOffset : 2 * endOffset);
+    }
+    key.copyTo(getKeyBlock(row), getKeyStart(row));
   }
 
   /** Replaces the route with the same table and start key, if any. */
@@ -143,11 +174,7 @@ final class RouteIndex {
     tableIds[row] = route.getTableId();
     epochs[row] = route.getEpoch();
     serverIds[row] = route.getServerId();
-    keyOffsets[row + 1] = Math.addExact(keyOffsets[row], route.getStartKey().size());
-    if (keyOffsets[row + 1] > keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(keyOffsets[row + 1], keys.length + keys.length / 2));
-    }
-    route.getStartKey().copyTo(keys, keyOffsets[row]);
+    storeKey(row, route.getStartKey());
     if (route.hasEndKey()) {
       endKeys.put(row, route.getEndKey());
     }
@@ -220,7 +247,9 @@ final class RouteIndex {
 
   private long hashKey(int row) {
     long hash = 0;
-    for (int offset = keyOffsets[row]; offset < keyOffsets[row + 1]; offset++) {
+    byte[] keys = getKeyBlock(row);
+    int endOffset = getKeyEnd(row);
+    for (int offset = getKeyStart(row); offset < endOffset; offset++) {
       hash = HashCommon.mix(hash + keys[offset] + 1);
     }
     return hash;
@@ -229,12 +258,12 @@ final class RouteIndex {
   private boolean hasSameKey(int left, int right) {
     return tableIds[left] == tableIds[right]
         && Arrays.equals(
-            keys,
-            keyOffsets[left],
-            keyOffsets[left + 1],
-            keys,
-            keyOffsets[right],
-            keyOffsets[right + 1]);
+            getKeyBlock(left),
+            getKeyStart(left),
+            getKeyEnd(left),
+            getKeyBlock(right),
+            getKeyStart(right),
+            getKeyEnd(right));
   }
 
   private int findRangeSlot(long rangeId) {
