@@ -7,7 +7,6 @@ import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * not compared: every node has the same rights, and only a node's certificate may serve.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
-  private final Supplier<X509TrustManager> chainValidator;
+  private final Supplier<ChainValidator> chainValidator;
 
   /** Null if each request is authorized instead. */
   private final @Nullable Role minimumCallerRole;
 
-  RoleTrustManager(Supplier<X509TrustManager> chainValidator, @Nullable Role minimumCallerRole) {
+  RoleTrustManager(Supplier<ChainValidator> chainValidator, @Nullable Role minimumCallerRole) {
     this.chainValidator = chainValidator;
     this.minimumCallerRole = minimumCallerRole;
   }
@@ -28,7 +27,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.get().checkClientTrusted(chain, authType);
+    chainValidator.get().createTrustManager(chain).checkClientTrusted(chain, authType);
     checkRole(chain[0], minimumCallerRole);
   }
 
@@ -47,7 +46,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.get().checkServerTrusted(chain, authType);
+    chainValidator.get().createTrustManager(chain).checkServerTrusted(chain, authType);
     checkRole(chain[0], Role.NODE);
   }
 
@@ -65,7 +64,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return chainValidator.get().getAcceptedIssuers();
+    return chainValidator.get().authorities().toArray(X509Certificate[]::new);
   }
 
   private static void checkRole(X509Certificate certificate, @Nullable Role required)

@@ -138,7 +138,8 @@ public final class TlsCredentials {
   public static PeerIdentity getPeerIdentity(SSLSession session) throws SSLException {
     try {
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-      certificate.checkValidity(); // A resumed session skips the trust manager.
+      // A resumed session skips the trust manager.
+      certificate.checkValidity(ChainValidator.selectValidationDate(certificate));
       return parseIdentity(certificate);
     } catch (CertificateException e) {
       throw new SSLException(e.getMessage(), e);

@@ -28,10 +28,8 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
-import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,7 @@ final class TlsMaterial {
   private final PrivateKey key;
   private final PeerIdentity identity;
   private final KeyManagerFactory keyManagers;
-  private final X509TrustManager chainValidator;
+  private final ChainValidator chainValidator;
   private final Map<Role, SSLContext> jdkContexts = new ConcurrentHashMap<>();
   private final Supplier<SslContext> clientContext = Suppliers.memoize(this::createClientContext);
   private final Supplier<SslContext> serverContext = Suppliers.memoize(this::createServerContext);
@@ -65,13 +63,7 @@ final class TlsMaterial {
     keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keyManagers.init(keys, new char[0]);
 
-    KeyStore anchors = createKeyStore();
-    for (X509Certificate authority : authorities) {
-      anchors.setCertificateEntry("authority-" + anchors.size(), authority);
-    }
-    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-    trustManagers.init(anchors);
-    chainValidator = (X509TrustManager) trustManagers.getTrustManagers()[0];
+    chainValidator = new ChainValidator(authorities);
   }
 
   /** An in-memory store. Unlike PKCS #12, this type runs no slow password derivation. */
@@ -121,7 +113,7 @@ final class TlsMaterial {
     return chain.equals(other.chain) && authorities.equals(other.authorities);
   }
 
-  X509TrustManager getChainValidator() {
+  ChainValidator getChainValidator() {
     return chainValidator;
   }
 
