@@ -13,6 +13,7 @@ import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.Reachability;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.WatchRequest;
@@ -52,6 +53,7 @@ public final class Coordinator {
   private final MetadataStore store;
   private final MetadataLoader loader;
   private final CoordinatorMetrics metrics;
+  private final CallingServers callingServers;
   private final RpcServer rpcServer;
   private final Network.Listener listener;
   private volatile @Nullable ActiveTerm activeTerm;
@@ -70,6 +72,7 @@ public final class Coordinator {
     this.store = store;
     this.loader = new MetadataLoader(loop, config.heapBytes(), store::readLocalEntries);
     this.metrics = new CoordinatorMetrics(registry);
+    this.callingServers = new CallingServers(loop);
     this.rpcServer = new RpcServer(this.network, MAX_PENDING_RESPONSE_BYTES);
     this.listener =
         rpcServer.listen(
@@ -123,7 +126,10 @@ public final class Coordinator {
           if (request.getLostServersCount() > 0) {
             AuditLog.recordCall(Methods.ELECTION, request, responder.getCaller());
           }
-          responder.respond(store.updateElection(request.getLostServersList()));
+          responder.respond(
+              store.updateElection(request.getLostServersList()).toBuilder()
+                  .setReachability(describeReachability())
+                  .build());
         });
     long incarnation = loop.getRandom().nextLong();
     rpcServer.register(
@@ -143,6 +149,7 @@ public final class Coordinator {
     rpcServer.register(
         method,
         (request, responder) -> {
+          callingServers.recordRequest(request);
           checkServerVersion(responder.getCallerClusterId(), versionGetter.applyAsLong(request));
           ActiveTerm current = activeTerm;
           if (current == null) {
@@ -226,6 +233,14 @@ public final class Coordinator {
   /** Returns whether this is the active coordinator. Thread-safe. */
   public boolean isActive() {
     return activeTerm != null;
+  }
+
+  public Reachability describeReachability() {
+    return Reachability.newBuilder()
+        .setCallingServerCount(callingServers.countServers())
+        .setCertificateExpired(
+            loop.getWallClockMillis() > network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE))
+        .build();
   }
 
   /** Closes the port and ends the term. */

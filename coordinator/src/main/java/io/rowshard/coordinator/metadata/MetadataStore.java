@@ -49,6 +49,11 @@ public interface MetadataStore {
       return List.of();
     }
 
+    /** Returns the missing members, and those that have synced no batch after {@code version}. */
+    default List<Integer> listLaggingMembers(long version) {
+      return listMissingMembers();
+    }
+
     /** Ends this term, so that any coordinator may acquire the next one. Idempotent. */
     void close();
   }

@@ -5,12 +5,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +32,27 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final EventLoop loop;
   private final ZooKeeperStore store;
   private final Coordinator coordinator;
+  private final List<IsolationMonitor> isolationMonitors;
 
-  private CoordinatorProcess(EventLoop loop, ZooKeeperStore store, Coordinator coordinator) {
+  private CoordinatorProcess(
+      CoordinatorConfig config,
+      EventLoop loop,
+      Network network,
+      ZooKeeperStore store,
+      Coordinator coordinator) {
     this.loop = loop;
     this.store = store;
     this.coordinator = coordinator;
+    Network nodeNetwork = ClusterNetwork.createForNode(network, "");
+    isolationMonitors =
+        config.coordinators().stream()
+            .filter(address -> !address.equals(config.getAddress()))
+            .map(address -> new RpcChannel(loop, nodeNetwork, address))
+            .map(
+                standby ->
+                    new IsolationMonitor(loop, coordinator, standby, store::resignAsIsolated))
+            .toList();
+    isolationMonitors.forEach(IsolationMonitor::pollStandby);
   }
 
   /**
@@ -57,10 +76,14 @@ public final class CoordinatorProcess implements AutoCloseable {
     Network network = runtime.createNetwork(credentials);
     ZooKeeperStore store = ZooKeeperStore.start(config, directory, credentials, loop, network);
     try {
-      return new CoordinatorProcess(
-          loop,
-          store,
-          runtime.call(() -> Coordinator.start(config, loop, network, store, registry)));
+      return runtime.call(
+          () ->
+              new CoordinatorProcess(
+                  config,
+                  loop,
+                  network,
+                  store,
+                  Coordinator.start(config, loop, network, store, registry)));
     } catch (IOException e) {
       store.close();
       throw e;
@@ -78,6 +101,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   @Override
   public void close() {
+    loop.execute(() -> isolationMonitors.forEach(IsolationMonitor::close));
     loop.execute(coordinator::close);
     store.close();
   }

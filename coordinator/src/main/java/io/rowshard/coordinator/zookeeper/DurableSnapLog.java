@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
@@ -48,27 +50,32 @@ final class DurableSnapLog extends FileTxnSnapLog {
 
   private final Consumer<IOException> failureHandler;
   private final AtomicBoolean skipsSnapshot = new AtomicBoolean();
+  private final PendingSnapshot pendingSnapshot;
+  private volatile long appendedZxid;
+  private volatile long archivedVersion;
   private volatile long logMarginBytes;
   private volatile long syncedLogBytes;
   private volatile @Nullable IOException failure;
+  private boolean closed; // Guarded by this object's monitor.
 
   /** {@code failureHandler} receives the log's first failure, on a thread of ZooKeeper. */
   DurableSnapLog(Path directory, Consumer<IOException> failureHandler) throws IOException {
     super(directory.toFile(), directory.toFile());
     this.failureHandler = failureHandler;
+    pendingSnapshot = new PendingSnapshot(getSnapDir());
     syncDirectory(directory.toFile());
     repairNewestLog();
     File snapshot = findMostRecentSnapshot();
-    logMarginBytes = snapshot == null ? 0 : chooseLogMarginBytes(snapshot);
+    logMarginBytes = snapshot == null ? 0 : chooseLogMarginBytes(snapshot.length());
   }
 
   /**
    * A snapshot delays its member's syncs of the log. The margin is random, so that the other
    * members commit meanwhile instead of writing their snapshots too.
    */
-  private static long chooseLogMarginBytes(File snapshot) {
+  private static long chooseLogMarginBytes(long snapshotBytes) {
     return (long)
-        (snapshot.length()
+        (snapshotBytes
             * ThreadLocalRandom.current()
                 .nextDouble(MIN_LOG_BYTES_PER_SNAPSHOT_BYTE, MAX_LOG_BYTES_PER_SNAPSHOT_BYTE));
   }
@@ -97,14 +104,30 @@ final class DurableSnapLog extends FileTxnSnapLog {
     skipsSnapshot.set(true);
   }
 
+  /** Must precede the transaction's first change of the tree, unless it was read from the log. */
+  void recordTransactionStart(long zxid) {
+    pendingSnapshot.recordTransactionStart(zxid);
+  }
+
   /**
-   * Writes a snapshot. ZooKeeper requests a sync only for a snapshot that it has received from the
-   * leader, which is verified first and then replaces all other files.
+   * Keeps the files that a snapshot from the leader replaces, in the directory {@code
+   * replaced-VERSION}. With a {@code version} of 0, they are not kept.
+   */
+  void setArchivedVersion(long version) {
+    archivedVersion = version;
+  }
+
+  /**
+   * Writes a snapshot, which may stay {@linkplain PendingSnapshot pending}. ZooKeeper requests a
+   * sync only for a snapshot that it has received from the leader, which is verified first and then
+   * replaces all other files.
    */
   @Override
   public synchronized File save(
       DataTree tree, ConcurrentHashMap<Long, Integer> sessionTimeouts, boolean receivedFromLeader)
       throws IOException {
+    // An IOException would make ZooKeeper end the process.
+    checkState(!closed, "cannot write a snapshot in %s after its files were closed", getSnapDir());
     if (skipsSnapshot.getAndSet(false) && !receivedFromLeader) {
       commit();
       return findMostRecentSnapshot();
@@ -112,10 +135,15 @@ final class DurableSnapLog extends FileTxnSnapLog {
     if (receivedFromLeader) {
       verifyReceivedTree(tree);
       rollLog();
+      appendedZxid = 0;
+      pendingSnapshot.resetHistory();
+      if (archivedVersion != 0) {
+        archiveFiles();
+      }
     }
-    File snapshot = super.save(tree, sessionTimeouts, /* syncSnap= */ true);
-    syncDirectory(getSnapDir());
-    logMarginBytes = chooseLogMarginBytes(snapshot);
+    PendingSnapshot.WrittenSnapshot written = pendingSnapshot.writeSnapshot(tree, sessionTimeouts);
+    File snapshot = written.file();
+    logMarginBytes = chooseLogMarginBytes(written.sizeBytes());
     if (receivedFromLeader) {
       for (File file : listDatabaseFiles()) {
         if (!file.equals(snapshot)) {
@@ -125,6 +153,24 @@ final class DurableSnapLog extends FileTxnSnapLog {
       syncDirectory(getSnapDir());
     }
     return snapshot;
+  }
+
+  private void archiveFiles() throws IOException {
+    Path archive = getSnapDir().toPath().resolveSibling("replaced-" + archivedVersion);
+    Files.createDirectories(archive);
+    for (File file : listDatabaseFiles()) {
+      Path link = archive.resolve(file.getName());
+      if (Files.notExists(link)) { // An interrupted attempt may have created it.
+        Files.createLink(link, file.toPath());
+      }
+    }
+    syncDirectory(archive.toFile());
+    syncDirectory(getSnapDir().getParentFile());
+    LOG.warn(
+        "The leader lacks metadata_version={}, which may have committed. This coordinator's copy is"
+            + " kept in {}",
+        archivedVersion,
+        archive);
   }
 
   private static void verifyReceivedTree(DataTree tree) {
@@ -175,7 +221,11 @@ final class DurableSnapLog extends FileTxnSnapLog {
   public boolean append(Request request) throws IOException {
     checkUsable();
     try {
-      return super.append(request);
+      boolean isAppended = super.append(request);
+      if (isAppended) {
+        appendedZxid = request.getHdr().getZxid();
+      }
+      return isAppended;
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -185,10 +235,12 @@ final class DurableSnapLog extends FileTxnSnapLog {
   public void commit() throws IOException {
     checkUsable();
     try {
+      long zxid = appendedZxid;
       super.commit();
       // Without preallocation, ZooKeeper knows the size only until the next append.
       syncedLogBytes = super.getTotalLogSize();
       syncDirectory(getSnapDir());
+      pendingSnapshot.recordSync(zxid);
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -204,6 +256,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
   /** Waits for a snapshot in progress, whose failure would end the process. */
   @Override
   public synchronized void close() throws IOException {
+    closed = true;
     super.close();
   }
 

@@ -52,6 +52,28 @@ record ElectionRules(
             || isOwnHistoryAbandoned());
   }
 
+  /** Returns a positive value if the first member has resigned as isolated after the second. */
+  int compareIsolation(long firstId, long secondId) {
+    MemberSummary unknown = MemberSummary.getDefaultInstance();
+    return Long.compare(
+        summaries.getOrDefault(firstId, unknown).getIsolatedEpoch(),
+        summaries.getOrDefault(secondId, unknown).getIsolatedEpoch());
+  }
+
+  /**
+   * Returns whether following {@code leaderId} may discard a committed batch. Only this member's
+   * last transaction can be uncommitted, because a session has one outstanding at a time.
+   */
+  boolean discardsOwnHistory(long leaderId) {
+    MemberSummary leader = summaries.get(leaderId);
+    long version = getOwnSummary().getMetadataVersion();
+    if (leader == null || version == 0) {
+      return false;
+    }
+    EpochHistory history = EpochHistory.fromSummary(leader);
+    return !history.containsVersion(version - 1);
+  }
+
   /**
    * Returns why this member must not accept {@code vote} as the result of an election, or null if
    * it may. Its own state counts as evidence only if {@code isSynchronized}.

@@ -38,6 +38,7 @@ final class ElectionTransport extends QuorumCnxManager {
   private final Map<Long, MemberSummary> peerSummaries;
   private final Consumer<IOException> failureHandler;
   private final Map<Long, ByteString> sentVotes = new HashMap<>(); // Its lock keeps sends in order.
+  private final ElectionConnectionMonitor connectionMonitor = new ElectionConnectionMonitor(this);
 
   // The remaining fields are confined to the thread that receives.
   private final Map<Long, ByteString> receivedNotifications = new HashMap<>();
@@ -71,6 +72,10 @@ final class ElectionTransport extends QuorumCnxManager {
     this.peer = peer;
     this.peerSummaries = peerSummaries;
     this.failureHandler = failureHandler;
+  }
+
+  ElectionConnectionMonitor getConnectionMonitor() {
+    return connectionMonitor;
   }
 
   private static VarHandle findMessageBuffer() {
@@ -170,6 +175,7 @@ final class ElectionTransport extends QuorumCnxManager {
     if (!peer.getView().containsKey(senderId)) {
       return false;
     }
+    connectionMonitor.recordMessage(senderId);
     MemberSummary own = peer.getSummary();
     MemberSummary sender = message.getSummary();
     MemberSummary previous = peerSummaries.put(senderId, sender);

@@ -55,6 +55,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
           // A vote is evaluated again only when a notification arrives, so they stay frequent.
           Map.entry("zookeeper.fastleader.maxNotificationInterval", "400"),
           Map.entry("zookeeper.cnxTimeout", "1000"),
+          // Closing a TLS socket waits for a write, which a lost peer can block for 15 minutes.
+          Map.entry("zookeeper.leader.closeSocketAsync", "true"),
+          Map.entry("zookeeper.learner.closeSocketAsync", "true"),
           // A snapshot follows at most this much log beyond the margin of DurableSnapLog.
           Map.entry("zookeeper.snapSizeLimitInKb", "2048"),
           // Before each election, a member reads its newest log file from the start.

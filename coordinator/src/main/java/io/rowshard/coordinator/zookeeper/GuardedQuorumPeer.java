@@ -27,7 +27,6 @@ import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
-import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -48,7 +47,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** A leader sends two pings in each tick. */
   private static final int LEADER_SILENCE_TICKS = 3;
 
-  /** Bounds a follower's whole synchronization, which may include a snapshot. */
+  /** Bounds a new leader's wait for a synchronized quorum, which may include a snapshot. */
   private static final int SYNCHRONIZATION_TICKS = 120;
 
   /** Bounds each read of a follower that synchronizes. A new leader first syncs two files. */
@@ -66,6 +65,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private final Consumer<IOException> failureHandler;
   private final Map<Long, MemberSummary> peerSummaries = new ConcurrentHashMap<>();
   private final ReportedVersions reportedVersions;
+  private final long maxQueuedBytes;
+  private volatile long isolatedEpoch;
   private volatile MemberSummary summary = MemberSummary.getDefaultInstance();
   private volatile long formerLeaderId = NO_MEMBER;
 
@@ -76,11 +77,13 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /**
    * {@code stateListener} runs on ZooKeeper's thread after each change of the protocol phase.
-   * {@code failureHandler} learns that this member cannot join without an operator.
+   * {@code failureHandler} learns that this member cannot join without an operator. A follower
+   * whose unsent proposals exceed {@code maxQueuedBytes} is disconnected.
    */
   GuardedQuorumPeer(
       VerifiedDatabase database,
       ReportedVersions reportedVersions,
+      long maxQueuedBytes,
       EventLoop loop,
       Network network,
       Runnable stateListener,
@@ -88,6 +91,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       throws SaslException {
     this.database = database;
     this.reportedVersions = reportedVersions;
+    this.maxQueuedBytes = maxQueuedBytes;
     this.loop = loop;
     this.network = network;
     this.stateListener = stateListener;
@@ -118,15 +122,15 @@ final class GuardedQuorumPeer extends QuorumPeer {
     return isInQuorum() && getPeerState() == ServerState.LEADING;
   }
 
-  /** Returns the IDs of the members that do not follow this one, in ascending order. */
-  List<Long> listMissingFollowerIds() {
+  /**
+   * Returns the IDs of the members that do not replicate this leader's state, or have synced no
+   * transaction after {@code zxid}, in ascending order.
+   */
+  List<Long> listLaggingMemberIds(long zxid) {
     Set<Long> memberIds = new TreeSet<>(getView().keySet());
-    memberIds.remove(getMyId());
-    Leader currentLeader = leader;
-    if (currentLeader != null) {
-      for (LearnerHandler follower : currentLeader.getForwardingFollowers()) {
-        memberIds.remove((Long) follower.getLearnerHandlerInfo().get("sid"));
-      }
+    if (leader instanceof GuardedLeader guarded) {
+      memberIds.removeIf(
+          id -> guarded.isMemberSynchronized(id) && guarded.getSyncedZxid(id) > zxid);
     }
     return List.copyOf(memberIds);
   }
@@ -159,6 +163,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
     Leader currentLeader = leader;
     return database.readSummary().toBuilder()
+        .setIsolatedEpoch(isolatedEpoch)
         .setLeadingEpoch(currentLeader == null ? 0 : currentLeader.getEpoch())
         .build();
   }
@@ -182,6 +187,15 @@ final class GuardedQuorumPeer extends QuorumPeer {
           .getZooKeeperServerListener()
           .notifyStopping(getName(), ExitCode.UNEXPECTED_ERROR.getValue());
       stateListener.run();
+    }
+  }
+
+  /** Also ranks this member last among those with the same zxid, so that it is not reelected. */
+  void resignAsIsolated() {
+    Leader currentLeader = leader;
+    if (currentLeader != null) {
+      isolatedEpoch = currentLeader.getEpoch();
+      resignLeadership();
     }
   }
 
@@ -288,7 +302,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-    return new GuardedLeader(this, new LeaderZooKeeperServer(files, this, database));
+    return new GuardedLeader(
+        this, new LeaderZooKeeperServer(files, this, database), maxQueuedBytes);
   }
 
   @Override
@@ -313,6 +328,12 @@ final class GuardedQuorumPeer extends QuorumPeer {
           "Resigning: the leader's thread has sent no ping for {} ms",
           LEADER_SILENCE_TICKS * getTickTime());
       resignLeadership();
+    } else if (guarded.countLogLagTicks() >= getSyncLimit()) {
+      LOG.warn(
+          "Resigning: the log in {} is {} ms behind those of the standbys",
+          getTxnFactory().getDataLogDir(),
+          getSyncLimit() * getTickTime());
+      resignLeadership();
     }
     loop.schedule(MILLISECONDS.toNanos(getTickTime()), () -> monitorLeader(guarded));
   }
@@ -323,7 +344,15 @@ final class GuardedQuorumPeer extends QuorumPeer {
     transport.listener.start();
     GuardedElection election = new GuardedElection(transport);
     election.start();
+    loop.execute(() -> monitorElectionConnections(transport.getConnectionMonitor()));
     return election;
+  }
+
+  private void monitorElectionConnections(ElectionConnectionMonitor monitor) {
+    if (isRunning()) {
+      monitor.closeSilentConnections(getZabState() == ZabState.ELECTION);
+      loop.schedule(MILLISECONDS.toNanos(getTickTime()), () -> monitorElectionConnections(monitor));
+    }
   }
 
   /** Ends a round whose ranking new evidence has changed. No member lowers its vote in a round. */
@@ -333,12 +362,14 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
+    private final ElectionConnectionMonitor connectionMonitor;
     private volatile ServerSurvey survey = createSurvey();
     private ServerVersions roundEvidence = survey.getEvidence();
     private volatile String delayReason = NO_QUORUM;
 
     GuardedElection(ElectionTransport transport) {
       super(GuardedQuorumPeer.this, transport);
+      connectionMonitor = transport.getConnectionMonitor();
     }
 
     @Override
@@ -358,7 +389,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
         failureHandler.accept(e);
         throw new UncheckedIOException(e);
       }
-      summary = database.readSummary();
+      summary = database.readSummary().toBuilder().setIsolatedEpoch(isolatedEpoch).build();
+      connectionMonitor.recordElectionStart();
       survey = createSurvey();
       try (ServerSurvey current = survey) {
         if (!database.isSynchronized()) {
@@ -427,6 +459,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
       formerLeaderId = leaderId;
       unfinishedAttempt = Stopwatch.createStarted();
       requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();
+      database
+          .getFiles()
+          .setArchivedVersion(
+              createRules().discardsOwnHistory(leaderId) ? summary.getMetadataVersion() : 0);
       MemberSummary winner = peerSummaries.get(leaderId);
       if (winner != null && winner.getLeadingEpoch() > 0) {
         maxReportedEpoch = winner.getLeadingEpoch();
@@ -445,14 +481,19 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
 
-    /** Ranks every eligible candidate above every other one. */
+    /** Ranks every eligible candidate above every other one. Isolation only breaks ties. */
     @Override
     protected boolean totalOrderPredicate(
         long newId, long newZxid, long newEpoch, long oldId, long oldZxid, long oldEpoch) {
       ElectionRules rules = createRules();
+      int isolationOrder =
+          newEpoch == oldEpoch && newZxid == oldZxid ? rules.compareIsolation(newId, oldId) : 0;
+      boolean ranksHigher =
+          isolationOrder == 0
+              ? super.totalOrderPredicate(newId, newZxid, newEpoch, oldId, oldZxid, oldEpoch)
+              : isolationOrder < 0;
       return rules.isEligible(newId, newEpoch)
-          && (!rules.isEligible(oldId, oldEpoch)
-              || super.totalOrderPredicate(newId, newZxid, newEpoch, oldId, oldZxid, oldEpoch));
+          && (!rules.isEligible(oldId, oldEpoch) || ranksHigher);
     }
 
     /** A candidate cannot lead without followers that accepted the result. */

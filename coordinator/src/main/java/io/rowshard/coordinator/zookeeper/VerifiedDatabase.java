@@ -5,8 +5,12 @@ import io.rowshard.protocol.proto.MemberSummary;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.jute.OutputArchive;
+import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +66,13 @@ final class VerifiedDatabase extends ZKDatabase {
   public void clear() {
     super.clear();
     clearListener.run();
+  }
+
+  @Override
+  public ProcessTxnResult processTxn(
+      TxnHeader header, org.apache.jute.Record body, @Nullable TxnDigest digest) {
+    files.recordTransactionStart(header.getZxid());
+    return super.processTxn(header, body, digest);
   }
 
   MemberSummary readSummary() {

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
 
+  /** The limit on one follower's unsent proposals, which is at most an eighth of the heap. */
+  private static final int MAX_QUEUED_TRANSACTION_COUNT = 32;
+
   private final EventLoop loop;
   private final int transactionBytes;
   private final EmbeddedZooKeeper zooKeeper;
@@ -65,6 +68,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         new GuardedQuorumPeer(
             database,
             reportedVersions,
+            (long) MAX_QUEUED_TRANSACTION_COUNT * transactionBytes,
             loop,
             network,
             this::onPeerStateChanged,
@@ -98,6 +102,12 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   /** Returns whether this member belongs to a quorum that has a leader. Thread-safe. */
   boolean isInQuorum() {
     return peer.isInQuorum();
+  }
+
+  /** Causes an election in which this member ranks last among those with the same zxid. */
+  void resignAsIsolated(String reason) {
+    LOG.warn("Resigning: {}", reason);
+    peer.resignAsIsolated();
   }
 
   private void onFatalFailure(Throwable failure) {
@@ -297,7 +307,14 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public List<Integer> listMissingMembers() {
-      return peer.listMissingFollowerIds().stream().map(id -> Math.toIntExact(id - 1)).toList();
+      return listLaggingMembers(-1);
+    }
+
+    @Override
+    public List<Integer> listLaggingMembers(long version) {
+      return peer.listLaggingMemberIds(version).stream()
+          .map(id -> Math.toIntExact(id - 1))
+          .toList();
     }
 
     @Override

@@ -180,16 +180,17 @@ final class Ensemble implements AutoCloseable {
     return directory.resolve("member-" + index);
   }
 
+  List<Address> listMemberAddresses() {
+    return IntStream.range(0, stores.length)
+        .mapToObj(
+            index -> new Address("127.0.0.1", firstPort + index * CoordinatorProcess.PORT_COUNT))
+        .toList();
+  }
+
   void start(int... indexes) throws IOException {
-    List<Address> addresses =
-        IntStream.range(0, stores.length)
-            .mapToObj(
-                index ->
-                    new Address("127.0.0.1", firstPort + index * CoordinatorProcess.PORT_COUNT))
-            .toList();
     for (int index : indexes) {
       CoordinatorConfig config =
-          configOverrides.apply(CoordinatorConfig.builder(index, addresses)).build();
+          configOverrides.apply(CoordinatorConfig.builder(index, listMemberAddresses())).build();
       stores[index] =
           ZooKeeperStore.start(
               config, getDirectory(index), null, runtime.getEventLoop(), runtime.createNetwork());

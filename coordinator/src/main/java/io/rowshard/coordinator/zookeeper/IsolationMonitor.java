@@ -1,0 +1,94 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.coordinator.Coordinator;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.protocol.proto.Reachability;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the active coordinator resign if one standby can serve more servers than it. Servers that
+ * are down reach neither, so they cause no election. Confined to the event loop.
+ */
+final class IsolationMonitor {
+  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** A timeout closes the connection, and an expired certificate could not open another. */
+  private static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** A server that looks for the active coordinator may call the standby a few seconds earlier. */
+  private static final int REQUIRED_POLL_COUNT = 5;
+
+  private final EventLoop loop;
+  private final Coordinator coordinator;
+  private final RpcChannel standby;
+  private final Consumer<String> resignationHandler;
+  private int adversePollCount;
+  private boolean closed;
+
+  /** {@code resignationHandler} receives the reason. */
+  IsolationMonitor(
+      EventLoop loop,
+      Coordinator coordinator,
+      RpcChannel standby,
+      Consumer<String> resignationHandler) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.standby = standby;
+    this.resignationHandler = resignationHandler;
+  }
+
+  /** Returns why the standby should replace the active coordinator, or null if it should not. */
+  static @Nullable String findResignationReason(Reachability active, ElectionStatus standby) {
+    if (!standby.hasReachability() || !standby.getDelayReason().isEmpty()) {
+      return null;
+    }
+    Reachability candidate = standby.getReachability();
+    if (active.getCertificateExpired() != candidate.getCertificateExpired()) {
+      return active.getCertificateExpired()
+          ? "this coordinator's certificate has expired by its clock, but a standby's has not"
+          : null;
+    }
+    return candidate.getCallingServerCount() > active.getCallingServerCount()
+        ? "%d servers call a standby, but only %d reach this coordinator"
+            .formatted(candidate.getCallingServerCount(), active.getCallingServerCount())
+        : null;
+  }
+
+  /** Starts the periodic polls. */
+  void pollStandby() {
+    if (closed) {
+      return;
+    }
+    if (!coordinator.isActive()) {
+      standby.disconnect();
+      finishPoll(null);
+      return;
+    }
+    loop.observe(
+        standby.call(Methods.ELECTION, ElectionRequest.getDefaultInstance(), POLL_TIMEOUT_NANOS),
+        status -> finishPoll(findResignationReason(coordinator.describeReachability(), status)),
+        failure -> finishPoll(null));
+  }
+
+  private void finishPoll(@Nullable String resignationReason) {
+    if (resignationReason == null || !coordinator.isActive()) {
+      adversePollCount = 0;
+    } else if (++adversePollCount >= REQUIRED_POLL_COUNT) {
+      adversePollCount = 0;
+      resignationHandler.accept(resignationReason);
+    }
+    loop.schedule(POLL_INTERVAL_NANOS, this::pollStandby);
+  }
+
+  void close() {
+    closed = true;
+    standby.disconnect();
+  }
+}

@@ -1,0 +1,88 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.coordinator.ModelServer;
+import io.rowshard.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The coordinators reach each other, but the only server does not reach the active one. */
+class IsolatedLeaderTest {
+  @TempDir Path directory;
+  private final List<CoordinatorProcess> coordinators = new ArrayList<>();
+
+  /** Supplies only the ports, the directories and the event loop. */
+  private Ensemble ensemble;
+
+  @BeforeEach
+  void startCoordinators() throws Exception {
+    ensemble = new Ensemble(directory);
+    for (int index = 0; index < 3; index++) {
+      coordinators.add(
+          CoordinatorProcess.start(
+              CoordinatorConfig.builder(index, ensemble.listMemberAddresses()).build(),
+              ensemble.getDirectory(index),
+              null,
+              ensemble.runtime,
+              new SimpleMeterRegistry()));
+    }
+    Ensemble.waitUntil(
+        () ->
+            coordinators.stream().allMatch(CoordinatorProcess::isReady)
+                && coordinators.stream().anyMatch(CoordinatorProcess::isActive));
+  }
+
+  @AfterEach
+  void stopCoordinators() {
+    coordinators.forEach(CoordinatorProcess::close);
+    ensemble.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyThatTheServerReachesBecomesActive(boolean stopsOtherStandby) throws Exception {
+    int leaderIndex =
+        IntStream.range(0, 3)
+            .filter(index -> coordinators.get(index).isActive())
+            .findAny()
+            .orElseThrow();
+    // ZooKeeper ranks the lower index last.
+    int standbyIndex = leaderIndex == 0 ? 1 : 0;
+    if (stopsOtherStandby) {
+      coordinators.get(3 - leaderIndex - standbyIndex).close();
+    }
+
+    AtomicBoolean hasMap = new AtomicBoolean();
+    startServer(ensemble.listMemberAddresses().get(standbyIndex), hasMap);
+
+    Ensemble.waitUntil(hasMap::get);
+    assertThat(coordinators.get(standbyIndex).isActive()).isTrue();
+  }
+
+  private void startServer(Address coordinator, AtomicBoolean hasMap) throws IOException {
+    ensemble.runtime.call(
+        () -> {
+          ModelServer server =
+              new ModelServer(
+                  ensemble.runtime.getEventLoop(),
+                  ensemble.runtime.createNetwork(),
+                  ensemble.getServerAddress(0),
+                  List.of(coordinator));
+          server.mapListener = update -> hasMap.set(true);
+          server.register();
+          return server;
+        });
+  }
+}

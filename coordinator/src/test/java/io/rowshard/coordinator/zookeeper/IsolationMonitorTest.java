@@ -1,0 +1,60 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.protocol.proto.Reachability;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IsolationMonitorTest {
+  @ParameterizedTest
+  @CsvSource({
+    "0, false, 0, false, false",
+    "2, false, 2, false, false",
+    "3, false, 2, false, false",
+    "2, false, 3, false, true",
+    "5, true,  0, false, true",
+    "5, true,  0, true,  false",
+    "0, false, 5, true,  false"
+  })
+  void resignsOnlyForAStandbyThatCanServeMoreServers(
+      int activeServerCount,
+      boolean isActiveExpired,
+      int standbyServerCount,
+      boolean isStandbyExpired,
+      boolean expectsResignation) {
+    ElectionStatus standby =
+        ElectionStatus.newBuilder()
+            .setReachability(createReachability(standbyServerCount, isStandbyExpired))
+            .build();
+
+    String reason =
+        IsolationMonitor.findResignationReason(
+            createReachability(activeServerCount, isActiveExpired), standby);
+
+    assertThat(reason != null).as("reason=%s", reason).isEqualTo(expectsResignation);
+  }
+
+  @Test
+  void ignoresAStandbyOutsideTheQuorumOrWithoutAReport() {
+    Reachability active = createReachability(0, true);
+    ElectionStatus outsideQuorum =
+        ElectionStatus.newBuilder()
+            .setDelayReason("too few coordinators are reachable")
+            .setReachability(createReachability(5, false))
+            .build();
+
+    assertThat(IsolationMonitor.findResignationReason(active, outsideQuorum)).isNull();
+    assertThat(IsolationMonitor.findResignationReason(active, ElectionStatus.getDefaultInstance()))
+        .isNull();
+  }
+
+  private static Reachability createReachability(int serverCount, boolean isExpired) {
+    return Reachability.newBuilder()
+        .setCallingServerCount(serverCount)
+        .setCertificateExpired(isExpired)
+        .build();
+  }
+}

@@ -1,0 +1,77 @@
+package io.rowshard.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.MetadataStore.Activation;
+import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * The leader and one follower commit batches on which no reachable server has acted. The leader
+ * stops, that follower's disk is restored to an earlier state, and it forms a quorum with the third
+ * member.
+ */
+class StaleQuorumTest {
+  private static final ByteString VALUE = ByteString.copyFromUtf8("committed");
+
+  @TempDir Path directory;
+  private Ensemble ensemble;
+  private int currentIndex;
+  private long lostVersion;
+  private Activation staleActivation;
+
+  @BeforeEach
+  void electStaleQuorum() throws Exception {
+    ensemble = new Ensemble(directory);
+    Activation activation = ensemble.createCluster();
+    currentIndex = ensemble.waitForLeader();
+    int restoredIndex = (currentIndex + 1) % 3;
+    int laggingIndex = (currentIndex + 2) % 3;
+    ensemble.stop(laggingIndex);
+    ensemble.commit(activation, List.of(new Write("earlier", VALUE)));
+    Ensemble.copyDirectory(ensemble.getDirectory(restoredIndex), directory.resolve("backup"));
+    ensemble.commit(activation, List.of(new Write("first", VALUE)));
+    lostVersion = ensemble.commit(activation, List.of(new Write("second", VALUE)));
+    ensemble.stop(0, 1, 2);
+    Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(restoredIndex));
+    ensemble.start(restoredIndex, laggingIndex);
+    staleActivation = ensemble.acquireTerm();
+  }
+
+  @AfterEach
+  void stopEnsemble() {
+    ensemble.close();
+  }
+
+  @Test
+  @ExpectedToFail("No running node has a trace of the batches")
+  void quorumHasEveryCommittedBatch() {
+    assertThat(staleActivation.entries()).containsKeys("first", "second");
+  }
+
+  @Test
+  void memberWithTheOnlyCurrentCopyArchivesItBeforeItJoins() throws Exception {
+    ensemble.start(currentIndex);
+    ensemble.waitUntilJoined(currentIndex);
+    ensemble.stop(0, 1, 2);
+
+    Path memberDirectory = ensemble.getDirectory(currentIndex);
+    Path archive = memberDirectory.resolve("replaced-" + lostVersion);
+    assertThat(archive).isDirectory();
+    Ensemble.copyDirectory(archive, memberDirectory.resolve("version-2"));
+    ensemble.start(currentIndex);
+    assertThat(ensemble.readReplica(currentIndex)).containsKeys("first", "second");
+
+    // A server that acted on the archived version returns.
+    ensemble.publishVersion(lostVersion, 0);
+    ensemble.restartOnly(0, 1, 2);
+    assertThat(ensemble.acquireTerm().entries()).containsKeys("first", "second");
+  }
+}
