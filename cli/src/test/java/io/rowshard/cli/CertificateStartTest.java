@@ -17,6 +17,8 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.PemFiles;
 import io.rowshard.runtime.TlsCredentials;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -43,6 +45,10 @@ final class CertificateStartTest {
     TlsCredentials credentials = TlsCredentials.load(issueCertificate("own", Duration.ofDays(2)));
     credentials.verify(Role.NODE);
     PingResponse expected = PingResponse.newBuilder().setIncarnation(7).build();
+    Address address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
 
     try (NettyRuntime runtime = NettyRuntime.create("tls", NettyRuntime::halt)) {
       CompletableFuture<PingResponse> response =
@@ -51,8 +57,7 @@ final class CertificateStartTest {
                 Network network = runtime.createNetwork(credentials);
                 RpcServer server = new RpcServer(network, 1 << 20);
                 server.register(Methods.PING, (request, responder) -> responder.respond(expected));
-                int port = server.listen(new Address("127.0.0.1", 0), 1 << 20).getPort();
-Address address = new Address("127.0.0.1", port);
+                server.listen(address, 1 << 20);
                 return new RpcChannel(runtime.getEventLoop(), network, address)
                     .call(Methods.PING, Empty.getDefaultInstance(), SECONDS.toNanos(60));
               });

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Locator {
   private static final long NOT_WATCHING = Long.MIN_VALUE;
 
+  /** Bounds the handshakes with which a client learns that a large cluster refuses it. */
+  private static final int MAX_REFUSAL_COUNT = 16;
+
   private final ClientContext context;
   private final LocationCache cache;
   private final ServerChannels channels;
@@ -54,6 +57,9 @@ public final class Locator {
   private long nextFetchNanos;
   private long minVersion;
   private boolean isClusterDown;
+
+  /** The fetches that servers have refused since the last response. */
+  private long refusalCount;
 
   /** The latest time since which a caller of {@link #watchMap} has waited. */
   private long watchStartNanos = NOT_WATCHING;
@@ -356,6 +362,7 @@ public final class Locator {
     failureRetries.recordProgress();
     lastResponseNanos = nowNanos;
     isClusterDown = false;
+    refusalCount = 0;
     silentPollCount = 0;
     MapUpdate update = response.getMap();
     List<String> deniedTables = response.getDeniedTableNamesList();
@@ -411,8 +418,10 @@ public final class Locator {
       waiters.failThrough(Long.MAX_VALUE, new HandshakeException(lastFailure));
     } else if (!isRefused) {
       waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
-    } else if (cache.getVersion() == 0 && channels.hasResponsiveBootstrapServer()) {
-      nextFetchNanos = nowNanos; // The fault may be in that one server's certificates.
+    } else if (cache.getVersion() == 0
+        ? channels.hasResponsiveBootstrapServer()
+        : ++refusalCount < MAX_REFUSAL_COUNT && channels.hasResponsiveServer()) {
+      nextFetchNanos = nowNanos; // The fault may be in that one server's certificates or clock.
     } else {
       waiters.failThrough(Long.MAX_VALUE, new RpcException(Code.PERMISSION_DENIED, lastFailure));
     }
