@@ -1,5 +1,8 @@
 package io.rowshard.hbase;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.util.Bytes;
 
@@ -23,6 +27,7 @@ import org.apache.hadoop.hbase.util.Bytes;
  * <p>Several connections may do so at once, and the family can be added again when the first has
  * finished. The others must not delete its new cells. So they delete only cells that they read
  * while the marker was still present, and only if those still have the timestamps that they read.
+ * An idempotency key also protects cells that are written again with their old timestamps.
  */
 record FamilyDeletion(
     RowshardClient client, Schemas schemas, TableVersion table, Bytes family, long deletionId) {
@@ -59,16 +64,11 @@ record FamilyDeletion(
     try (RowScanner scanner =
         client.scan(name, HConstants.EMPTY_START_ROW, HConstants.EMPTY_END_ROW, options)) {
       for (Row row : scanner) {
-        byte[] key = row.getKey();
-        List<byte[]> columns = row.getColumns();
-        long[] timestampsMillis = row.getTimestamps();
-        for (int index = 0; index < columns.size(); index++) {
-          if (index == 0 || batch.isEmpty()) {
-            batch.add(new RowMutations(name, key));
-          }
-          Delete delete = new Delete(name, key).add(columns.get(index));
-          batch.get(batch.size() - 1).add(delete.exactTimestamp(timestampsMillis[index]));
-          if (++cellCount == BATCH_CELL_COUNT) {
+        List<Delete> deletes = createDeletes(name, row);
+        for (List<Delete> part : Lists.partition(deletes, BATCH_CELL_COUNT)) {
+          batch.add(combineDeletes(name, row, part));
+          cellCount += part.size();
+          if (cellCount >= BATCH_CELL_COUNT) {
             if (!writeBatchIfPending(batch)) {
               return;
             }
@@ -79,6 +79,30 @@ record FamilyDeletion(
       }
     }
     writeBatchIfPending(batch);
+  }
+
+  private static List<Delete> createDeletes(String name, Row row) {
+    byte[] key = row.getKey();
+    long[] timestampsMillis = row.getTimestamps();
+    List<byte[]> columns = row.getColumns();
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index ->
+                new Delete(name, key)
+                    .add(columns.get(index))
+                    .exactTimestamp(timestampsMillis[index]))
+        .toList();
+  }
+
+  private RowMutations combineDeletes(String name, Row row, List<Delete> deletes) {
+    RowMutations mutation = new RowMutations(name, row.getKey());
+    Hasher hasher = Hashing.murmur3_128().newHasher().putLong(deletionId);
+    for (Delete delete : deletes) {
+      mutation.add(delete);
+      byte[] column = delete.getColumn(0);
+      hasher.putInt(column.length).putBytes(column).putLong(delete.getTimestamp());
+    }
+    return mutation.idempotencyKey(hasher.hash().asBytes());
   }
 
   /** Returns false, and writes nothing, if another connection has completed the deletion. */

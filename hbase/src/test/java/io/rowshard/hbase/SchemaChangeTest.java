@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.cli.LocalCluster;
+import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableDescription;
 import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,12 +21,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
@@ -43,6 +49,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -138,6 +145,41 @@ final class SchemaChangeTest {
   }
 
   @Test
+  void delayedDeleteKeepsACellWithAnotherTimestamp() throws Exception {
+    assertCellSurvivesDelayedDelete("other_timestamp", 2, /* deletesRow= */ true);
+  }
+
+  @Test
+  void delayedDeleteKeepsACellWithTheOldTimestamp() throws Exception {
+    assertCellSurvivesDelayedDelete("old_timestamp", 1, /* deletesRow= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers do not fence a completed deletion",
+      withExceptions = AssertionError.class)
+  void delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow() throws Exception {
+    assertCellSurvivesDelayedDelete("deleted_row", 1, /* deletesRow= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "servers do not enforce schemas", withExceptions = AssertionError.class)
+  void bufferedRowDoesNotReachADeletedFamily() throws IOException {
+    TableName name = createTable("buffered", FAMILY, OTHER_FAMILY);
+    Configuration configuration = new Configuration(connection.getConfiguration());
+    configuration.setInt(RowshardConnection.LINGER_KEY, 200_000);
+    configuration.setInt(HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, 600_000);
+    try (Connection lingering = ConnectionFactory.createConnection(configuration);
+        BufferedMutator mutator =
+            lingering.getBufferedMutator(
+                new BufferedMutatorParams(name).listener((failure, source) -> {}))) {
+      mutator.mutate(createPut(FAMILY));
+      admin.deleteColumnFamily(name, FAMILY);
+    }
+    assertThat(readRow(name).containsColumn(FAMILY, KEY)).isFalse();
+  }
+
+  @Test
   void readsIncludeAFamilyThatTheCachedDescriptorLacks() throws IOException {
     TableName name = createTable("filtered", FAMILY);
     byte[] qualifier = Bytes.toBytes("q");
@@ -225,6 +267,43 @@ final class SchemaChangeTest {
     assertThat(readRow(name).isEmpty()).isTrue();
     TableDescription table = schemas.loadTable(name).state().description();
     assertThat(table.grants()).containsEntry("worker", Set.of(Permission.READ));
+  }
+
+  /**
+   * One connection's deletes arrive after another has completed the deletion and added the family.
+   */
+  private static void assertCellSurvivesDelayedDelete(
+      String text, long timestampMillis, boolean deletesRow) throws Exception {
+    TableName name = TableName.valueOf(text);
+    admin.createTable(createDescriptor(name, FAMILY, OTHER_FAMILY));
+    Table table = connection.getTable(name);
+    table.put(new Put(KEY).addColumn(FAMILY, KEY, 1, KEY));
+    FamilyDeletion deletion = commitDeletion(name);
+    ClientConfig config =
+        ClientConfig.builder()
+            .bootstrapServers(cluster.getBootstrapServers())
+            .linger(Duration.ofSeconds(200))
+            .deliveryTimeout(Duration.ofSeconds(600))
+            .build();
+    try (RowshardClient lingering = RowshardClient.connect(config)) {
+      var delayed =
+          new FamilyDeletion(
+              lingering, schemas, deletion.table(), deletion.family(), deletion.deletionId());
+      var call = startCall(delayed::completeDeletion);
+      while (!call.isDone() && lingering.getMetrics().getBufferedBytes() == 0) {
+        Thread.sleep(10);
+      }
+      if (deletesRow) {
+        table.delete(new Delete(KEY));
+      }
+      deletion.completeDeletion();
+      admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(FAMILY));
+      table.put(new Put(KEY).addColumn(FAMILY, KEY, timestampMillis, KEY));
+      assertThat(call).isNotDone();
+      lingering.flush();
+      assertThat(call.get()).isEmpty();
+    }
+    assertThat(readRow(name).getValue(FAMILY, KEY)).isEqualTo(KEY);
   }
 
   /** Commits the deletion of {@link #FAMILY}, as a caller does that then pauses or crashes. */

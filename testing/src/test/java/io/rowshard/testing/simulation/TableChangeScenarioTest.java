@@ -23,6 +23,7 @@ import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -133,6 +134,30 @@ final class TableChangeScenarioTest {
     awaitCommand(admin.dropTable(TABLE).thenCompose(unused -> admin.createTable(TABLE, List.of())));
 
     assertSavedPutIsInNewTable();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void putAfterVisibleTruncationIsNotSavedInDroppedTable(Fault fault) {
+    TableInfo table = simulation.await(admin.getClusterStatus()).getTables(0);
+    AdminRequest.ChangeTable command =
+        AdminRequest.ChangeTable.newBuilder()
+            .setName(TABLE)
+            .setExpectedMapVersion(table.getMapVersion())
+            .setTruncateTable(AdminRequest.ChangeTable.TruncateTable.getDefaultInstance())
+            .build();
+    injectFault(fault);
+    CompletableFuture<Void> truncation = admin.changeTableConditionally(command);
+    while (!truncation.isDone()
+        && simulation.await(admin.listTables()).stream()
+            .allMatch(listed -> listed.id() == table.getTableId())) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    getProcess(owner).resume();
+
+    assertSavedPutIsInNewTable();
+    simulation.await(truncation);
+    assertThat(simulation.await(admin.listTables()).get(0).id()).isGreaterThan(table.getTableId());
   }
 
   @ParameterizedTest
