@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -37,16 +38,7 @@ final class DirectoryStore implements ObjectStore {
 
   @Override
   public void createDirectory(String directory) throws IOException {
-    createDirectories(root.resolve(directory));
-  }
-
-  private static void createDirectories(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Path parent = requireNonNull(directory.getParent());
-      createDirectories(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
+    DurableFiles.createDirectories(root.resolve(directory));
   }
 
   @Override
@@ -62,7 +54,7 @@ final class DirectoryStore implements ObjectStore {
     } finally {
       Files.deleteIfExists(temporary);
     }
-    syncDirectory(requireNonNull(target.getParent()));
+    DurableFiles.syncPath(requireNonNull(target.getParent()));
   }
 
   private static FileChannel createFile(Path path) throws IOException {
@@ -74,12 +66,6 @@ final class DirectoryStore implements ObjectStore {
           "directory %s is missing or not writable; every server must mount it at this path"
               .formatted(path.getParent()),
           e);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 

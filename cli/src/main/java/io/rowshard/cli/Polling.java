@@ -3,6 +3,7 @@ package io.rowshard.cli;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Waits for the state of other processes. */
 final class Polling {
@@ -17,7 +18,7 @@ final class Polling {
 
   /** Returns whether {@code condition} was met within {@code timeout}. */
   static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     while (!condition.isMet()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;

@@ -2,7 +2,10 @@ package io.rowshard.cli;
 
 import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.BackupCommand;
 import io.rowshard.cli.admin.RangeCommand;
@@ -12,6 +15,7 @@ import io.rowshard.cli.admin.SnapshotCommand;
 import io.rowshard.cli.admin.StatusCommand;
 import io.rowshard.cli.admin.TableCommand;
 import io.rowshard.cli.certs.CertsCommand;
+import io.rowshard.cli.data.ByteEncoding;
 import io.rowshard.cli.data.ExportCommand;
 import io.rowshard.cli.data.ImportCommand;
 import io.rowshard.cli.data.ReadCommands;
@@ -20,7 +24,10 @@ import io.rowshard.cli.node.CoordinatorCommand;
 import io.rowshard.cli.node.ServerCommand;
 import io.rowshard.cli.node.Version;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.FlushException;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.node.config.ConfigException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -118,10 +125,39 @@ public final class RowshardCommand {
     addHelpOptions(commandLine);
     return commandLine
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(RowshardCommand::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(RowshardCommand::reportUsageError)
         .setExecutionExceptionHandler(RowshardCommand::reportFailure);
+  }
+
+  private static int executeCommand(ParseResult arguments) {
+    CommandLine command = requireNonNull(Iterables.getLast(arguments.asCommandLineList()));
+    checkArguments(command, arguments.originalArgs());
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    if (exitCode != 0 || !command.getOut().checkError()) {
+      return exitCode;
+    }
+    command.getErr().println("error: the command succeeded, but cannot write to standard output");
+    // After a write, any other exit code would say that it must be repeated.
+    return command.getCommand() instanceof WriteCommands.WriteCommand ? 0 : ExitCode.SOFTWARE;
+  }
+
+  private static void checkArguments(CommandLine command, List<String> originalArguments) {
+    ParseResult arguments = command.getParseResult();
+    if (arguments.isUsageHelpRequested() && !arguments.matchedPositionals().isEmpty()) {
+      throw new ParameterException(
+          command,
+          "-h and --help take no other arguments; put -- before arguments that start with a dash");
+    }
+    try {
+      originalArguments.forEach(
+          argument -> ByteEncoding.TEXT.parseArgument("an argument", argument));
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command, e.getMessage(), e);
+    }
   }
 
   private static void addHelpOptions(CommandLine command) {
@@ -180,9 +216,18 @@ public final class RowshardCommand {
     if (failure instanceof ConfigException || failure instanceof IllegalArgumentException) {
       return ExitCode.USAGE;
     }
+    if (Throwables.getCausalChain(failure).stream().anyMatch(RowshardCommand::hasUnknownOutcome)) {
+      return WriteCommands.EXIT_OUTCOME_UNKNOWN;
+    }
     return failure instanceof IOException || failure instanceof RowshardException
         ? ExitCode.SOFTWARE
         : ABORT_EXIT_STATUS;
+  }
+
+  private static boolean hasUnknownOutcome(Throwable failure) {
+    return failure instanceof FlushException flush
+        ? flush.getFailures().stream().anyMatch(RowshardCommand::hasUnknownOutcome)
+        : failure instanceof WriteException write && write.getStatus() == WriteStatus.UNKNOWN;
   }
 
   /** The messages of these file system exceptions hold only the path. */

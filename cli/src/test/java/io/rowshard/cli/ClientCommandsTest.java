@@ -187,7 +187,8 @@ final class ClientCommandsTest {
     assertThat(runSuccessfully("import", table, writeFile("in.csv", content)))
         .isEqualTo("imported 2 rows\n");
 
-    assertThat(runSuccessfully("export", table, "-", "--format", "csv")).isEqualTo(CLEAN_CSV);
+    assertThat(runSuccessfully("export", table, "-", "--format", "csv", "--plain"))
+        .isEqualTo(CLEAN_CSV);
   }
 
   @Test
@@ -281,12 +282,12 @@ final class ClientCommandsTest {
 
   @Test
   void selectedColumnsKeepEmptyCells() {
-    runSuccessfully("put", table, "r", "a=", "b=x;=1+1;y", "c=3");
+    runSuccessfully("put", table, "r", "a=", "b=x;=1+1;y", "c=3", "--timestamp=5");
 
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=c"))
-        .isEqualTo("key,c\r\nr,3\r\n");
+        .isEqualTo("key,c,_rowshard\r\nr,3,timestamp=5\r\n");
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=b,a"))
-        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,empty=a&escaping=all\r\n");
+        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,empty=a&escaping=all&timestamp=5\r\n");
   }
 
   @Test
@@ -309,7 +310,7 @@ final class ClientCommandsTest {
     Path input =
         writeFile(
             "large.jsonl",
-            "{\"key\":\"r\",\"a\":\"%s\",\"b\":\"%s\",\"_rowshard\":\"value-encoding=hex\"}\n"
+            "{\"key\":\"r\",\"a\":\"%s\",\"b\":\"%s\",\"_rowshard\":\"value-encoding=hex&timestamp=5\"}\n"
                 .formatted(value, value));
     Path output = directory.resolve("large-export.jsonl");
 

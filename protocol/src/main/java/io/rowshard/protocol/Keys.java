@@ -6,9 +6,12 @@ import com.google.common.base.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Row keys and column names: their unsigned lexicographic order, and their display. */
 public final class Keys {
+  private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("\\\\x[0-9a-f]{2}");
+
   private Keys() {}
 
   public static int compare(
@@ -43,10 +46,15 @@ public final class Keys {
         && (endKey.length == 0 || Arrays.compareUnsigned(key, endKey) < 0);
   }
 
-  /** Formats {@code key} on one line that is safe for a terminal: as UTF-8 text, or escaped. */
+  /**
+   * Formats {@code key} on one line that is safe for a terminal: as UTF-8 text, or escaped.
+   * Different keys give different results.
+   */
   public static String formatForDisplay(byte[] key) {
     String text = new String(key, UTF_8);
-    return Utf8.isWellFormed(key) && text.chars().noneMatch(Character::isISOControl)
+    return Utf8.isWellFormed(key)
+            && text.chars().noneMatch(Character::isISOControl)
+            && !ESCAPE_SEQUENCE.matcher(text).find()
         ? text
         : escapeBytes(key);
   }

@@ -50,7 +50,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Creates {@code directory} if necessary, and fails if another process is using it. */
   public static FileDisk open(Path directory) throws IOException {
-    createDurably(directory.toAbsolutePath());
+    DurableFiles.createDirectories(directory.toAbsolutePath());
     FileChannel lock = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
     try {
       if (!tryLock(lock)) {
@@ -68,15 +68,6 @@ public final class FileDisk implements Disk, Closeable {
       return channel.tryLock() != null;
     } catch (OverlappingFileLockException e) {
       return false;
-    }
-  }
-
-  private static void createDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
     }
   }
 
@@ -134,13 +125,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory() throws IOException {
-    syncDirectory(directory);
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(directory);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.InetAddresses;
+import io.rowshard.runtime.DurableFiles;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.PemFiles;
@@ -73,7 +74,8 @@ public final class CertificateAuthority {
 
   /** Creates an authority. Never overwrites a file. */
   public static CertificateAuthority create(Path directory, Duration validity) throws IOException {
-    prepareDirectory(directory, List.of(KEY_FILE, TlsCredentials.AUTHORITY_FILE));
+    List<String> fileNames = List.of(KEY_FILE, TlsCredentials.AUTHORITY_FILE);
+    prepareDirectory(directory, fileNames);
     KeyPair keys = generateKeys();
     X500Principal name =
         new X500Principal("CN=Rowshard authority " + Long.toHexString(RANDOM.nextLong()));
@@ -83,6 +85,7 @@ public final class CertificateAuthority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     writeKey(directory.resolve(KEY_FILE), keys.getPrivate());
     writeCertificate(directory.resolve(TlsCredentials.AUTHORITY_FILE), builder, keys.getPrivate());
+    syncFiles(directory, fileNames);
     return open(directory);
   }
 
@@ -131,17 +134,25 @@ public final class CertificateAuthority {
               .toArray(GeneralName[]::new);
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
-    prepareDirectory(
-        outputDirectory,
+    List<String> fileNames =
         List.of(
             TlsCredentials.KEY_FILE,
             TlsCredentials.CERTIFICATE_FILE,
-            TlsCredentials.AUTHORITY_FILE));
+            TlsCredentials.AUTHORITY_FILE);
+    prepareDirectory(outputDirectory, fileNames);
     writeKey(outputDirectory.resolve(TlsCredentials.KEY_FILE), keys.getPrivate());
     writeCertificate(outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE), builder, key);
     Files.copy(
         directory.resolve(TlsCredentials.AUTHORITY_FILE),
         outputDirectory.resolve(TlsCredentials.AUTHORITY_FILE));
+    syncFiles(outputDirectory, fileNames);
+  }
+
+  private static void syncFiles(Path directory, List<String> fileNames) throws IOException {
+    for (String name : fileNames) {
+      DurableFiles.syncPath(directory.resolve(name));
+    }
+    DurableFiles.syncPath(directory);
   }
 
   private static GeneralName convertHost(String host) {
@@ -202,7 +213,7 @@ public final class CertificateAuthority {
         throw new FileAlreadyExistsException(directory.resolve(name).toString());
       }
     }
-    Files.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
   }
 
   private static void writeKey(Path file, PrivateKey key) throws IOException {

@@ -1,9 +1,10 @@
 package io.rowshard.cli.data;
 
+import static io.rowshard.runtime.DurableFiles.syncPath;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -62,12 +63,6 @@ final class AtomicFile implements Closeable {
       Files.move(partialFile, file);
     }
     syncPath(file.resolveSibling(".")); // Makes the rename durable.
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(/* metaData= */ true);
-    }
   }
 
   @Override

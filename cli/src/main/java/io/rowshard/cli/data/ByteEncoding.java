@@ -11,6 +11,9 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How a key, a column name or a value is written in arguments, files and output. */
@@ -45,6 +48,26 @@ public enum ByteEncoding {
         "%s is not valid in this locale's character set; set LC_ALL=C.UTF-8, or use the hex encoding",
         subject);
     return parse(subject, argument);
+  }
+
+  /**
+   * Finds the first {@code separator} after the name that starts {@code argument}, or returns null.
+   * In base64, that name may end with its padding.
+   */
+  @Nullable MatchResult findSeparator(String argument, Pattern separator) {
+    Matcher matcher = separator.matcher(argument);
+    if (!matcher.find()) {
+      return null;
+    }
+    MatchResult first = matcher.toMatchResult();
+    String padding = this == BASE64 ? "=".repeat(Math.floorMod(-first.start(), 4)) : "";
+    if (!argument.startsWith(padding, first.start())) {
+      return first;
+    }
+    if (matcher.region(first.start() + padding.length(), argument.length()).lookingAt()) {
+      return matcher.toMatchResult();
+    }
+    return padding.length() == 1 ? first : null;
   }
 
   /** Returns {@code bytes} in this encoding, or null if it is {@link #TEXT} and they are not. */

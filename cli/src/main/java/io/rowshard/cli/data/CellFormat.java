@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -47,15 +48,27 @@ final class CellFormat {
     return format;
   }
 
+  /** Compares bytes, because a name has several spellings in hex and base64. */
+  boolean isCounter(byte[] name) {
+    return !counters.isEmpty()
+        && (counters.contains(columnEncoding.format(name))
+            || (columnEncoding != ByteEncoding.TEXT
+                && counters.stream()
+                    .anyMatch(
+                        counter ->
+                            Arrays.equals(columnEncoding.parse("--counter", counter), name))));
+  }
+
   byte[] parseValue(String column, String text) {
-    return counters.contains(column)
+    return isCounter(columnEncoding.parse("column", column))
         ? Longs.toByteArray(parseInteger(column, text))
         : valueEncoding.parse("the value of column '" + column + "'", text);
   }
 
   /** Returns a cell's value if it is in a counter column and has a counter's length, else null. */
-  @Nullable Long findCounter(String column, byte[] value) {
-    return value.length == Long.BYTES && counters.contains(column)
+  @Nullable Long findCounter(byte[] name, byte[] value) {
+    return value.length == Long.BYTES
+            && (isCounter(name) || counters.contains(columnEncoding.formatForDisplay(name)))
         ? Longs.fromByteArray(value)
         : null;
   }

@@ -6,7 +6,7 @@ import io.rowshard.client.Condition;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +14,7 @@ import picocli.CommandLine.Option;
 
 /** The options that make a write conditional. */
 final class ConditionOptions {
-  private static final Pattern COMPARISON =
-      Pattern.compile("(.*?)(!=|<=|>=|[=<>])(.*)", Pattern.DOTALL);
+  private static final Pattern OPERATOR = Pattern.compile("!=|<=|>=|[=<>]");
 
   @Option(
       names = "--if",
@@ -38,7 +37,9 @@ final class ConditionOptions {
 
   /** Returns null if no option is set. {@code valueParser} takes a column and its value. */
   @Nullable Condition parseCondition(
-      Function<String, byte[]> columnParser, BiFunction<String, String, byte[]> valueParser) {
+      ByteEncoding columnEncoding,
+      Function<String, byte[]> columnParser,
+      BiFunction<String, String, byte[]> valueParser) {
     checkArgument(
         Stream.of(comparison, absentColumn, presentColumn).filter(Objects::nonNull).count() <= 1,
         "only one of --if, --if-absent and --if-present may be given");
@@ -51,14 +52,15 @@ final class ConditionOptions {
     if (comparison == null) {
       return null;
     }
-    Matcher matcher = COMPARISON.matcher(comparison);
+    MatchResult operator = columnEncoding.findSeparator(comparison, OPERATOR);
     checkArgument(
-        matcher.matches(),
+        operator != null,
         "--if='%s' must have the form COLUMN=VALUE, or use one of !=, <, <=, > and >=",
         comparison);
-    byte[] column = columnParser.apply(matcher.group(1));
-    byte[] value = valueParser.apply(matcher.group(1), matcher.group(3));
-    return switch (matcher.group(2)) {
+    String columnText = comparison.substring(0, operator.start());
+    byte[] column = columnParser.apply(columnText);
+    byte[] value = valueParser.apply(columnText, comparison.substring(operator.end()));
+    return switch (operator.group()) {
       case "!=" -> Condition.isNotEqual(column, value);
       case "<" -> Condition.isLess(column, value);
       case "<=" -> Condition.isLessOrEqual(column, value);

@@ -17,10 +17,12 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /**
- * The first record of a CSV file that names the key column, which also reveals the delimiter.
+ * The first record of a CSV file that names the key column or the metadata column, which also
+ * reveals the delimiter.
  *
  * @param titles the records above the header
  * @param fields the column names, still escaped
+ * @param keyIndex -1 if only the metadata names the key column
  */
 record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> fields, int keyIndex) {
   private static final int SEARCH_LINE_COUNT = 20;
@@ -36,12 +38,15 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
             .filter(delimiter -> prefix.startsWith(options.keyColumn + delimiter))
             .toList();
     for (char delimiter : adjacent.isEmpty() ? options.getDelimiters() : adjacent) {
-      findWithFormat(
-              prefix,
-              baseFormat.builder().setDelimiter(delimiter).get(),
-              options.keyColumn,
-              readOptions)
-          .ifPresent(candidates::add);
+      CSVFormat format = baseFormat.builder().setDelimiter(delimiter).get();
+      Optional<CsvHeader> header = findWithFormat(prefix, format, options.keyColumn, readOptions);
+      // A file with the metadata column has standard quotes, whatever its source had.
+      if (readOptions.quoting == CsvReadOptions.Quoting.NONE
+          && header.filter(found -> hasMetadata(found.fields)).isEmpty()) {
+        CSVFormat unquoted = format.builder().setQuote(null).get();
+        header = findWithFormat(prefix, unquoted, options.keyColumn, readOptions);
+      }
+      header.ifPresent(candidates::add);
     }
     if (candidates.isEmpty()) {
       throw new IOException(
@@ -51,8 +56,16 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
                   SEARCH_LINE_COUNT,
                   ByteEncoding.abbreviate(prefix.lines().findFirst().orElse(""))));
     }
-    // Of several delimiters that fit one line, this returns the preferred one.
-    return Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
+    // Of several delimiters that fit one line, this returns that of the metadata column, or else
+    // the preferred one.
+    return Collections.min(
+        candidates,
+        Comparator.comparingInt(CsvHeader::getLineNumber)
+            .thenComparing(header -> !hasMetadata(header.fields)));
+  }
+
+  static boolean hasMetadata(List<String> fields) {
+    return fields.stream().anyMatch(RecordMetadata::isField);
   }
 
   static boolean isBlank(Collection<String> fields) {
@@ -94,7 +107,9 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
         int keyIndex =
             findKeyIndex(
                 Lists.transform(fields, readOptions.getEscaping(fields)::unescape), keyColumn);
-        if (keyIndex >= 0 && fields.size() > 1 && !isBlank(fields)) {
+        boolean hasKey =
+            keyIndex >= 0 || (FileOptions.isDefaultKeyColumn(keyColumn) && hasMetadata(fields));
+        if (hasKey && fields.size() > 1 && !isBlank(fields)) {
           return Optional.of(new CsvHeader(format, titles, fields, keyIndex));
         }
         titles.add(fields);

@@ -32,7 +32,7 @@ final class CsvReadOptions {
 
   /** Returns whether export's conventions apply to the file with this {@code header}. */
   boolean isExport(List<String> header) {
-    return isLegacyExport || header.stream().anyMatch(RecordMetadata::isField);
+    return isLegacyExport || CsvHeader.hasMetadata(header);
   }
 
   /** Returns the escaping of {@code header}, and of each record that does not name its own. */

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
@@ -36,6 +37,7 @@ final class CsvRecordReader implements RecordReader {
   private record ColumnNames(List<String> list, Set<String> set) {}
 
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
+  private static final int FIELD_OVERHEAD_BYTES = 48;
 
   private final boolean checksLineBreaks;
   private final FormulaEscaping defaultEscaping;
@@ -60,12 +62,7 @@ final class CsvRecordReader implements RecordReader {
     this.warnings = warnings;
     RecordReader.skipByteOrderMark(source);
     CSVFormat baseFormat =
-        CSVFormat.RFC4180
-            .builder()
-            .setIgnoreSurroundingSpaces(!options.isRaw)
-            .setQuote(
-                readOptions.quoting == Quoting.NONE ? null : CSVFormat.RFC4180.getQuoteCharacter())
-            .get();
+        CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(!options.isRaw).get();
     CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options, readOptions);
     parser = found.format().parse(source);
     records = parser.iterator();
@@ -81,7 +78,10 @@ final class CsvRecordReader implements RecordReader {
     header = new CsvHeader(found.format(), found.titles(), fields, found.keyIndex());
     metadataIndex = Iterables.indexOf(fields, RecordMetadata::isField);
     firstImportedIndex =
-        (int) IntStream.range(0, header.keyIndex()).takeWhile(this::isAuxiliaryColumn).count();
+        (int)
+            IntStream.range(0, header.keyIndex() < 0 ? fields.size() : header.keyIndex())
+                .takeWhile(this::isAuxiliaryColumn)
+                .count();
     defaultEscaping = readOptions.getEscaping(fields);
     checksLineBreaks = !readOptions.isExport(fields) && readOptions.quoting == Quoting.CHECKED;
     warnsOfApostrophes = !readOptions.isExport(fields) && !options.isRaw;
@@ -93,7 +93,7 @@ final class CsvRecordReader implements RecordReader {
    * Returns whether the quotes around {@code text} could also be text in two records. Many programs
    * write tab-separated files without any quoting.
    */
-  static boolean hasAmbiguousLineBreak(String text, char delimiter) {
+  private static boolean hasAmbiguousLineBreak(String text, char delimiter) {
     return delimiter == '\t' && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0);
   }
 
@@ -115,7 +115,9 @@ final class CsvRecordReader implements RecordReader {
 
   @Override
   public String getKeyField() {
-    return getColumnNames(defaultEscaping).list().get(header.keyIndex());
+    return header.keyIndex() < 0
+        ? FileOptions.DEFAULT_KEY_COLUMN
+        : getColumnNames(defaultEscaping).list().get(header.keyIndex());
   }
 
   @Override
@@ -268,21 +270,27 @@ final class CsvRecordReader implements RecordReader {
     }
 
     @Override
-    public String formatRejection(String reason, Set<String> counters) {
-      RecordMetadata added = new RecordMetadata();
+    public long getMemoryBytes() {
+      return fields.stream()
+          .mapToLong(field -> FIELD_OVERHEAD_BYTES + (long) Character.BYTES * field.length())
+          .sum();
+    }
+
+    @Override
+    public String formatRejection(String reason, UnaryOperator<String> metadataCompleter) {
       if (metadataIndex < 0) {
+        RecordMetadata added = new RecordMetadata();
         if (Stream.concat(header.fields().stream(), fields.stream())
             .anyMatch(FormulaEscaping::isEscapedDifferently)) {
           added.escaping = FormulaEscaping.ALL;
         }
-        return formatLine(reason, prependMetadata(added.format(), fields));
+        return formatLine(reason, prependMetadata(metadataCompleter.apply(added.format()), fields));
       }
       List<String> texts = new ArrayList<>(fields);
       while (texts.size() <= metadataIndex) {
         texts.add("");
       }
-      added.counters.addAll(counters);
-      texts.set(metadataIndex, added.mergeInto(texts.get(metadataIndex)));
+      texts.set(metadataIndex, metadataCompleter.apply(texts.get(metadataIndex)));
       return formatLine(reason, texts);
     }
 

@@ -26,7 +26,7 @@ final class CsvRecordWriter implements RecordWriter {
   private final CsvLineFormat lineFormat;
   private final boolean hasSelectedColumns;
 
-  /** Omits the metadata column even if import would need it. Formulas are still escaped. */
+  /** Omits the metadata column. Formulas are still escaped. */
   private final boolean isPlain;
 
   private final Set<String> columns;
@@ -39,8 +39,6 @@ final class CsvRecordWriter implements RecordWriter {
   /** Applies, and is named in the metadata, where the default would be unsafe or misread. */
   private final FormulaEscaping explicitEscaping;
 
-  private boolean hasMetadataColumn;
-  private boolean isKeyAmbiguous;
   private boolean headerNeedsExplicitEscaping;
 
   CsvRecordWriter(
@@ -52,14 +50,13 @@ final class CsvRecordWriter implements RecordWriter {
     lineFormat = new CsvLineFormat(delimiter);
     hasSelectedColumns = !selectedColumns.isEmpty();
     columns = hasSelectedColumns ? new LinkedHashSet<>(selectedColumns) : new TreeSet<>();
-    hasMetadataColumn = columns.removeIf(RecordMetadata::isField);
     defaultEscaping = options.isRaw ? FormulaEscaping.NONE : FormulaEscaping.START;
     explicitEscaping = options.isRaw ? FormulaEscaping.NONE : FormulaEscaping.ALL;
   }
 
   /** Returns whether another record could change the header. */
   boolean needsInspection() {
-    return !hasSelectedColumns || (!isPlain && !hasMetadataColumn);
+    return !hasSelectedColumns;
   }
 
   void inspectRecord(FileRecord record) {
@@ -68,10 +65,6 @@ final class CsvRecordWriter implements RecordWriter {
         hasSelectedColumns || columns.size() <= MAX_COLUMN_COUNT,
         "the rows have over %s columns; pass --columns, or use JSON Lines",
         MAX_COLUMN_COUNT);
-    hasMetadataColumn =
-        hasMetadataColumn
-            || !completeMetadata(record).isEmpty()
-            || needsConventions(record.fields().values());
   }
 
   void writeHeader() throws IOException {
@@ -79,13 +72,7 @@ final class CsvRecordWriter implements RecordWriter {
     header.addAll(columns);
     checkArgument(
         !header.contains(""), "a CSV header cannot hold an empty column name; use JSON Lines");
-    isKeyAmbiguous = FileOptions.isKeyAmbiguous(options.keyColumn, header);
     headerNeedsExplicitEscaping = header.stream().anyMatch(this::dependsOnEscaping);
-    hasMetadataColumn =
-        hasMetadataColumn
-            || isKeyAmbiguous
-            || headerNeedsExplicitEscaping
-            || needsConventions(header);
     writeLine(
         header,
         RecordMetadata.FIELD,
@@ -95,13 +82,10 @@ final class CsvRecordWriter implements RecordWriter {
   @Override
   public void writeRecord(FileRecord record) throws IOException {
     String metadataText = completeMetadata(record);
-    if (!header.containsAll(record.fields().keySet())
-        || (!isPlain
-            && !hasMetadataColumn
-            && (!metadataText.isEmpty() || needsConventions(record.fields().values())))) {
+    if (!header.containsAll(record.fields().keySet())) {
       throw new IOException(
-          "row %s changed during the export and needs a column that the header lacks; list the columns and %s in --columns, or use JSON Lines"
-              .formatted(ByteEncoding.abbreviate(getKey(record)), RecordMetadata.FIELD));
+          "row %s changed during the export and needs a column that the header lacks; list the columns in --columns, or use JSON Lines"
+              .formatted(ByteEncoding.abbreviate(getKey(record))));
     }
     List<String> texts = new ArrayList<>(header.size());
     header.forEach(name -> texts.add(record.fields().getOrDefault(name, "")));
@@ -134,21 +118,7 @@ final class CsvRecordWriter implements RecordWriter {
     if (isExplicit) {
       metadata.escaping = explicitEscaping;
     }
-    if (isKeyAmbiguous) {
-      metadata.keyColumn = options.keyColumn;
-    }
     return metadata.format();
-  }
-
-  /** Returns whether import restores {@code texts} only from a file with the metadata column. */
-  private boolean needsConventions(Collection<String> texts) {
-    for (String text : texts) {
-      if (!defaultEscaping.escape(text).equals(text)
-          || CsvRecordReader.hasAmbiguousLineBreak(text, delimiter)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether import must know the escaping in use to restore {@code text}. */
@@ -168,7 +138,7 @@ final class CsvRecordWriter implements RecordWriter {
     for (String text : texts) {
       fields.add(fields.isEmpty() ? escaping.escapeFirstField(text) : escaping.escape(text));
     }
-    if (hasMetadataColumn && !isPlain) {
+    if (!isPlain) {
       fields.add(metadataText);
     }
     writer.write(lineFormat.formatLine(fields));

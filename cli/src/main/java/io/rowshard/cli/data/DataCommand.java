@@ -10,7 +10,6 @@ import picocli.CommandLine.Parameters;
 abstract class DataCommand implements Callable<Integer> {
   static final int EXIT_ROW_NOT_FOUND = 3;
   static final int EXIT_ROWS_REJECTED = 4;
-  static final int EXIT_OUTCOME_UNKNOWN = 5;
   static final int EXIT_CONDITION_FAILED = 6;
 
   @Parameters(index = "0", paramLabel = "TABLE")

@@ -1,6 +1,7 @@
 package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
@@ -11,7 +12,10 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,30 +77,53 @@ public final class ExportCommand extends FileCommand {
   }
 
   private long exportRows(FileOptions.Format format, Writer writer) throws IOException {
-    RowEncoder encoder =
-        new RowEncoder(options.keyColumn, keys.getEncoding(), cells, selectedColumns);
+    RowEncoder encoder = new RowEncoder(options.keyColumn, keys.getEncoding(), cells);
+    Set<String> unseenColumns = new LinkedHashSet<>(parseSelection().keySet());
     try (RowshardClient client = clientOptions.connect(DEFAULT_TIMEOUT)) {
       RecordWriter records =
           format == FileOptions.Format.CSV
               ? startCsv(client, encoder, writer)
               : new JsonRecordWriter(writer, isPlain);
       Progress progress = new Progress(output.getErrorWriter(), "exported", "rows");
-      try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
+      try (RowScanner scanner = interval.openScanner(client, table, keys, createReadOptions())) {
         for (Row row : scanner) {
-          records.writeRecord(encoder.encodeRow(row));
+          FileRecord record = encoder.encodeRow(row);
+          record.fields().keySet().forEach(unseenColumns::remove);
+          records.writeRecord(record);
           progress.incrementCount();
         }
+      }
+      for (String column : unseenColumns) {
+        output.getErrorWriter().println("warning: no exported row has the column '" + column + "'");
       }
       return progress.getCount();
     }
   }
 
+  /** Returns the selected columns by their names in the file. */
+  private Map<String, byte[]> parseSelection() {
+    Map<String, byte[]> columns = new LinkedHashMap<>();
+    for (String argument : selectedColumns) {
+      if (!RecordMetadata.isField(argument)) {
+        byte[] column = cells.columnEncoding.parseArgument("--columns", argument);
+        columns.put(requireNonNullElse(cells.columnEncoding.format(column), argument), column);
+      }
+    }
+    return columns;
+  }
+
+  private ReadOptions createReadOptions() {
+    List<byte[]> columns = List.copyOf(parseSelection().values());
+    return columns.isEmpty() ? ReadOptions.DEFAULT : ReadOptions.DEFAULT.withColumns(columns);
+  }
+
   /** Writes the header, after the scan that determines it. */
   private RecordWriter startCsv(RowshardClient client, RowEncoder encoder, Writer writer)
       throws IOException {
-    CsvRecordWriter records = new CsvRecordWriter(writer, options, selectedColumns, isPlain);
+    CsvRecordWriter records =
+        new CsvRecordWriter(writer, options, parseSelection().keySet(), isPlain);
     Progress progress = new Progress(output.getErrorWriter(), "collected the columns of", "rows");
-    try (RowScanner scanner = interval.openScanner(client, table, keys, ReadOptions.DEFAULT)) {
+    try (RowScanner scanner = interval.openScanner(client, table, keys, createReadOptions())) {
       Iterator<Row> rows = scanner.iterator();
       while (records.needsInspection() && rows.hasNext()) {
         records.inspectRecord(encoder.encodeRow(rows.next()));

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,7 +21,7 @@ final class FileOptions {
   /** Lets a spreadsheet recognize UTF-8. */
   static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  private static final String DEFAULT_KEY_COLUMN = "key";
+  static final String DEFAULT_KEY_COLUMN = "key";
 
   Path file = Path.of("-");
 
@@ -60,11 +59,8 @@ final class FileOptions {
     return matchesKeyColumn(name, DEFAULT_KEY_COLUMN);
   }
 
-  /** Returns whether an import without {@code --key-column} could take a cell for the key. */
-  static boolean isKeyAmbiguous(String keyColumn, Set<String> fieldNames) {
-    return !keyColumn.equals(DEFAULT_KEY_COLUMN)
-        && fieldNames.stream()
-            .anyMatch(name -> !name.equals(keyColumn) && isDefaultKeyColumn(name));
+  static @Nullable String omitDefaultKeyColumn(String keyColumn) {
+    return keyColumn.equals(DEFAULT_KEY_COLUMN) ? null : keyColumn;
   }
 
   boolean isStandardStream() {

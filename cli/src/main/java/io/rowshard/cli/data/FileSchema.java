@@ -3,7 +3,6 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.rowshard.cli.data.RecordReader.InputRecord;
@@ -72,8 +71,14 @@ final class FileSchema {
     }
   }
 
-  Set<String> getCounters() {
-    return Sets.newLinkedHashSet(Iterables.concat(countersByLayout.values()));
+  /** Returns the metadata field {@code text} of a rejected record, so that it needs no flags. */
+  String completeRejectedMetadata(String text) {
+    RecordMetadata added = decoder.describeFlags();
+    if (RecordMetadata.hasProperty(text, "value-encoding")) {
+      added.counters.clear(); // As in CellFormat.applyMetadata.
+    }
+    countersByLayout.values().forEach(added.counters::addAll);
+    return added.mergeInto(text);
   }
 
   private void addMetadata(RecordMetadata metadata) {

@@ -4,20 +4,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rowshard.client.FlushException;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.OverflowPolicy;
-import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.io.PushbackInputStream;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +40,8 @@ public final class ImportCommand extends FileCommand {
   @Option(
       names = "--charset",
       paramLabel = "NAME",
-      description = "Of the file, such as windows-1252 or UTF-16. Default: UTF-8.")
+      description =
+          "Of the file, such as windows-1252 or UTF-16, unless it has the byte order mark of UTF-8. Default: UTF-8.")
   private Charset charset = UTF_8;
 
   @Option(
@@ -47,6 +49,12 @@ public final class ImportCommand extends FileCommand {
       paramLabel = "FILE",
       description = "Receives rejected records with their causes. Default: FILE.rejected.FORMAT.")
   private @Nullable Path rejectsFile;
+
+  @Option(
+      names = "--reset-timestamps",
+      description =
+          "Gives the cells of an export the current time, which restarts their time to live.")
+  private boolean resetsTimestamps;
 
   @Mixin private CsvReadOptions csvOptions = new CsvReadOptions();
 
@@ -70,7 +78,16 @@ public final class ImportCommand extends FileCommand {
   }
 
   private BufferedReader openSource() throws IOException {
-    InputStream input = options.isStandardStream() ? System.in : Files.newInputStream(options.file);
+    byte[] byteOrderMark = String.valueOf(FileOptions.BYTE_ORDER_MARK).getBytes(UTF_8);
+    PushbackInputStream input =
+        new PushbackInputStream(
+            options.isStandardStream() ? System.in : Files.newInputStream(options.file),
+            byteOrderMark.length);
+    byte[] prefix = input.readNBytes(byteOrderMark.length);
+    if (Arrays.equals(prefix, byteOrderMark)) {
+      charset = UTF_8;
+    }
+    input.unread(prefix);
     return new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
   }
 
@@ -99,7 +116,8 @@ public final class ImportCommand extends FileCommand {
           counter);
     }
     unseenCounters.addAll(cells.counters);
-    RowDecoder decoder = new RowDecoder(table, reader.getKeyField(), keys.getEncoding(), cells);
+    RowDecoder decoder =
+        new RowDecoder(table, reader.getKeyField(), keys.getEncoding(), cells, resetsTimestamps);
     FileSchema schema = loadSchema(decoder);
     RowshardClient client =
         RowshardClient.connect(
@@ -181,7 +199,7 @@ public final class ImportCommand extends FileCommand {
     return rejectsFile;
   }
 
-  private List<Put> createPuts(RowDecoder decoder, FileRecord record) {
+  private List<Mutation> createPuts(RowDecoder decoder, FileRecord record) {
     lastKey = record.fields().getOrDefault(decoder.keyColumn(), lastKey);
     unseenCounters.removeIf(record.fields()::containsKey);
     return decoder.decodeRecord(record);

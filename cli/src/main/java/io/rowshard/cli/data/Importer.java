@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rowshard.cli.data.RecordReader.InputRecord;
 import io.rowshard.client.ErrorCode;
-import io.rowshard.client.Put;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import java.io.Closeable;
@@ -14,7 +14,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -38,7 +37,7 @@ final class Importer implements Closeable {
   private final RowshardClient client;
   private final RecordReader reader;
   private final FileSchema schema;
-  private final Function<FileRecord, List<Put>> converter;
+  private final Function<FileRecord, List<Mutation>> converter;
   private final Path rejectsFile;
   private final PrintWriter errors;
   private final Progress progress;
@@ -52,7 +51,7 @@ final class Importer implements Closeable {
       RowshardClient client,
       RecordReader reader,
       FileSchema schema,
-      Function<FileRecord, List<Put>> converter,
+      Function<FileRecord, List<Mutation>> converter,
       Path rejectsFile,
       PrintWriter errors) {
     this.client = client;
@@ -102,7 +101,7 @@ final class Importer implements Closeable {
   }
 
   private PendingRecord startWrite(InputRecord record) throws IOException {
-    List<Put> puts;
+    List<Mutation> puts;
     try {
       FileRecord parsed = record.parseFields();
       schema.completeMetadata(parsed);
@@ -112,15 +111,12 @@ final class Importer implements Closeable {
           record,
           new byte[0],
           CompletableFuture.failedFuture(e),
-          record.formatRejection("", Set.of()).length() + RECORD_OVERHEAD_BYTES);
+          record.getMemoryBytes() + RECORD_OVERHEAD_BYTES);
     }
     byte[] key = puts.get(0).getRowKey();
-    long sizeBytes = (long) key.length + RECORD_OVERHEAD_BYTES;
+    long sizeBytes = record.getMemoryBytes() + key.length + RECORD_OVERHEAD_BYTES;
     CompletableFuture<?> outcome = null;
-    for (Put put : puts) {
-      for (int i = 0; i < put.getColumnCount(); i++) {
-        sizeBytes += put.getColumn(i).length + put.getValue(i).length;
-      }
+    for (Mutation put : puts) {
       CompletableFuture<?> write = client.write(put);
       outcome = outcome == null ? write : CompletableFuture.allOf(outcome, write);
     }
@@ -150,7 +146,7 @@ final class Importer implements Closeable {
       rejects = new AtomicFile(rejectsFile);
       rejects.getWriter().write(reader.formatRejectionHeader());
     }
-    rejects.getWriter().write(record.formatRejection(reason, schema.getCounters()));
+    rejects.getWriter().write(record.formatRejection(reason, schema::completeRejectedMetadata));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
       errors.println("rejected " + ByteEncoding.TEXT.formatForDisplay(reason.getBytes(UTF_8)));
     }

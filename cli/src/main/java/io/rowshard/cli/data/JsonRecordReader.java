@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines. A value other than a string is kept exactly as written; null means no cell. */
@@ -124,7 +124,12 @@ final class JsonRecordReader implements RecordReader {
     }
 
     @Override
-    public String formatRejection(String reason, Set<String> counters) {
+    public long getMemoryBytes() {
+      return (long) Character.BYTES * text.length();
+    }
+
+    @Override
+    public String formatRejection(String reason, UnaryOperator<String> metadataCompleter) {
       return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", text)) + "\n";
     }
   }

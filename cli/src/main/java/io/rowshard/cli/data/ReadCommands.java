@@ -65,7 +65,7 @@ public final class ReadCommands {
       for (byte[] name : row.getColumns()) {
         String column = cells.columnEncoding.formatForDisplay(name);
         byte[] value = requireNonNull(row.getValue(name));
-        Long counter = cells.findCounter(column, value);
+        Long counter = cells.findCounter(name, value);
         lines.add(
             key
                 + "\t"
@@ -88,7 +88,7 @@ public final class ReadCommands {
       for (byte[] name : row.getColumns()) {
         String column = cells.columnEncoding.formatForDisplay(name);
         byte[] value = requireNonNull(row.getValue(name));
-        Long counter = cells.findCounter(column, value);
+        Long counter = cells.findCounter(name, value);
         values.put(column, counter != null ? counter : cells.valueEncoding.toJson(value));
         if (showsTimestamps) {
           timestampsMillis.put(column, row.getTimestamp(name));

@@ -7,12 +7,15 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,11 @@ final class RecordMetadata {
   final Set<String> emptyColumns = new LinkedHashSet<>();
 
   @Nullable FormulaEscaping escaping;
+
+  /** The timestamp of each cell that is not in {@link #cellTimestampsMillis}. */
+  @Nullable Long timestampMillis;
+
+  final Map<String, Long> cellTimestampsMillis = new LinkedHashMap<>();
 
   static boolean isField(String name) {
     return name.equalsIgnoreCase(FIELD);
@@ -58,8 +66,18 @@ final class RecordMetadata {
     return metadata;
   }
 
+  void setEncodings(ByteEncoding keys, CellFormat cells) {
+    keyEncoding = omitDefault(keys);
+    columnEncoding = omitDefault(cells.columnEncoding);
+    valueEncoding = omitDefault(cells.valueEncoding);
+  }
+
+  private static @Nullable ByteEncoding omitDefault(ByteEncoding encoding) {
+    return encoding == ByteEncoding.TEXT ? null : encoding;
+  }
+
   boolean isEmpty() {
-    return counters.isEmpty() && format().isEmpty();
+    return counters.isEmpty() && timestampMillis == null && format().isEmpty();
   }
 
   /** Returns the text of the metadata field, which is empty if no property is set. */
@@ -72,16 +90,32 @@ final class RecordMetadata {
     counters.forEach(column -> addProperty(query, "counter", column));
     emptyColumns.forEach(column -> addProperty(query, "empty", column));
     addProperty(query, "escaping", escaping);
+    addProperty(query, "timestamp", timestampMillis);
+    cellTimestampsMillis.forEach(
+        (column, millis) -> addProperty(query, "cell-timestamp", millis + "." + column));
     return query.toString();
   }
 
-  /** Returns the metadata field {@code text}, which may be invalid, with these properties added. */
+  /**
+   * Returns the metadata field {@code text}, which may be invalid, with these counters and the
+   * other properties that it lacks.
+   */
   String mergeInto(String text) {
-    return Splitter.on('&')
-        .omitEmptyStrings()
-        .splitToStream(text + "&" + format())
+    Splitter splitter = Splitter.on('&').omitEmptyStrings();
+    Stream<String> addedProperties =
+        splitter
+            .splitToStream(format())
+            .filter(
+                property ->
+                    property.startsWith("counter=")
+                        || !hasProperty(text, property.substring(0, property.indexOf('='))));
+    return Stream.concat(splitter.splitToStream(text), addedProperties)
         .distinct()
         .collect(Collectors.joining("&"));
+  }
+
+  static boolean hasProperty(String text, String name) {
+    return ("&" + text).contains("&" + name + "=");
   }
 
   /** Detects a column that was renamed after the export, and so would lose its type. */
@@ -106,9 +140,21 @@ final class RecordMetadata {
       case "counter" -> counters.add(value);
       case "empty" -> emptyColumns.add(value);
       case "escaping" -> escaping = FormulaEscaping.valueOf(constant);
+      case "timestamp" -> timestampMillis = parseTimestamp(value);
+      case "cell-timestamp" -> {
+        List<String> parts = Splitter.on('.').limit(2).splitToList(value);
+        checkArgument(parts.size() == 2);
+        cellTimestampsMillis.put(parts.get(1), parseTimestamp(parts.get(0)));
+      }
       case "lines" -> {} // Earlier exports have it.
       default -> throw new IllegalArgumentException("unknown property " + name);
     }
+  }
+
+  private static long parseTimestamp(String text) {
+    long millis = Long.parseLong(text);
+    checkArgument(millis >= 0);
+    return millis;
   }
 
   private static void addProperty(StringJoiner query, String name, @Nullable Object value) {

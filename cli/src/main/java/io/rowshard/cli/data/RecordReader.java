@@ -2,7 +2,7 @@ package io.rowshard.cli.data;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The records of an import file. */
@@ -21,8 +21,11 @@ interface RecordReader {
      */
     FileRecord parseFields();
 
-    /** Returns this record as a line of the file of rejected rows, given the input's counters. */
-    String formatRejection(String reason, Set<String> counters);
+    /** Returns this record as a line of the file of rejected rows. */
+    String formatRejection(String reason, UnaryOperator<String> metadataCompleter);
+
+    /** Returns an upper estimate of the heap that this record retains. */
+    long getMemoryBytes();
   }
 
   /** Returns the next record that is not blank, or null at the end. */

@@ -3,14 +3,26 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rowshard.client.Delete;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowMutations;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Converts records to puts. A record's metadata takes precedence over the flags. */
-record RowDecoder(String table, String keyColumn, ByteEncoding keyEncoding, CellFormat cells) {
+/**
+ * Converts records to mutations. A record's metadata takes precedence over the flags.
+ *
+ * @param resetsTimestamps ignores the timestamps of the metadata
+ */
+record RowDecoder(
+    String table,
+    String keyColumn,
+    ByteEncoding keyEncoding,
+    CellFormat cells,
+    boolean resetsTimestamps) {
   /** How a record is read, apart from its counters. */
   record Layout(
       String keyField,
@@ -35,8 +47,17 @@ record RowDecoder(String table, String keyColumn, ByteEncoding keyEncoding, Cell
         format.valueEncoding);
   }
 
-  /** Returns one put, or several if the row exceeds the size limit of a mutation. */
-  List<Put> decodeRecord(FileRecord record) {
+  /** Returns the metadata that is equivalent to the flags. */
+  RecordMetadata describeFlags() {
+    RecordMetadata metadata = new RecordMetadata();
+    metadata.keyColumn = FileOptions.isDefaultKeyColumn(keyColumn) ? null : keyColumn;
+    metadata.setEncodings(keyEncoding, cells);
+    metadata.counters.addAll(cells.counters);
+    return metadata;
+  }
+
+  /** Returns one mutation, or several if the row exceeds the limits of one. */
+  List<Mutation> decodeRecord(FileRecord record) {
     RecordMetadata metadata = record.metadata();
     Layout layout = getLayout(metadata);
     String keyField = layout.keyField;
@@ -47,6 +68,8 @@ record RowDecoder(String table, String keyColumn, ByteEncoding keyEncoding, Cell
     byte[] key = layout.keyEncoding.parse("key", keyText);
     CellFormat format = cells.applyMetadata(metadata);
 
+    Long rowMillis = resetsTimestamps ? null : metadata.timestampMillis;
+    int stepsPerCell = rowMillis == null ? 1 : 2;
     List<Put> puts = new ArrayList<>(1);
     Put put = new Put(table, key);
     int putBytes = 0;
@@ -60,17 +83,32 @@ record RowDecoder(String table, String keyColumn, ByteEncoding keyEncoding, Cell
       // The client checks each put separately, which would save a part of a rejected record.
       checkLength("name", column, name, Limits.MAX_COLUMN_NAME_BYTES);
       checkLength("value", column, value, Limits.MAX_CELL_BYTES);
-      int cellBytes = name.length + value.length + CELL_OVERHEAD_BYTES;
-      if (putBytes + cellBytes > MAX_PUT_BYTES) {
+      int cellBytes = value.length + stepsPerCell * (name.length + CELL_OVERHEAD_BYTES);
+      if (putBytes + cellBytes > MAX_PUT_BYTES
+          || (rowMillis != null
+              && put.getColumnCount() == Limits.MAX_EVALUATED_COLUMN_COUNT / stepsPerCell)) {
         puts.add(put);
         put = new Put(table, key);
         putBytes = 0;
       }
-      put.add(name, value);
+      if (rowMillis == null) {
+        put.add(name, value);
+      } else {
+        put.add(name, metadata.cellTimestampsMillis.getOrDefault(column, rowMillis), value);
+      }
       putBytes += cellBytes;
     }
     puts.add(put);
-    return puts;
+    return puts.stream().map(each -> rowMillis == null ? each : createReplacement(each)).toList();
+  }
+
+  /** A put with timestamps would have no effect on newer cells, so they are deleted first. */
+  private Mutation createReplacement(Put put) {
+    Delete delete = new Delete(table, put.getRowKey());
+    for (int index = 0; index < put.getColumnCount(); index++) {
+      delete.add(put.getColumn(index));
+    }
+    return new RowMutations(table, put.getRowKey()).add(delete).add(put);
   }
 
   private static void checkLength(String subject, String column, byte[] bytes, int maxBytes) {

@@ -3,26 +3,20 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowKeys;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Converts rows to the records that export writes. {@link RowDecoder} is its inverse.
- *
- * @param selectedColumns the columns to keep, or none to keep all
- */
-record RowEncoder(
-    String keyColumn, ByteEncoding keyEncoding, CellFormat cells, Set<String> selectedColumns) {
+/** Converts rows to the records that export writes. {@link RowDecoder} is its inverse. */
+record RowEncoder(String keyColumn, ByteEncoding keyEncoding, CellFormat cells) {
 
   FileRecord encodeRow(Row row) {
     RecordMetadata metadata = new RecordMetadata();
-    metadata.keyEncoding = omitDefault(keyEncoding);
-    metadata.columnEncoding = omitDefault(cells.columnEncoding);
-    metadata.valueEncoding = omitDefault(cells.valueEncoding);
+    metadata.setEncodings(keyEncoding, cells);
+    long newestMillis = Longs.max(row.getTimestamps());
+    metadata.timestampMillis = newestMillis;
     String key = keyEncoding.format(row.getKey());
     if (key == null) {
       throw createNotTextError(row, "the key", "--key-encoding hex");
@@ -31,9 +25,6 @@ record RowEncoder(
     fields.put(keyColumn, key);
     for (byte[] name : row.getColumns()) {
       String column = cells.columnEncoding.format(name);
-      if (!selectedColumns.isEmpty() && (column == null || !selectedColumns.contains(column))) {
-        continue;
-      }
       if (column == null) {
         throw createNotTextError(row, "a column name", "--column-encoding hex");
       }
@@ -45,14 +36,17 @@ record RowEncoder(
           !RecordMetadata.isField(column),
           "the column name '%s' is reserved in files; pass --column-encoding hex",
           column);
-      if (cells.counters.contains(column)) {
+      if (row.getTimestamp(name) != newestMillis) {
+        metadata.cellTimestampsMillis.put(column, row.getTimestamp(name));
+      }
+      if (cells.isCounter(name)) {
         metadata.counters.add(column);
         fields.put(column, Long.toString(row.getLong(name)));
       } else {
         fields.put(column, formatValue(row, column, requireNonNull(row.getValue(name))));
       }
     }
-    metadata.keyColumn = FileOptions.isKeyAmbiguous(keyColumn, fields.keySet()) ? keyColumn : null;
+    metadata.keyColumn = FileOptions.omitDefaultKeyColumn(keyColumn);
     return new FileRecord(fields, metadata);
   }
 
@@ -63,10 +57,6 @@ record RowEncoder(
       throw createNotTextError(row, "column " + column, counterFlag + "--value-encoding base64");
     }
     return text;
-  }
-
-  private static @Nullable ByteEncoding omitDefault(ByteEncoding encoding) {
-    return encoding == ByteEncoding.TEXT ? null : encoding;
   }
 
   private static IllegalArgumentException createNotTextError(

@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,10 +34,14 @@ import picocli.CommandLine.Parameters;
 
 /** {@code rowshard put}, {@code increment}, {@code append} and {@code delete}. */
 public final class WriteCommands {
+  public static final int EXIT_OUTCOME_UNKNOWN = 5;
+
   private WriteCommands() {}
 
   /** Writes one mutation and waits for its outcome. */
-  private abstract static class WriteCommand extends DataCommand {
+  public abstract static class WriteCommand extends DataCommand {
+    private static final Pattern EQUALS_SIGN = Pattern.compile("=");
+
     @Mixin private ConditionOptions conditions = new ConditionOptions();
 
     abstract Mutation createMutation(byte[] rowKey);
@@ -45,7 +51,7 @@ public final class WriteCommands {
     }
 
     final @Nullable Condition parseCondition() {
-      return conditions.parseCondition(this::parseColumn, this::parseValue);
+      return conditions.parseCondition(cells.columnEncoding, this::parseColumn, this::parseValue);
     }
 
     final int writeRow(String key) {
@@ -100,11 +106,12 @@ public final class WriteCommands {
     }
 
     /** Passes the two sides of each {@code COLUMN=VALUE} argument to {@code consumer}. */
-    static void splitAssignments(List<String> assignments, BiConsumer<String, String> consumer) {
+    final void splitAssignments(List<String> assignments, BiConsumer<String, String> consumer) {
       for (String assignment : assignments) {
-        int separator = assignment.indexOf('=');
-        checkArgument(separator >= 0, "'%s' must have the form COLUMN=VALUE", assignment);
-        consumer.accept(assignment.substring(0, separator), assignment.substring(separator + 1));
+        MatchResult separator = cells.columnEncoding.findSeparator(assignment, EQUALS_SIGN);
+        checkArgument(separator != null, "'%s' must have the form COLUMN=VALUE", assignment);
+        consumer.accept(
+            assignment.substring(0, separator.start()), assignment.substring(separator.end()));
       }
     }
   }

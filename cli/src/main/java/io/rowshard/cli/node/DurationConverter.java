@@ -1,8 +1,10 @@
 package io.rowshard.cli.node;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.rowshard.node.config.ValueType;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -14,12 +16,19 @@ public final class DurationConverter implements ITypeConverter<Duration> {
           .putAll(ValueType.TIME_UNITS)
           .buildOrThrow();
 
+  /** A table's retention may exceed the range of nanoseconds. */
+  private static final ImmutableMap<String, Long> MILLISECOND_UNITS =
+      ImmutableMap.copyOf(
+          Maps.filterValues(
+              Maps.transformValues(UNITS, TimeUnit.NANOSECONDS::toMillis), millis -> millis > 0));
+
   @Override
   public Duration convert(String text) {
     try {
-      return text.equals("0")
-          ? Duration.ZERO
-          : Duration.ofNanos(ValueType.parseQuantity(text, UNITS));
+      long nanos = text.equals("0") ? 0 : ValueType.parseQuantity(text, UNITS);
+      return nanos < Long.MAX_VALUE
+          ? Duration.ofNanos(nanos)
+          : Duration.ofMillis(ValueType.parseQuantity(text, MILLISECOND_UNITS));
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException("'" + text + "' " + e.getMessage());
     }
@@ -27,6 +36,9 @@ public final class DurationConverter implements ITypeConverter<Duration> {
 
   /** Formats {@code duration} so that {@link #convert} reads it back. */
   public static String format(Duration duration) {
-    return ValueType.formatQuantity(duration.toNanos(), UNITS);
+    long nanos = TimeUnit.NANOSECONDS.convert(duration);
+    return nanos < Long.MAX_VALUE
+        ? ValueType.formatQuantity(nanos, UNITS)
+        : ValueType.formatQuantity(duration.toMillis(), MILLISECOND_UNITS);
   }
 }

@@ -54,8 +54,7 @@ final class FileRoundTripTest {
   void importRestoresExportedRows(@ForAll long seed) throws IOException {
     RandomExport export = new RandomExport(seed);
     FileOptions importOptions = new FileOptions();
-    // Without the flag, import stops unless another column can be taken for the key.
-    if (!export.hasAmbiguousKey()) {
+    if (seed % 2 == 0) {
       importOptions.keyColumn = export.options.keyColumn;
     }
     String csv = export.formatCsv();
@@ -109,7 +108,8 @@ final class FileRoundTripTest {
 
     RecordReader reader = openCsv(csv);
     InputRecord record = requireNonNull(reader.readRecord());
-    String rejects = reader.formatRejectionHeader() + record.formatRejection("cause", Set.of());
+    String rejects =
+        reader.formatRejectionHeader() + record.formatRejection("cause", metadata -> metadata);
 
     assertThat(record.parseFields().fields()).as("%s", csv).isEqualTo(expectedFields);
     assertThat(requireNonNull(openCsv(rejects).readRecord()).parseFields().fields())
@@ -141,13 +141,18 @@ final class FileRoundTripTest {
 
   private static List<Row> readRows(RecordReader reader) throws IOException {
     RowDecoder decoder =
-        new RowDecoder("table", reader.getKeyField(), ByteEncoding.TEXT, new CellFormat());
+        new RowDecoder(
+            "table",
+            reader.getKeyField(),
+            ByteEncoding.TEXT,
+            new CellFormat(),
+            /* resetsTimestamps= */ true);
     FileSchema schema = new FileSchema(decoder);
     List<Row> rows = new ArrayList<>();
     for (InputRecord record; (record = reader.readRecord()) != null; ) {
       FileRecord parsed = record.parseFields();
       schema.completeMetadata(parsed);
-      Put put = Iterables.getOnlyElement(decoder.decodeRecord(parsed));
+      Put put = (Put) Iterables.getOnlyElement(decoder.decodeRecord(parsed));
       Map<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
       for (int i = 0; i < put.getColumnCount(); i++) {
         cells.put(put.getColumn(i), put.getValue(i));
@@ -178,7 +183,7 @@ final class FileRoundTripTest {
       CellFormat format = new CellFormat();
       format.columnEncoding = chooseElement(ENCODINGS);
       format.valueEncoding = chooseElement(ENCODINGS);
-      encoder = new RowEncoder(options.keyColumn, chooseElement(ENCODINGS), format, Set.of());
+      encoder = new RowEncoder(options.keyColumn, chooseElement(ENCODINGS), format);
       List<byte[]> columns = new ArrayList<>();
       for (int i = random.nextInt(1, 4); i > 0; i--) {
         byte[] column = generateBytes(format.columnEncoding, 1);
@@ -190,10 +195,6 @@ final class FileRoundTripTest {
       for (int i = random.nextInt(1, 5); i > 0; i--) {
         rows.add(generateRow(columns, format));
       }
-    }
-
-    boolean hasAmbiguousKey() {
-      return rows.stream().allMatch(row -> encoder.encodeRow(row).fields().containsKey("Key"));
     }
 
     String formatCsv() throws IOException {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.rowshard.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -53,5 +54,6 @@ public final class ConfigFile {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     Files.writeString(temporary, content, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
     Files.move(temporary, file, ATOMIC_MOVE);
+    DurableFiles.syncPath(file.resolveSibling("."));
   }
 }
