@@ -437,6 +437,7 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>${test.logLevel}</org.slf4j.simpleLogger.defaultLogLevel>
+              <org.slf4j.simpleLogger.log.io.rowshard.protocol.rpc.AuditLog>${test.logLevel}</org.slf4j.simpleLogger.log.io.rowshard.protocol.rpc.AuditLog>
             </systemPropertyVariables>
             <properties>
               <configurationParameters>

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.testing.history.Violation;
 import io.rowshard.testing.history.ViolationError;
 import java.io.PrintStream;
@@ -135,6 +136,9 @@ public final class SimulateCommand implements Callable<Integer> {
     System.setProperty("rowshard.simulator.trace", String.valueOf(isTracing));
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", isTracing ? "info" : "off");
+    System.setProperty(
+        "org.slf4j.simpleLogger.log." + AuditLog.class.getName(),
+        System.getProperty("org.slf4j.simpleLogger.defaultLogLevel"));
     System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
     System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
     System.setProperty("org.slf4j.simpleLogger.showShortLogName", "true");
