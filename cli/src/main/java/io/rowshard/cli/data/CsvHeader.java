@@ -32,11 +32,18 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
       String prefix, CSVFormat baseFormat, FileOptions options, CsvReadOptions readOptions)
       throws IOException {
     List<CsvHeader> candidates = new ArrayList<>();
-    // Export starts a file with the key column, so the next character settles the delimiter.
+    // Export starts its header with the key column and ends it with the metadata column, so the
+    // character next to either settles the delimiter.
+    int metadataOffset = prefix.indexOf(RecordMetadata.FIELD + "\r\n");
     List<Character> adjacent =
         options.getDelimiters().stream()
             .filter(delimiter -> prefix.startsWith(options.keyColumn + delimiter))
             .toList();
+    if (metadataOffset > 0
+        && options.getDelimiters().contains(prefix.charAt(metadataOffset - 1))
+        && adjacent.isEmpty()) {
+      adjacent = List.of(prefix.charAt(metadataOffset - 1));
+    }
     for (char delimiter : adjacent.isEmpty() ? options.getDelimiters() : adjacent) {
       CSVFormat format = baseFormat.builder().setDelimiter(delimiter).get();
       Optional<CsvHeader> header = findWithFormat(prefix, format, options.keyColumn, readOptions);
@@ -56,12 +63,8 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
                   SEARCH_LINE_COUNT,
                   ByteEncoding.abbreviate(prefix.lines().findFirst().orElse(""))));
     }
-    // Of several delimiters that fit one line, this returns that of the metadata column, or else
-    // the preferred one.
-    return Collections.min(
-        candidates,
-        Comparator.comparingInt(CsvHeader::getLineNumber)
-            .thenComparing(header -> !hasMetadata(header.fields)));
+    // Of several delimiters that fit one line, this returns the preferred one.
+    return Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
   }
 
   static boolean hasMetadata(List<String> fields) {
