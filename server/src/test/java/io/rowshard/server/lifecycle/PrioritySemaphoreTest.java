@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class PrioritySemaphoreTest {
@@ -29,5 +31,35 @@ final class PrioritySemaphoreTest {
     }
 
     assertThat(holders).containsExactly("first", "z", "bb", "cc", "aa");
+  }
+
+  @Test
+  void permitCostsLogarithmicallyManyComparisons() {
+    int callerCount = 4_096;
+    Simulation simulation = new Simulation(1);
+    AtomicLong comparisonCount = new AtomicLong();
+    PrioritySemaphore<Integer> semaphore =
+        new PrioritySemaphore<>(
+            simulation.addMachine("server").startProcess(),
+            1,
+            (left, right) -> {
+              comparisonCount.incrementAndGet();
+              return left.compareTo(right);
+            });
+
+    IntStream.range(0, callerCount)
+        .forEach(
+            caller ->
+                semaphore.acquirePermit(
+                    caller,
+                    () -> {
+                      if (caller > 0) {
+                        semaphore.remove(caller);
+                      }
+                    }));
+    semaphore.remove(0);
+    simulation.runUntil(semaphore::isIdle);
+
+    assertThat(comparisonCount.get()).isLessThan(50L * callerCount);
   }
 }

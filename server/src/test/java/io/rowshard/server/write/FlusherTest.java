@@ -13,6 +13,7 @@ import io.rowshard.server.session.RangeSessions;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -140,5 +141,22 @@ class FlusherTest {
         .doesNotHaveDuplicates()
         .startsWith(MAX_LOG_BYTES * 5 / 4)
         .endsWith(2 * MAX_LOG_BYTES);
+  }
+
+  @Test
+  void closingRangesAreFlushedAFewAtATime() throws IOException {
+    Flusher flusher =
+        new Flusher(
+            loop, MAX_LOG_BYTES, MAX_LOG_BYTES, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+    List<Range> ranges = new ArrayList<>();
+
+    for (int rangeId = 0; rangeId < RANGE_COUNT; rangeId++) {
+      Range range = appendRecord(flusher, rangeId, 10);
+      ranges.add(range);
+      range.enterState(Range.State.CLOSING);
+      flusher.flush(range, () -> {});
+    }
+
+    assertThat(ranges).filteredOn(FlusherTest::hasStartedFlush).hasSize(32);
   }
 }

@@ -104,6 +104,11 @@ final class Node {
     return counts;
   }
 
+  /** Returns a gauge of the running process. */
+  long readGauge(String gaugeName) {
+    return (long) registry.get(gaugeName).gauge().value();
+  }
+
   private void handleAbort(Throwable cause) {
     String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
     if (cause instanceof IOException
