@@ -1,9 +1,9 @@
 package io.rowshard.storage;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -40,7 +40,7 @@ class LargeRowFlushTest {
         });
 
     // The next row may start while the previous run's footer is written.
-assertThat(Collections.max(writerCounts)).isBetween(1, 2);
+    assertThat(Collections.max(writerCounts)).isBetween(1, 2);
     assertThat(fixture.get("row")).hasSize(100);
   }
 

@@ -9,6 +9,12 @@ final class JavaOptions {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final long MAX_NEW_SIZE_MEBIBYTES = 160;
 
+  /**
+   * Before JDK 21, G1 never moves a large array, so the copies of a few large cells can fragment a
+   * smaller heap until it fails while half empty.
+   */
+  private static final long MIN_G1_SERVER_HEAP_MEBIBYTES = 320;
+
   private JavaOptions() {}
 
   static List<String> derive(NodeRole role, SettingValues values) {
@@ -25,18 +31,9 @@ final class JavaOptions {
       options.add("-Xms64m");
       options.add("-Xmx" + getCoordinatorHeapMebibytes(values) + "m");
     }
-    // The JVM refuses two collectors. It would also size its thread pools by the whole machine.
+    // The JVM refuses two collectors.
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseG1GC");
-      options.add("-XX:MaxGCPauseMillis=20");
-      options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
-      if (role == NodeRole.SERVER) {
-        // Much of a pause scans the connections' cards, however small the young generation is. G1
-        // would shrink it in vain, and pause every second.
-        long newSizeMebibytes =
-            Math.min(MAX_NEW_SIZE_MEBIBYTES, getServerHeapMebibytes(memoryMebibytes) / 4);
-        options.add("-XX:NewSize=" + newSizeMebibytes + "m");
-      }
+      addCollectorOptions(options, role, memoryMebibytes);
     }
     options.add("-XX:+ExitOnOutOfMemoryError");
     // A busy disk would stall safepoints on the counters' file, and their sampler wakes every 50
@@ -57,6 +54,25 @@ final class JavaOptions {
 
   private static long getServerHeapMebibytes(long memoryMebibytes) {
     return ServerConfig.computeHeapBytes(memoryMebibytes << 20) >> 20;
+  }
+
+  private static void addCollectorOptions(
+      List<String> options, NodeRole role, long memoryMebibytes) {
+    long serverHeapMebibytes = getServerHeapMebibytes(memoryMebibytes);
+    if (role == NodeRole.SERVER && serverHeapMebibytes < MIN_G1_SERVER_HEAP_MEBIBYTES) {
+      options.add("-XX:+UseSerialGC");
+      return;
+    }
+    options.add("-XX:+UseG1GC");
+    options.add("-XX:MaxGCPauseMillis=20");
+    // The JVM would size its thread pools by the whole machine.
+    options.add("-XX:ParallelGCThreads=" + Math.min(8, 2 + memoryMebibytes / 4096));
+    if (role == NodeRole.SERVER) {
+      // Much of a pause scans the connections' cards, however small the young generation is. G1
+      // would shrink it in vain, and pause every second.
+      long newSizeMebibytes = Math.min(MAX_NEW_SIZE_MEBIBYTES, serverHeapMebibytes / 4);
+      options.add("-XX:NewSize=" + newSizeMebibytes + "m");
+    }
   }
 
   private static void addServerMemoryOptions(List<String> options, long memoryMebibytes) {

@@ -57,6 +57,15 @@ final class NodeConfigTest {
   }
 
   @Test
+  void smallServerGetsACollectorThatCompactsLargeArrays() {
+    assertThat(resolve(SERVER, Map.of(), Map.of("memory", "256MiB")).getJavaOptions())
+        .contains("-Xmx192m", "-XX:+UseSerialGC")
+        .doesNotContain("-XX:+UseG1GC");
+    assertThat(resolve(SERVER, Map.of(), Map.of()).getJavaOptions())
+        .contains("-Xmx1024m", "-XX:+UseG1GC");
+  }
+
+  @Test
   void portsFollowTheAddress() {
     assertThat(resolve(SERVER, Map.of("port", "100"), Map.of()).getPorts())
         .containsExactly(100, 600, 1100);
