@@ -48,6 +48,9 @@ public record ServerConfig(
     SegmentConfig segment,
     StorageConfig storage) {
 
+  /** The default of {@code maxLogBytes}, before {@code memoryBytes} limits it. */
+  public static final long DEFAULT_MAX_LOG_BYTES = 256L << 20;
+
   public ServerConfig {
     checkArgument(!coordinators.isEmpty(), "coordinators must not be empty");
     checkArgument(maxLogBytes > 0, "maxLogBytes is %s, but must be positive", maxLogBytes);
@@ -82,7 +85,7 @@ public record ServerConfig(
         .memoryBytes(1536L << 20)
         .groupIntervalNanos(MILLISECONDS.toNanos(50))
         .timeSliceNanos(MILLISECONDS.toNanos(4))
-        .maxLogBytes(256L << 20)
+        .maxLogBytes(DEFAULT_MAX_LOG_BYTES)
         .splitBytes(4L << 30)
         .splitRowsPerSecond(2_000)
         // A daily batch keeps the ranges that its load has split.

@@ -137,7 +137,7 @@ public final class Settings {
           "max-log-size",
           SERVER,
           ValueType.createSize("1MiB", "64GiB"),
-          formatQuantity(SERVER_DEFAULTS.maxLogBytes(), SIZE_UNITS),
+          formatQuantity(ServerConfig.DEFAULT_MAX_LOG_BYTES, SIZE_UNITS),
           "The log growth within which every range is flushed. Smaller shortens failover and writes more runs. At most a ninth of the memory applies.");
   static final Setting<Long> SPLIT_SIZE =
       new Setting<>(
