@@ -14,3 +14,6 @@ loses ties between equal zxids, so the change also works with two coordinators. 
 servers reach keeps its term.
 
 **Test:** `IsolatedLeaderTest`, `IsolationMonitorTest`.
+
+**Open:** If at most half of the servers miss the leader, and they are too many to be evicted, they stay without a coordinator. The counts cannot tell this from a
+partition in which no coordinator reaches more, where resigning would repeat forever. `resignsIfHalfOfTheServersReachOnlyAStandby` is expected to fail.

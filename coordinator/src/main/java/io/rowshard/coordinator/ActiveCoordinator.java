@@ -11,6 +11,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.placement.Drainer;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.coordinator.replica.MetadataReplication;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.CommitQueue;
@@ -106,7 +107,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             assigner,
             channelFactory,
             () -> clocks.getTime().getLatestMillis(),
-            () -> term.listMissingMembers().stream().map(config.coordinators()::get).toList());
+            new MetadataReplication(config.coordinators(), term, metadata, committer));
     drainer = new Drainer(metadata, assigner);
     healthMonitor =
         new HealthMonitor(loop, config, metadata, committer, metrics, assigner, drainer);

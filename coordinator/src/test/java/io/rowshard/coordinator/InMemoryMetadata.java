@@ -30,6 +30,10 @@ final class InMemoryMetadata {
   Mode mode = Mode.NORMAL;
   long version;
   long maxBatchBytes;
+
+  /** The last version that the coordinator with index 2 can sync. */
+  long maxSyncedVersion = Long.MAX_VALUE;
+
   private MemoryTerm currentTerm;
 
   MetadataStore connect(SimulatedProcess process) {
@@ -108,6 +112,11 @@ final class InMemoryMetadata {
     @Override
     public CompletableFuture<Void> getEndFuture() {
       return new CompletableFuture<>();
+    }
+
+    @Override
+    public List<Integer> listLaggingMembers(long startVersion) {
+      return Math.min(version, maxSyncedVersion) > startVersion ? List.of() : List.of(2);
     }
 
     @Override

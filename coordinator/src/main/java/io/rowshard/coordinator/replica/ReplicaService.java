@@ -46,7 +46,7 @@ public final class ReplicaService {
 
   private final Metadata metadata;
   private final LongSupplier clusterTimeMillis;
-  private final Supplier<List<Address>> missingCoordinators;
+  private final MetadataReplication metadataReplication;
   private final ReplicaAuditor auditor;
   private final BlockedRecoveries blockedRecoveries;
   private final LossRecorder recorder;
@@ -59,10 +59,10 @@ public final class ReplicaService {
       Assigner assigner,
       Function<Address, RpcChannel> channelFactory,
       LongSupplier clusterTimeMillis,
-      Supplier<List<Address>> missingCoordinators) {
+      MetadataReplication metadataReplication) {
     this.clusterTimeMillis = clusterTimeMillis;
     this.metadata = metadata;
-    this.missingCoordinators = missingCoordinators;
+    this.metadataReplication = metadataReplication;
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
     blockedRecoveries = new BlockedRecoveries(metadata);
     recorder = new LossRecorder(metadata, assigner, auditor);
@@ -132,8 +132,9 @@ public final class ReplicaService {
 
   private ReplicaOperation startWait() {
     long checkSequence = auditor.requestChecks(metadata.getServers());
+    Supplier<List<Address>> missingCoordinators = metadataReplication.startCheck();
     return () -> {
-      String problem = findReplicationProblem(checkSequence);
+      String problem = findReplicationProblem(checkSequence, missingCoordinators);
       if (problem == null) {
         metadata.forceWrite(); // A deposed coordinator does not know the latest files.
       }
@@ -141,7 +142,8 @@ public final class ReplicaService {
     };
   }
 
-  private @Nullable String findReplicationProblem(long checkSequence) {
+  private @Nullable String findReplicationProblem(
+      long checkSequence, Supplier<List<Address>> missingCoordinators) {
     if (!blockedRecoveries.listRecoveries().isEmpty()) {
       return "the recovery of a log is blocked; 'rowshard status' says what to do";
     }

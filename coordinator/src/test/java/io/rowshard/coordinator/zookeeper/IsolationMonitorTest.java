@@ -7,12 +7,12 @@ import io.rowshard.protocol.proto.Reachability;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IsolationMonitorTest {
   @ParameterizedTest
   @CsvSource({
     "0, false, 0, false, false",
-    "2, false, 2, false, false",
     "3, false, 2, false, false",
     "2, false, 3, false, true",
     "5, true,  0, false, true",
@@ -49,6 +49,17 @@ class IsolationMonitorTest {
     assertThat(IsolationMonitor.findResignationReason(active, outsideQuorum)).isNull();
     assertThat(IsolationMonitor.findResignationReason(active, ElectionStatus.getDefaultInstance()))
         .isNull();
+  }
+
+  /** All four servers could reach the standby, but only the two that miss the leader call it. */
+  @Test
+  @ExpectedToFail("A standby does not learn that the leader's servers reach it too")
+  void resignsIfHalfOfTheServersReachOnlyAStandby() {
+    ElectionStatus standby =
+        ElectionStatus.newBuilder().setReachability(createReachability(2, false)).build();
+
+    assertThat(IsolationMonitor.findResignationReason(createReachability(2, false), standby))
+        .isNotNull();
   }
 
   private static Reachability createReachability(int serverCount, boolean isExpired) {

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member's connection or disk stalls without an error. */
 class StalledMemberTest {
@@ -144,6 +146,23 @@ class StalledMemberTest {
 
     Ensemble.waitUntil(() -> activation.term().listMissingMembers().isEmpty());
     assertThat(ensemble.readReplica(followerIndex)).isEqualTo(activation.entries());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberLagsUntilItHasSyncedALaterBatch(boolean isLeader) throws Exception {
+    int index = isLeader ? leaderIndex : followerIndex;
+    long firstVersion = ensemble.commit(activation, BATCH);
+    long secondVersion = ensemble.commit(activation, BATCH);
+    Ensemble.waitUntil(() -> activation.term().listLaggingMembers(firstVersion).isEmpty());
+    assertThat(activation.term().listLaggingMembers(secondVersion)).containsExactly(0, 1, 2);
+
+    Object log = getTransactionLog(index);
+    synchronized (log) {
+      ensemble.commit(activation, BATCH);
+
+      assertThat(activation.term().listLaggingMembers(secondVersion)).contains(index);
+    }
   }
 
   @Test
