@@ -50,7 +50,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} log segments or runs are on fewer racks than are available"
+          summary: "{{ $value }} log segments or runs are on fewer racks or machines than are available"
 
       - alert: RowshardReplicasMissing
         expr: rowshard_coordinator_replicas_missing + rowshard_coordinator_replicas_corrupt > 0

@@ -117,7 +117,7 @@ public final class CoordinatorMetrics {
     createGauge(
         registry,
         "files.misplaced",
-        "Files on fewer racks than are available",
+        "Files on fewer racks or machines than are available",
         unused -> replicas.getMisplacedFileCount());
     createGauge(
         registry,

@@ -165,7 +165,7 @@ public final class FileReferences {
     return misplacedFiles.getTopology();
   }
 
-  /** Returns the number of replicated files on fewer racks than are available. */
+  /** Returns the number of replicated files on fewer racks or machines than are available. */
   public int countMisplacedFiles() {
     return misplacedFiles.countFiles();
   }

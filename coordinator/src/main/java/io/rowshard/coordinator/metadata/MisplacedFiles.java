@@ -14,8 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the replicated files on fewer racks than are available. It groups files by copyset, of
- * which each server has few, so a recount takes time in proportion to the servers, not the files.
+ * Counts the replicated files on fewer racks than are available, or with two replicas on one
+ * machine. It groups files by copyset, of which each server has few, so a recount takes time in
+ * proportion to the servers, not the files.
  */
 final class MisplacedFiles {
   private final Object2IntOpenHashMap<List<Integer>> dataFileCounts = new Object2IntOpenHashMap<>();
@@ -75,8 +76,9 @@ final class MisplacedFiles {
   /** A spare that excludes one of three racks is intended. */
   private static boolean isMisplaced(
       List<Integer> serverIds, boolean holdsData, Topology topology) {
-    return topology.countRacks(serverIds)
-        < (holdsData ? topology.getTargetRackCount() : topology.getMinRackCount());
+    return topology.hasSharedMachine(serverIds)
+        || topology.countRacks(serverIds)
+            < (holdsData ? topology.getTargetRackCount() : topology.getMinRackCount());
   }
 
   private void addSegment(SegmentInfo segment, int delta) {

@@ -6,9 +6,10 @@ import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.CommitMark;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
-import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TimeWindow;
 import java.util.Comparator;
 import java.util.List;
@@ -67,13 +68,19 @@ final class LossWindows {
   /**
    * Returns the windows of the lost runs. Timestamps never decrease from one flush or merge to the
    * next, but each run of a merge may have its oldest writes.
+   *
+   * <p>A merge of two ranges interleaves runs whose times overlap, so the windows of its
+   * descendants have no start. Snapshots and restored tables do not record such a descent, so the
+   * same holds for all their ranges.
    */
-  static Stream<TimeWindow> findInRuns(RangeManifest range, Predicate<FileInfo> isLost) {
+  static Stream<TimeWindow> findInRuns(
+      TableInfo table, RangeRecord range, Predicate<FileInfo> isLost) {
+    boolean isOrderedByTime = !range.getCoversRemovedBounds() && table.getExpiryPausesCount() == 0;
     Stream.Builder<TimeWindow> windows = Stream.builder();
     long startMillis = NO_BOUND;
     long newestMillis = NO_BOUND;
-    for (RunInfo run : Manifests.listRuns(range)) {
-      if (!run.getContinuation()) {
+    for (RunInfo run : Manifests.listRuns(range.getManifest())) {
+      if (isOrderedByTime && !run.getContinuation()) {
         startMillis = newestMillis;
       }
       if (isLost.test(run.getFile())) {

@@ -21,6 +21,7 @@ import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.proto.ReplicaStatus;
 import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TimeWindow;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -267,7 +268,8 @@ public final class ReplicaService {
     Stream<TimeWindow> logWindows =
         logs.stream()
             .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk));
-    return Stream.concat(LossWindows.findInRuns(range.getManifest(), auditor::isLost), logWindows);
+    TableInfo table = requireNonNull(metadata.getTable(range.getTableId())).getInfo();
+    return Stream.concat(LossWindows.findInRuns(table, range, auditor::isLost), logWindows);
   }
 
   private LogManifest getManifest(LogChain.Entry log) {

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TimeWindow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LossWindowsTest {
   @Test
@@ -24,7 +28,11 @@ class LossWindowsTest {
                     createRun(1_000, false)))
             .build();
 
-    assertThat(LossWindows.findInRuns(manifest, file -> true))
+    assertThat(
+            LossWindows.findInRuns(
+                TableInfo.getDefaultInstance(),
+                RangeRecord.newBuilder().setManifest(manifest).build(),
+                file -> true))
         .extracting(TimeWindow::getStartMillis, TimeWindow::getEndMillis)
         .containsExactly(
             tuple(0L, 100L),
@@ -32,6 +40,25 @@ class LossWindowsTest {
             tuple(100L, 700L),
             tuple(100L, 800L),
             tuple(900L, 1_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runOfAMergedNeighborDoesNotBoundAWindow(boolean isFromSnapshot) {
+    TableInfo.Builder table = TableInfo.newBuilder();
+    RangeRecord.Builder range =
+        RangeRecord.newBuilder()
+            .setManifest(
+                Manifests.createManifest(List.of(createRun(900, false), createRun(1_000, false))));
+    if (isFromSnapshot) {
+      table.addExpiryPausesBuilder().setStartMillis(2_000);
+    } else {
+      range.setCoversRemovedBounds(true);
+    }
+
+    assertThat(LossWindows.findInRuns(table.build(), range.build(), file -> true))
+        .extracting(TimeWindow::getStartMillis, TimeWindow::getEndMillis)
+        .containsExactly(tuple(0L, 900L), tuple(0L, 1_000L));
   }
 
   private static RunInfo createRun(long newestMillis, boolean isContinuation) {

@@ -27,7 +27,7 @@ public final class Replicas {
   }
 
   public static String describeMisplacedFiles(int fileCount) {
-    return fileCount + " files on fewer racks than are available";
+    return fileCount + " files on fewer racks or machines than are available";
   }
 
   public static boolean isCoded(FileInfo file) {

@@ -100,6 +100,17 @@ public final class Topology {
     return rackIds.size();
   }
 
+  /** Returns whether two of the known servers among {@code serverIds} run on one machine. */
+  public boolean hasSharedMachine(List<Integer> serverIds) {
+    IntSet machineIds = new IntOpenHashSet();
+    for (int serverId : serverIds) {
+      if (getMachineId(serverId) != 0 && !machineIds.add(getMachineId(serverId))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean areInSameRack(int firstServerId, int secondServerId) {
     return getRackId(firstServerId) != 0 && getRackId(firstServerId) == getRackId(secondServerId);
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaName(long fileId, long tag, Kind kind) {
   private static final Pattern PATTERN =
-      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.(log|free|run|partial)");
+      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.(log|free|run|partial|corrupt)");
 
   public enum Kind {
     /** A log replica. The tag is the random salt of its checksums. */
@@ -22,7 +22,9 @@ public record ReplicaName(long fileId, long tag, Kind kind) {
     /** A complete run replica. The tag is its count of blocks. */
     RUN,
     /** A run replica that is being written. */
-    PARTIAL
+    PARTIAL,
+    /** An empty marker file: a read of the run replica with the same ID and tag has failed. */
+    CORRUPT
   }
 
   /** Returns null for a name that belongs to another module. */

@@ -135,12 +135,23 @@ public final class Placement {
     return countRacks(replicas) < getTopology().getMinRackCount();
   }
 
-  /** Returns whether {@code replicas} span fewer racks than are available. */
+  /** Returns whether {@code replicas} span fewer racks than are available, or share a machine. */
   public boolean isMisplaced(List<SegmentReplica> replicas) {
-    return spansTooFewRacks(Replicas.listServerIds(replicas));
+    return areHoldersMisplaced(Replicas.listServerIds(replicas));
   }
 
-  public boolean spansTooFewRacks(List<Integer> serverIds) {
+  public boolean areHoldersMisplaced(List<Integer> serverIds) {
+    return spansTooFewRacks(serverIds) || getTopology().hasSharedMachine(serverIds);
+  }
+
+  /** Returns whether a run that is written now would span more racks or more machines. */
+  public boolean canImprovePlacement(List<Integer> serverIds) {
+    return canIncreaseRackCount(serverIds)
+        || (getTopology().hasSharedMachine(serverIds)
+            && !chooseRunReplicas(0, IntList.of()).isEmpty());
+  }
+
+  private boolean spansTooFewRacks(List<Integer> serverIds) {
     return getTopology().countRacks(serverIds) < getTopology().getTargetRackCount();
   }
 

@@ -14,18 +14,22 @@ public final class DamagedReplicas {
   private final SegmentContext context;
   private final LongSet missingFileIds = new LongOpenHashSet();
   private final LongSet corruptFileIds = new LongOpenHashSet();
+
+  /** The files that the last listing could not list or open. */
+  private LongSet inaccessibleFileIds = new LongOpenHashSet();
+
   private long version;
 
   public DamagedReplicas(SegmentContext context) {
     this.context = context;
   }
 
-  /** Returns a number that rises whenever an earlier report of intact replicas may be wrong. */
+  /** Returns a number that rises whenever an earlier report about replicas may be wrong. */
   public long getVersion() {
     return version;
   }
 
-  void invalidateReports() {
+  private void invalidateReports() {
     version++;
   }
 
@@ -43,17 +47,34 @@ public final class DamagedReplicas {
     }
   }
 
+  /** Reverts {@link #markCorrupt}. */
+  void markIntact(ReplicaName name) {
+    if (corruptFileIds.remove(name.fileId())) {
+      invalidateReports();
+    }
+  }
+
+  /** These files count as corrupt until the next call, because the cause may be transient. */
+  void setInaccessibleFileIds(LongSet fileIds) {
+    if (!fileIds.equals(inaccessibleFileIds)) {
+      inaccessibleFileIds = fileIds;
+      invalidateReports();
+      LOG.warn("Replicas that cannot be listed or opened: replica_count={}", fileIds.size());
+    }
+  }
+
   boolean isMissing(long fileId) {
     return missingFileIds.contains(fileId);
   }
 
   boolean isCorrupt(long fileId) {
-    return corruptFileIds.contains(fileId);
+    return corruptFileIds.contains(fileId) || inaccessibleFileIds.contains(fileId);
   }
 
   /** Removes a replica that has been deleted as garbage. */
   public void remove(long fileId) {
     missingFileIds.remove(fileId);
     corruptFileIds.remove(fileId);
+    inaccessibleFileIds.remove(fileId);
   }
 }

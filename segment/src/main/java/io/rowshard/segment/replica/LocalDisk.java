@@ -12,6 +12,7 @@ import io.rowshard.segment.format.AlignedBufferPool;
 import io.rowshard.segment.format.ReplicaName;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +115,48 @@ public final class LocalDisk {
                   .schedule(
                       DELETE_BACKOFF.getDelayNanos(retryCount),
                       () -> deleteFile(name, retryCount + 1));
+            });
+  }
+
+  /**
+   * Creates an empty file durably. Retries failures while {@code isNeeded}, and then deletes it.
+   */
+  void createMarker(ReplicaName name, BooleanSupplier isNeeded) {
+    createMarker(name, isNeeded, 0);
+  }
+
+  private void createMarker(ReplicaName name, BooleanSupplier isNeeded, int retryCount) {
+    if (!isNeeded.getAsBoolean()) {
+      deleteFile(name);
+      return;
+    }
+    context
+        .loop()
+        .observe(
+            context
+                .loop()
+                .submit(
+                    Pool.DELETE,
+                    () -> {
+                      files.delete(name.toString()); // A failed attempt may have created it.
+                      try (Disk.File file = files.create(name.toString(), Disk.Mode.BUFFERED)) {
+                        file.sync();
+                      }
+                      files.syncDirectory();
+                      return name;
+                    }),
+            created -> {
+              if (!isNeeded.getAsBoolean()) {
+                deleteFile(name);
+              }
+            },
+            failure -> {
+              LOG.warn("Cannot create {}: {}", name, failure.toString());
+              context
+                  .loop()
+                  .schedule(
+                      DELETE_BACKOFF.getDelayNanos(retryCount),
+                      () -> createMarker(name, isNeeded, retryCount + 1));
             });
   }
 

@@ -1,23 +1,34 @@
 package io.rowshard.segment.replica;
 
+import com.google.common.collect.ImmutableMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.RetiredFiles;
+import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells owners and the coordinator which of their files this server holds intact. */
 public final class ReplicaInventory {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaInventory.class);
   private static final int LISTED_RUNS_PER_INTERVAL = 10_000;
 
   private final SegmentContext context;
@@ -43,8 +54,9 @@ public final class ReplicaInventory {
   }
 
   /**
-   * Lists the directory periodically. That finds deleted files long before the scrub reaches them.
-   * The interval grows with the number of files, which bounds the listings' share of the CPU.
+   * Lists the directory periodically. That finds deleted and truncated files long before the scrub
+   * reaches them. The interval grows with the number of files, which bounds the listings' share of
+   * the CPU.
    */
   public void scheduleListing() {
     int intervalCount = 1 + runs.getRunCount() / LISTED_RUNS_PER_INTERVAL;
@@ -52,18 +64,12 @@ public final class ReplicaInventory {
         .loop()
         .schedule(
             intervalCount * context.config().checkIntervalNanos(),
-            () ->
-                context
-                    .loop()
-                    .observe(
-                        findMissingFiles(),
-                        listed -> scheduleListing(),
-                        failure -> scheduleListing()));
+            () -> context.loop().observe(inspectDirectory(), listed -> scheduleListing()));
   }
 
   public CompletableFuture<CheckReplicasResponse> checkReplicas(CheckReplicasRequest request) {
     return request.getListDirectory()
-        ? findMissingFiles().thenApply(listed -> classifyReplicas(request))
+        ? inspectDirectory().thenApply(listed -> classifyReplicas(request))
         : completedFuture(classifyReplicas(request));
   }
 
@@ -84,30 +90,60 @@ public final class ReplicaInventory {
     return response.build();
   }
 
+  private enum Defect {
+    MISSING,
+    TRUNCATED,
+    INACCESSIBLE
+  }
+
   /** Only a file that is in the index both before and after the listing must be in it. */
-  private CompletableFuture<List<ReplicaName>> findMissingFiles() {
+  private CompletableFuture<Void> inspectDirectory() {
     List<ReplicaName> expectedNames = new ArrayList<>(runs.listNames());
     expectedNames.addAll(logs.listNames());
     return context
         .loop()
-        .submit(
-            EventLoop.Pool.REPLICA,
-            () -> {
-              Set<String> names = new HashSet<>(disk.files.list());
-              return expectedNames.stream()
-                  .filter(name -> !names.contains(name.toString()))
-                  .toList();
-            })
-        .whenComplete(
-            (absentNames, failure) -> {
-              if (failure == null) {
-                absentNames.stream()
-                    .filter(name -> isIndexed(name.fileId()))
-                    .forEach(damage::markMissing);
-              } else {
-                damage.invalidateReports();
+        .submit(EventLoop.Pool.REPLICA, () -> findDefects(expectedNames))
+        .thenAccept(this::recordDefects);
+  }
+
+  /** Blocks. */
+  private ImmutableMap<ReplicaName, Defect> findDefects(List<ReplicaName> expectedNames) {
+    Set<String> listedNames;
+    try {
+      listedNames = new HashSet<>(disk.files.list());
+    } catch (IOException e) {
+      LOG.warn("Cannot list the data directory: {}", e.toString());
+      return Maps.toMap(expectedNames, name -> Defect.INACCESSIBLE);
+    }
+    Map<ReplicaName, Defect> defects = new LinkedHashMap<>();
+    for (ReplicaName name : expectedNames) {
+      if (!listedNames.contains(name.toString())) {
+        defects.put(name, Defect.MISSING);
+      } else if (name.kind() == ReplicaName.Kind.RUN) {
+        try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+          if (file.getLength() < runs.getFileBytes(name)) {
+            defects.put(name, Defect.TRUNCATED);
+          }
+        } catch (IOException e) {
+          defects.put(name, Defect.INACCESSIBLE);
+        }
+      }
+    }
+    return ImmutableMap.copyOf(defects);
+  }
+
+  private void recordDefects(Map<ReplicaName, Defect> defects) {
+    LongSet inaccessibleFileIds = new LongOpenHashSet();
+    Maps.filterKeys(defects, name -> isIndexed(name.fileId()))
+        .forEach(
+            (name, defect) -> {
+              switch (defect) {
+                case MISSING -> damage.markMissing(name);
+                case TRUNCATED -> runs.markCorrupt(name, new IOException(name + " is truncated"));
+                case INACCESSIBLE -> inaccessibleFileIds.add(name.fileId());
               }
             });
+    damage.setInaccessibleFileIds(inaccessibleFileIds);
   }
 
   /**

@@ -25,9 +25,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +50,10 @@ public final class RunReplicaStore implements Scrubber.Store {
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final DamagedReplicas damage;
+
+  /** The runs that have a {@link Kind#CORRUPT} marker, or whose marker is being created. */
+  private final LongSet markedFileIds = new LongOpenHashSet();
+
   private RetiredFiles retiredFiles = RetiredFiles.getDefaultInstance();
   private long queuedBytes;
 
@@ -64,6 +72,57 @@ public final class RunReplicaStore implements Scrubber.Store {
         // No later process can complete this upload.
         disk.deleteFile(name);
       }
+    }
+    restoreMarkers(existingFiles);
+  }
+
+  /** A marked replica counts as corrupt until this process has verified all its blocks. */
+  private void restoreMarkers(List<ReplicaName> existingFiles) {
+    List<ReplicaName> markedRuns = new ArrayList<>();
+    for (ReplicaName marker : existingFiles) {
+      if (marker.kind() != Kind.CORRUPT) {
+        continue;
+      }
+      ReplicaName name = marker.withKind(Kind.RUN);
+      if (name.equals(runs.get(name.fileId()))) {
+        markedFileIds.add(name.fileId());
+        markedRuns.add(name);
+        damage.markCorrupt(name, new IOException("an earlier process has created " + marker));
+      } else {
+        disk.deleteFile(marker);
+      }
+    }
+    verifyNextMarkedRun(markedRuns.iterator());
+  }
+
+  private void verifyNextMarkedRun(Iterator<ReplicaName> names) {
+    if (names.hasNext()) {
+      context
+          .loop()
+          .execute(() -> verifyMarkedRun(names.next(), 0, () -> verifyNextMarkedRun(names)));
+    }
+  }
+
+  private void verifyMarkedRun(ReplicaName name, long offset, Runnable onComplete) {
+    context
+        .loop()
+        .observe(
+            verifyPart(name, offset),
+            byteCount -> {
+              if (byteCount > 0) {
+                verifyMarkedRun(name, offset + byteCount, onComplete);
+              } else {
+                deleteMarker(name);
+                damage.markIntact(name);
+                onComplete.run();
+              }
+            },
+            failure -> onComplete.run());
+  }
+
+  private void deleteMarker(ReplicaName name) {
+    if (markedFileIds.remove(name.fileId())) {
+      disk.deleteFile(name.withKind(Kind.CORRUPT));
     }
   }
 
@@ -155,8 +214,9 @@ public final class RunReplicaStore implements Scrubber.Store {
 
   @Override
   public void markCorrupt(ReplicaName name, Throwable cause) {
-    if (hasRun(name.fileId())) {
+    if (hasRun(name.fileId()) && markedFileIds.add(name.fileId())) {
       damage.markCorrupt(name, cause);
+      disk.createMarker(name.withKind(Kind.CORRUPT), () -> markedFileIds.contains(name.fileId()));
     }
   }
 
@@ -164,6 +224,7 @@ public final class RunReplicaStore implements Scrubber.Store {
     ReplicaName name = runs.remove(fileId);
     if (name != null) {
       disk.deleteFile(name);
+      deleteMarker(name);
     }
     RunUpload upload = uploads.remove(fileId);
     if (upload != null) {
@@ -241,13 +302,26 @@ public final class RunReplicaStore implements Scrubber.Store {
     return content.writeInt(GroupPayload.computeChecksum(content));
   }
 
+  /** Unlike a failure to open it, such as EMFILE, a failed read is a defect of the file. Blocks. */
+  private static int readFile(ReplicaName name, Disk.File file, long offset, ByteBuffer target)
+      throws RpcException {
+    try {
+      return file.read(offset, target);
+    } catch (IOException e) {
+      throw new RpcException(
+          Code.CORRUPT,
+          "%s cannot be read at offset=%d: %s".formatted(name, offset, e.getMessage()),
+          e);
+    }
+  }
+
   /** Returns verified blocks in a pooled buffer. Blocks. */
   private ByteBuffer readBlocks(ReplicaName name, long firstBlockIndex, int blockCount)
       throws IOException {
     int byteCount = blockCount * BLOCK_BYTES;
     ByteBuffer blocks = disk.buffers.acquire(byteCount).limit(byteCount);
     try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
-      if (file.read(firstBlockIndex * BLOCK_BYTES, blocks) < byteCount) {
+      if (readFile(name, file, firstBlockIndex * BLOCK_BYTES, blocks) < byteCount) {
         throw new RpcException(Code.CORRUPT, name + " is truncated");
       }
       long invalidIndex = new RunFormat(name.fileId()).findInvalidBlock(blocks, firstBlockIndex);

@@ -73,10 +73,10 @@ final class ReplicaHealthMonitor {
 
   /** Returns false while no copy could be written, however damaged the file is. */
   boolean needsRepair(FileInfo file) {
-    if (placement.spansTooFewRacks(file.getServerIdsList())) {
+    if (placement.areHoldersMisplaced(file.getServerIdsList())) {
       advanceVersion(); // The choice of new holders depends on recent failures.
     }
-    return (isDamaged(file) || placement.canIncreaseRackCount(file.getServerIdsList()))
+    return (isDamaged(file) || placement.canImprovePlacement(file.getServerIdsList()))
         && placement.hasDiskSpaceForRun();
   }
 
@@ -114,7 +114,7 @@ final class ReplicaHealthMonitor {
   /** Returns whether a flush would protect the groups of a sealed segment better than it does. */
   boolean needsRelease(SegmentInfo segment) {
     return isDegraded(segment)
-        || placement.canIncreaseRackCount(Replicas.listServerIds(segment.getReplicasList()));
+        || placement.canImprovePlacement(Replicas.listServerIds(segment.getReplicasList()));
   }
 
   /** Returns whether a replica is damaged, or its process has ended or must give up its files. */
