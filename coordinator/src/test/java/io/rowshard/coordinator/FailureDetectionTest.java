@@ -285,6 +285,18 @@ class FailureDetectionTest {
   }
 
   @Test
+  void failureIsPublishedWhileEvictionIsDisabled() {
+    ControlPlane cluster = new ControlPlane(6, 60, config -> config.evictionEnabled(false));
+    cluster.getServerProcess(0).pause();
+    cluster.runForSeconds(5);
+    assertThat(cluster.readServer(0).getFailed()).isTrue();
+
+    cluster.getServerProcess(0).resume();
+    cluster.runForSeconds(5);
+    assertThat(cluster.readServer(0).getFailed()).isFalse();
+  }
+
+  @Test
   void stalledLogIsClosed() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.servers.get(0).health.setLogStallMillis(2000);

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The owner's side of one server's log. Callbacks run in the order of the calls that passed them,
  * never during such a call, and never after the log is fenced or closed. Nothing fails: without
- * three replicas, groups wait.
+ * three replicas or a {@linkplain SegmentService#renewLease lease}, groups wait.
  */
 public interface ReplicatedLog {
   /** The log's connection to its server. */

@@ -1,5 +1,6 @@
 package io.rowshard.segment;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,9 +29,7 @@ class DamagedReplicaTest {
   /** No periodic check or scrub runs during a test. */
   private final TestCluster cluster =
       new TestCluster(
-          1,
-          5,
-          TestCluster.CONFIG.toBuilder().checkIntervalNanos(ofSeconds(3_600).toNanos()).build());
+          1, 5, TestCluster.CONFIG.toBuilder().checkIntervalNanos(ofHours(1).toNanos()).build());
 
   private final Simulation simulation = cluster.simulation;
   private final SimulatedProcess auditor = simulation.addMachine("auditor").startProcess();
@@ -134,6 +133,16 @@ class DamagedReplicaTest {
     for (int serverId : file.getServerIdsList().subList(0, 2)) {
       cluster.getServer(serverId).publish(info -> info.setMachine("shared"));
     }
+
+    assertThat(files.needsRepair(file)).isTrue();
+  }
+
+  @Test
+  void runOfAFailedServerNeedsRepairAfterTheDelayWithoutAnEviction() {
+    cluster.getServer(file.getServerIds(2)).publish(info -> info.setFailed(true));
+    assertThat(files.needsRepair(file)).isFalse();
+
+    simulation.runFor(ofSeconds(61));
 
     assertThat(files.needsRepair(file)).isTrue();
   }

@@ -104,6 +104,19 @@ public final class HealthMonitor {
       }
       server.health = health;
       server.lateReportCount = lateCounts.get(server.id);
+      publishFailure(server);
+    }
+  }
+
+  /** Without evictions, only this flag makes owners repair the files of a dead server. */
+  private void publishFailure(Server server) {
+    if (server.info.getFailed()) {
+      // A new term finds every server responsive at first.
+      if (server.isResponsive() && server.contact.isEstablished()) {
+        metadata.putServer(server.info.toBuilder().clearFailed());
+      }
+    } else if (!config.evictionEnabled() && server.contact.liveness.isAtLeast(Liveness.FAILED)) {
+      metadata.putServer(server.info.toBuilder().setFailed(true));
     }
   }
 

@@ -26,15 +26,24 @@ final class LossOperation implements ReplicaOperation {
   private final ReplicaAuditor auditor;
   private final Collection<Server> servers;
   private final long checkSequence;
+  private final Supplier<@Nullable String> waitReasonFinder;
   private final Supplier<Plan> planner;
   private @Nullable Plan plan;
   private @Nullable LossReport report;
 
-  /** {@code planner} runs once each of {@code servers} is down or has been checked again. */
-  LossOperation(ReplicaAuditor auditor, Collection<Server> servers, Supplier<Plan> planner) {
+  /**
+   * {@code planner} runs once each of {@code servers} is down or has been checked again, and {@code
+   * waitReasonFinder} returns null.
+   */
+  LossOperation(
+      ReplicaAuditor auditor,
+      Collection<Server> servers,
+      Supplier<@Nullable String> waitReasonFinder,
+      Supplier<Plan> planner) {
     this.auditor = auditor;
     this.servers = servers;
     this.checkSequence = auditor.requestChecks(servers);
+    this.waitReasonFinder = waitReasonFinder;
     this.planner = planner;
   }
 
@@ -48,6 +57,10 @@ final class LossOperation implements ReplicaOperation {
       }
       if (isLossPending()) {
         return PENDING_LOSS;
+      }
+      String waitReason = waitReasonFinder.get();
+      if (waitReason != null) {
+        return waitReason;
       }
       plan = planner.get();
     }

@@ -51,6 +51,7 @@ public final class ReplicaService {
   private final ReplicaAuditor auditor;
   private final BlockedRecoveries blockedRecoveries;
   private final LossRecorder recorder;
+  private final UnfencedLogs unfencedLogs;
   private final Long2ObjectLinkedOpenHashMap<ReplicaOperation> operationsByToken =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -67,12 +68,14 @@ public final class ReplicaService {
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
     blockedRecoveries = new BlockedRecoveries(metadata);
     recorder = new LossRecorder(metadata, assigner, auditor);
+    unfencedLogs = new UnfencedLogs(loop, metadata);
   }
 
   /** Does the periodic work, in time proportional to the number of servers. */
   public void auditReplicas() {
     auditor.auditServers();
     recorder.withdrawObsoleteDeclarations();
+    unfencedLogs.observeLogs();
   }
 
   public void recordHeartbeat(Server server, ReplicaReport report) {
@@ -117,7 +120,10 @@ public final class ReplicaService {
             case DECLARE_LOST -> startDeclaration(command.getDeclareLost());
             case ACCEPT_LOSS ->
                 new LossOperation(
-                    auditor, metadata.getServers(), () -> planAcceptance(command.getAcceptLoss()));
+                    auditor,
+                    metadata.getServers(),
+                    () -> unfencedLogs.findWaitReason(Set.of()),
+                    () -> planAcceptance(command.getAcceptLoss()));
             case LIST_ACCEPTED_LOSSES -> startListing();
             case ACTION_NOT_SET ->
                 throw new RpcException(
@@ -193,7 +199,10 @@ public final class ReplicaService {
       servers.add(server);
     }
     return new LossOperation(
-        auditor, servers, () -> planDeclaration(servers, command.getConfirmed()));
+        auditor,
+        servers,
+        () -> unfencedLogs.findWaitReason(servers),
+        () -> planDeclaration(servers, command.getConfirmed()));
   }
 
   private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed) {

@@ -128,7 +128,7 @@ public final class TableChangeEnforcer {
         failure -> fencingLogs.remove(log));
   }
 
-  /** No replica of such a segment can answer a fence, and an operator vouches that none runs. */
+  /** No replica of such a segment can answer a fence, and its owner's lease has expired. */
   private boolean isDeclaredLost(SegmentInfo segment) {
     return segment.getReplicasList().stream()
         .allMatch(replica -> getServerInfo(replica.getServerId()).getDeclaredLost());

@@ -65,6 +65,10 @@ public final class Placement {
     this.silentRacks = new SilentRacks(map);
   }
 
+  public int getLocalServerId() {
+    return localServerId;
+  }
+
   public void setLocalServerId(int serverId) {
     localServerId = serverId;
     view = null;
@@ -224,7 +228,7 @@ public final class Placement {
     for (SegmentReplica replica : replicas) {
       ServerInfo server = map.getServer(replica.getServerId());
       if (server == null
-          || !Topology.isAvailable(server)
+          || !isUsable(server)
           || server.getIncarnation() != replica.getIncarnation()) {
         return true;
       }
@@ -234,7 +238,11 @@ public final class Placement {
 
   public boolean isLive(int serverId) {
     ServerInfo server = map.getServer(serverId);
-    return server != null && server.getLive();
+    return server != null && server.getLive() && !server.getFailed();
+  }
+
+  private static boolean isUsable(ServerInfo server) {
+    return Topology.isAvailable(server) && !server.getFailed();
   }
 
   /** Returns 0 for an unknown server. */
@@ -346,13 +354,13 @@ public final class Placement {
 
   private View getView() {
     if (view == null) {
-      List<ServerInfo> available = map.getServers().stream().filter(Topology::isAvailable).toList();
+      List<ServerInfo> available = map.getServers().stream().filter(Placement::isUsable).toList();
       List<ServerInfo> successors = ServerRing.listSuccessors(available, localServerId);
       ServerInfo local = map.getServer(localServerId);
       view =
           new View(
               new Topology(map.getServers()),
-              local != null && Topology.isAvailable(local) ? local : null,
+              local != null && isUsable(local) ? local : null,
               successors,
               available.stream().map(ServerInfo::getRack).collect(toSet()));
     }

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.ReadRunRequest;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.runtime.PeerIdentity.Role;
@@ -59,6 +60,10 @@ public final class SegmentMethods {
   /** Fails the appends to a log replica whose write has not started. */
   public static final Method<FileRequest, Empty> CANCEL_APPENDS =
       defineMethod(81, "CancelAppends", FileRequest.parser(), EMPTY);
+
+  /** Succeeds unless the callee's map shows that the calling server has lost its log. */
+  public static final Method<ServerInfo, Empty> CONFIRM_MEMBERSHIP =
+      defineMethod(82, "ConfirmMembership", ServerInfo.parser(), EMPTY);
 
   private SegmentMethods() {}
 

@@ -1,8 +1,8 @@
 package io.rowshard.segment.replica;
 
-import com.google.common.collect.ImmutableMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.CheckReplicasRequest;

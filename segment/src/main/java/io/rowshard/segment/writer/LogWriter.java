@@ -93,6 +93,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private long acknowledgedSequence;
   private long requiredSequence;
   private boolean barrierScheduled;
+  private boolean isAwaitingLease;
   private boolean closed;
 
   LogWriter(
@@ -251,6 +252,24 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     sealSegments();
     scheduleBarrier();
     latenessTimer.stopIfIdle();
+    completeWaiters();
+  }
+
+  private void completeWaiters() {
+    if (isAwaitingLease) {
+      return;
+    }
+    if (writer.lease().isExpired()) {
+      isAwaitingLease = true;
+      writer
+          .lease()
+          .addRenewalListener(
+              () -> {
+                isAwaitingLease = false;
+                completeWaiters();
+              });
+      return;
+    }
     Waiter waiter;
     while ((waiter = waiters.peekFirst()) != null
         && waiter.lsn <= committedLsn
@@ -298,6 +317,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       maintainSegments();
       catalog.maintainManifest();
       healthMonitor.probeSilentRacks();
+      writer.lease().requestConfirmations(writer.placement().getLocalServerId());
       updateAgedLsn();
       if (!isWaiting() || spares.isRegistrationPending()) {
         lastProgressNanos = context.getNowNanos();

@@ -2,6 +2,7 @@ package io.rowshard.segment.writer;
 
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentReplica;
+import io.rowshard.segment.peer.LogLease;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.Placement;
@@ -9,7 +10,8 @@ import io.rowshard.segment.peer.SegmentMethods;
 import java.util.List;
 
 /** What a log and its run writers need to create files. */
-public record WriterContext(Peers peers, Placement placement, FileIdAllocator fileIds) {
+public record WriterContext(
+    Peers peers, Placement placement, LogLease lease, FileIdAllocator fileIds) {
   /**
    * Deletes a file that was never introduced to metadata. Garbage collection finds any replica that
    * this misses.

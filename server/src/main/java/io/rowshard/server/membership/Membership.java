@@ -97,6 +97,8 @@ public final class Membership {
   }
 
   public void register() {
+    // The previous log acknowledges nothing more, and the next one cannot be closed before now.
+    context.segments().renewLease(context.loop().getMonotonicNanos());
     ServerConfig config = context.config();
     IdentityFile identity = context.identity();
     RegisterRequest.Builder request =
@@ -163,7 +165,10 @@ public final class Membership {
       RangeHost currentHost = host;
       if (response.getLogClosed()) {
         handleLogClosed();
-      } else if (currentHost != null) {
+        return;
+      }
+      context.segments().renewLease(context.loop().getMonotonicNanos() - roundTripNanos);
+      if (currentHost != null) {
         currentHost.getHeartbeater().handleResponse(response, roundTripNanos);
       }
     }

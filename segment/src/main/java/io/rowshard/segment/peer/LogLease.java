@@ -1,0 +1,154 @@
+package io.rowshard.segment.peer;
+
+import static io.rowshard.protocol.cluster.LogLeases.DURATION_NANOS;
+
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.segment.context.SegmentContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits for how long the local log acknowledges without evidence that it is open. A fence stops an
+ * evicted owner at once, but a recovery omits it if all holders of a segment are declared lost.
+ *
+ * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
+ * do: a majority of them, and all but two, must know of no eviction. An eviction needs three
+ * machines that follow a coordinator, so the remaining two cannot have taken part in one.
+ */
+public final class LogLease {
+  private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
+
+  /** A larger cluster is sampled, so that a coordinator outage causes no all-to-all traffic. */
+  private static final int MAX_WITNESS_COUNT = 16;
+
+  private static final class Witness {
+    long expiryNanos = Long.MIN_VALUE;
+    boolean isCallPending;
+  }
+
+  private final SegmentContext context;
+  private final Peers peers;
+  private final ClusterMap map;
+  private final Int2ObjectMap<Witness> witnessesByServerId = new Int2ObjectOpenHashMap<>();
+  private final List<Runnable> renewalListeners = new ArrayList<>();
+
+  /** No coordinator can close a log of a process that has never called one. */
+  private boolean isEnforced;
+
+  private long expiryNanos = Long.MIN_VALUE;
+
+  public LogLease(SegmentContext context, Peers peers, ClusterMap map) {
+    this.context = context;
+    this.peers = peers;
+    this.map = map;
+  }
+
+  public boolean isExpired() {
+    return isEnforced && context.getNowNanos() >= expiryNanos;
+  }
+
+  /** Runs {@code listener} once, after the next renewal of the expired lease. */
+  public void addRenewalListener(Runnable listener) {
+    LOG.warn(
+        "Holding all replies: no coordinator and too few servers confirm that the log is open");
+    renewalListeners.add(listener);
+  }
+
+  /** See {@link io.rowshard.segment.SegmentService#renewLease}. */
+  public void renewFrom(long requestNanos) {
+    isEnforced = true;
+    extendUntil(requestNanos + DURATION_NANOS);
+  }
+
+  private void extendUntil(long newExpiryNanos) {
+    expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+    if (!isExpired()) {
+      renewalListeners.forEach(context.loop()::execute);
+      renewalListeners.clear();
+    }
+  }
+
+  /** Asks the witnesses once half of the lease has passed. Call this periodically. */
+  public void requestConfirmations(int localServerId) {
+    long nowNanos = context.getNowNanos();
+    long minExpiryNanos = nowNanos + DURATION_NANOS / 2;
+    ServerInfo local = map.getServer(localServerId);
+    if (!isEnforced || expiryNanos > minExpiryNanos || local == null) {
+      return;
+    }
+    List<Integer> witnessIds = chooseWitnessIds(local);
+    for (int serverId : witnessIds) {
+      Witness witness = getWitness(serverId);
+      if (!witness.isCallPending && witness.expiryNanos <= minExpiryNanos) {
+        witness.isCallPending = true;
+        peers.call(
+            serverId,
+            Peers.Traffic.INTERACTIVE,
+            SegmentMethods.CONFIRM_MEMBERSHIP,
+            local,
+            confirmed -> {
+              witness.isCallPending = false;
+              witness.expiryNanos = nowNanos + DURATION_NANOS;
+              extendUntil(computeQuorumExpiryNanos(witnessIds));
+            },
+            failure -> witness.isCallPending = false);
+      }
+    }
+  }
+
+  /** Serves as a witness. {@code caller} is the caller's entry in its own map. */
+  public CompletableFuture<Empty> confirmMembership(ServerInfo caller) throws RpcException {
+    ServerInfo entry = map.getServer(caller.getServerId());
+    if (entry != null
+        && entry.getMapVersion() > caller.getMapVersion()
+        && (!entry.getLive()
+            || entry.getDeclaredLost()
+            || entry.getIncarnation() != caller.getIncarnation())) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "server_id=%d is evicted, replaced or declared lost at map_version=%d"
+              .formatted(entry.getServerId(), entry.getMapVersion()));
+    }
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  /** Neighboring IDs often share a rack, so a sample is spread evenly. */
+  private List<Integer> chooseWitnessIds(ServerInfo local) {
+    Map<String, Integer> serverIdsByMachine = new LinkedHashMap<>();
+    for (ServerInfo server : map.getServers()) {
+      if (server.getLive() && !server.getMachine().equals(local.getMachine())) {
+        serverIdsByMachine.putIfAbsent(server.getMachine(), server.getServerId());
+      }
+    }
+    List<Integer> serverIds = serverIdsByMachine.values().stream().sorted().toList();
+    int witnessCount = Math.min(MAX_WITNESS_COUNT, serverIds.size());
+    return IntStream.range(0, witnessCount)
+        .map(index -> local.getServerId() + index * serverIds.size() / witnessCount)
+        .mapToObj(index -> serverIds.get(index % serverIds.size()))
+        .toList();
+  }
+
+  private long computeQuorumExpiryNanos(List<Integer> witnessIds) {
+    int maxSilentCount = Math.min(Placement.REPLICA_COUNT - 1, (witnessIds.size() - 1) / 2);
+    return witnessIds.stream()
+        .mapToLong(serverId -> getWitness(serverId).expiryNanos)
+        .sorted()
+        .toArray()[maxSilentCount];
+  }
+
+  private Witness getWitness(int serverId) {
+    return witnessesByServerId.computeIfAbsent(serverId, unused -> new Witness());
+  }
+}

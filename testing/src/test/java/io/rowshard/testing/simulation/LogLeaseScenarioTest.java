@@ -1,0 +1,127 @@
+package io.rowshard.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An owner that no coordinator reaches. Durations are virtual. */
+@ForEachSeed
+class LogLeaseScenarioTest {
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  /** The holders of the owner's current segment. */
+  private final List<Node> holders;
+
+  LogLeaseScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(6, ""));
+    simulation = scenario.simulation;
+    scenario.save(Scenario.createPut("<marker>"));
+    holders =
+        scenario.cluster.getServers().stream().filter(LogLeaseScenarioTest::hasMarker).toList();
+    assertThat(holders).hasSize(3).contains(scenario.getOwner());
+  }
+
+  @Test
+  void partitionedHoldersAcknowledgeNothingAfterTheReportOfTheirLoss() {
+    partitionServers(holders);
+    String[] addresses =
+        holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
+    CompletableFuture<LossReport> report =
+        scenario
+            .addClient("operator", Duration.ofMinutes(2))
+            .getAdmin()
+            .previewReplicaLoss(addresses);
+    simulation.await(report);
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
+  void heldWriteTakesEffectOnceAfterThePartitionHeals() {
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    partitionServers(holders);
+    simulation.runFor(Duration.ofSeconds(11));
+    CompletableFuture<WriteResult> write = scenario.client.write(Scenario.createAppend("a"));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(write).isNotDone();
+
+    scenario.network.heal();
+
+    simulation.await(write);
+    assertThat(scenario.readText("list")).isEqualTo("a");
+  }
+
+  @Test
+  void ownerContinuesWithoutCoordinatorsAndTwoOtherServers() {
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.cluster.getServers().stream()
+        .filter(server -> !holders.contains(server))
+        .limit(2)
+        .forEach(server -> server.getMachine().cutPower());
+
+    for (int index = 0; index < 10; index++) {
+      simulation.runFor(Duration.ofSeconds(7));
+      simulation.await(scenario.client.write(Scenario.createAppend("a")), Duration.ofSeconds(1));
+    }
+
+    assertThat(scenario.readText("list")).isEqualTo("a".repeat(10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "Servers that are partitioned together cannot tell that from a coordinator outage")
+  void partitionOfAllServersAcknowledgesNothingAfterTheirDeclaredLoss() {
+    List<Node> servers = List.copyOf(scenario.cluster.getServers());
+    partitionServers(servers);
+    List<Node> newServers = Stream.generate(() -> scenario.cluster.addServer("")).limit(3).toList();
+    newServers.forEach(
+        added ->
+            servers.forEach(
+                server -> {
+                  scenario.network.block(added.getMachine(), server.getMachine());
+                  scenario.network.block(server.getMachine(), added.getMachine());
+                }));
+    ClientCore operator =
+        SimulatedCluster.createClient(
+            scenario.observerProcess,
+            newServers,
+            ClientConfig.builder().deliveryTimeout(Duration.ofMinutes(2)),
+            ClientTuning.defaults());
+    simulation.await(
+        operator
+            .getAdmin()
+            .declareReplicasLost(
+                servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  private void partitionServers(List<Node> servers) {
+    List<SimulatedMachine> side = new ArrayList<>(List.of(scenario.clientMachine));
+    servers.forEach(server -> side.add(server.getMachine()));
+    scenario.network.partition(side);
+  }
+
+  private static boolean hasMarker(Node server) {
+    return ReplicaFiles.listFileNames(server.getMachine()).stream()
+        .map(server.getMachine().getDisk()::readFile)
+        .anyMatch(content -> Bytes.indexOf(content, Scenario.toBytes("<marker>")) >= 0);
+  }
+}
