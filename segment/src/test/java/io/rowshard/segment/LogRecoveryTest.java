@@ -374,7 +374,7 @@ class LogRecoveryTest {
     holders.forEach(log::declareReplicasLost);
     assertRecoveryFails("no segment holds lsn=3, but lsn=6 is committed");
 
-    log.lossAccepted = true;
+    log.acceptedSegments = log.manifest.getSegmentsList();
 
     assertThat(simulation.await(log.recover(newOwner, 0))).containsExactly(1L, 2L);
   }
@@ -384,10 +384,34 @@ class LogRecoveryTest {
     log.commitGroups(19);
     simulation.runFor(ofSeconds(1));
     holders.forEach(this::corruptThirdGroup);
-    log.lossAccepted = true;
+    log.acceptedSegments = log.manifest.getSegmentsList();
 
     assertThat(simulation.await(log.recover(newOwner, 0)))
         .containsExactly(1L, 2L, 17L, 18L, 19L, 20L);
+  }
+
+  @Test
+  void acceptedLossDoesNotCoverAnotherSealedSegment() {
+    log.commitGroups(19);
+    simulation.runFor(ofSeconds(1));
+    holders.forEach(this::corruptThirdGroup);
+    log.acceptedSegments = log.manifest.getSegmentsList().stream().filter(each -> !each.getSealed()).toList();
+
+    assertRecoveryWaitsFor(holders.toArray(Server[]::new));
+  }
+
+  @Test
+  void acceptedLossOfASealedSegmentDoesNotCoverTheEndOfTheLog() {
+    log.commitGroups(17);
+    List<Snapshot> oldDisks = cluster.servers.stream().map(server -> server.getDisk().createSnapshot()).toList();
+    log.commitGroups(2);
+    simulation.runFor(ofSeconds(1));
+    log.acceptedSegments = List.of(segment);
+    cluster.servers.forEach(server -> server.restart(() -> server.getDisk().restore(oldDisks.get(server.serverId - 1))));
+    holders.forEach(this::corruptThirdGroup);
+
+    assertRecoveryFails("no segment holds lsn=19, but lsn=20 is committed");
+    assertThat(newOwner.service.getReplicaReport().getBlockedRecoveries(0).getAcceptedSegmentIdsList()).containsExactly(segment.getFileId());
   }
 
   @Test

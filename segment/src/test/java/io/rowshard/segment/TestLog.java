@@ -43,7 +43,7 @@ final class TestLog implements ReplicatedLog.Listener {
   long maxCommitNanos;
   boolean fenced;
   boolean metadataAvailable = true;
-  boolean lossAccepted;
+  List<SegmentInfo> acceptedSegments = List.of();
   int manifestCommitCount;
 
   private final TestCluster cluster;
@@ -165,7 +165,7 @@ final class TestLog implements ReplicatedLog.Listener {
         .setClosed(true)
         .setManifest(manifest)
         .addAllLostReplicas(lostReplicas)
-        .setLossAccepted(lossAccepted)
+        .addAllAcceptedSegmentIds(acceptedSegments.stream().map(SegmentInfo::getFileId).toList())
         .build();
   }
 

@@ -53,7 +53,7 @@ final class BlockedRecoveries {
 
   private static boolean precedesOperatorCommand(BlockedRecovery report, LogInfo log) {
     return report.getMissingReplicasCount() == 0
-        ? log.getLossAccepted()
+        ? !report.getAcceptedSegmentIdsList().equals(log.getAcceptedSegmentIdsList())
         : !Collections.disjoint(report.getMissingReplicasList(), log.getLostReplicasList());
   }
 }

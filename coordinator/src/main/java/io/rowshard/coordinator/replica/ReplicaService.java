@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.replica;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.coordinator.metadata.FileReferences;
@@ -241,8 +243,7 @@ public final class ReplicaService {
             declarations.values().forEach(recorder::declareReplicasLost);
           }
           return survey
-              .buildReport(clusterTimeMillis.getAsLong())
-              .setReplicaCount(
+              .buildReport(clusterTimeMillis.getAsLong(), LongSet.of()).setReplicaCount(
                   declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
               .build();
         });
@@ -254,11 +255,12 @@ public final class ReplicaService {
             .filter(recovery -> recovery.getMissingReplicasCount() == 0)
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
-    LossSurvey survey = new LossSurvey(metadata, logs, auditor::isLost, this::findLostWindows);
+    LongSet segmentIds = listSegmentsAtRisk(logs);
+    LossSurvey survey = new LossSurvey(metadata, logs, auditor::isLost, (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
     return new LossOperation.Plan(
         survey,
         () -> {
-          LossReport report = survey.buildReport(clusterTimeMillis.getAsLong()).build();
+          LossReport report = survey.buildReport(clusterTimeMillis.getAsLong(), segmentIds).build();
           // After a change of coordinator, a retry may find that nothing is left to accept.
           if (command.hasFingerprint() && report.getRangeCount() > 0) {
             if (command.getFingerprint() != report.getFingerprint()) {
@@ -266,14 +268,26 @@ public final class ReplicaService {
                   Code.INVALID_ARGUMENT,
                   "the lost logs and runs are no longer those of the report; review a new one");
             }
-            recorder.acceptLoss(survey, report);
+            recorder.acceptLoss(survey, segmentIds, report);
           }
           return report;
         });
   }
 
-  private Stream<TimeWindow> findLostWindows(RangeRecord range, List<LogChain.Entry> logs) {
-    Predicate<FileInfo> isAtRisk = file -> !auditor.isVerifiedReadable(file);
+  /** Returns the segments that a report covers. A recovery skips the groups of no other. */
+  private LongSet listSegmentsAtRisk(List<Log> logs) {
+    LongSet segmentIds = new LongOpenHashSet();
+    for (Log log : logs) {
+      segmentIds.addAll(log.record.getAcceptedSegmentIdsList());
+      FileReferences.listFiles(log.record.getManifest()).stream()
+          .filter(segment -> !auditor.isVerifiedReadable(segment))
+          .forEach(segment -> segmentIds.add(segment.getFileId()));
+    }
+    return segmentIds;
+  }
+
+  private Stream<TimeWindow> findLostWindows(RangeRecord range, List<LogChain.Entry> logs, LongSet segmentIds) {
+    Predicate<FileInfo> isAtRisk = file -> segmentIds.contains(file.getFileId());
     Stream<TimeWindow> logWindows =
         logs.stream()
             .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk));

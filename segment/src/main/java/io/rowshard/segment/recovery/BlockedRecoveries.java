@@ -23,12 +23,13 @@ final class BlockedRecoveries {
   }
 
   /** Records the end of an attempt. {@code failure} is null if it succeeded. */
-  void recordAttempt(int logId, @Nullable Throwable failure) {
+  void recordAttempt(LogInfo log, @Nullable Throwable failure) {
+ int logId = log.getLogId();
     if (failure != null
         && Throwables.getRootCause(failure) instanceof RecoveryBlockedException blocked) {
       BlockedRecovery recovery =
           BlockedRecovery.newBuilder()
-              .setLogId(logId)
+              .setLogId(logId).addAllAcceptedSegmentIds(log.getAcceptedSegmentIdsList())
               .setReason(String.valueOf(blocked.getMessage()))
               .addAllMissingReplicas(blocked.getMissingReplicas())
               .build();

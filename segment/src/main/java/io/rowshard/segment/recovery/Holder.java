@@ -32,7 +32,7 @@ final class Holder {
         FenceRequest.newBuilder()
             .setFileId(segment.getFileId())
             .setSealed(SegmentFence.isLengthFixed(log, segment))
-            .setVerify(declaredLost || log.getLossAccepted())
+            .setVerify(declaredLost || SegmentFence.isLossAccepted(log, segment))
             .build();
   }
 

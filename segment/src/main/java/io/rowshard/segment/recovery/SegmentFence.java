@@ -48,7 +48,11 @@ final class SegmentFence {
 
   /** Returns whether metadata decides the length. After an accepted loss the replicas do. */
   static boolean isLengthFixed(LogInfo log, SegmentInfo segment) {
-    return segment.getSealed() && !log.getLossAccepted();
+    return segment.getSealed() && !isLossAccepted(log, segment);
+  }
+
+  static boolean isLossAccepted(LogInfo log, SegmentInfo segment) {
+    return log.getAcceptedSegmentIdsList().contains(segment.getFileId());
   }
 
   CompletableFuture<FencedSegment> start() {
