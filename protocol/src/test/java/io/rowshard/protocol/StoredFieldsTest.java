@@ -8,6 +8,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.ClusterRecord;
+import io.rowshard.protocol.proto.CommandHistoryRecord;
 import io.rowshard.protocol.proto.FinalRecordList;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.LossReport;
@@ -30,6 +31,7 @@ final class StoredFieldsTest {
       List.of(
           BackupManifest.getDescriptor(),
           ClusterRecord.getDescriptor(),
+          CommandHistoryRecord.getDescriptor(),
           FinalRecordList.getDescriptor(),
           LogInfo.getDescriptor(),
           LossReport.getDescriptor(),

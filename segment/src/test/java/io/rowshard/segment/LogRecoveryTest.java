@@ -395,7 +395,8 @@ class LogRecoveryTest {
     log.commitGroups(19);
     simulation.runFor(ofSeconds(1));
     holders.forEach(this::corruptThirdGroup);
-    log.acceptedSegments = log.manifest.getSegmentsList().stream().filter(each -> !each.getSealed()).toList();
+    log.acceptedSegments =
+        log.manifest.getSegmentsList().stream().filter(each -> !each.getSealed()).toList();
 
     assertRecoveryWaitsFor(holders.toArray(Server[]::new));
   }
@@ -403,15 +404,20 @@ class LogRecoveryTest {
   @Test
   void acceptedLossOfASealedSegmentDoesNotCoverTheEndOfTheLog() {
     log.commitGroups(17);
-    List<Snapshot> oldDisks = cluster.servers.stream().map(server -> server.getDisk().createSnapshot()).toList();
+    List<Snapshot> oldDisks =
+        cluster.servers.stream().map(server -> server.getDisk().createSnapshot()).toList();
     log.commitGroups(2);
     simulation.runFor(ofSeconds(1));
     log.acceptedSegments = List.of(segment);
-    cluster.servers.forEach(server -> server.restart(() -> server.getDisk().restore(oldDisks.get(server.serverId - 1))));
+    cluster.servers.forEach(
+        server ->
+            server.restart(() -> server.getDisk().restore(oldDisks.get(server.serverId - 1))));
     holders.forEach(this::corruptThirdGroup);
 
     assertRecoveryFails("no segment holds lsn=19, but lsn=20 is committed");
-    assertThat(newOwner.service.getReplicaReport().getBlockedRecoveries(0).getAcceptedSegmentIdsList()).containsExactly(segment.getFileId());
+    assertThat(
+            newOwner.service.getReplicaReport().getBlockedRecoveries(0).getAcceptedSegmentIdsList())
+        .containsExactly(segment.getFileId());
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.rowshard.coordinator.health.ServerHealth;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.RegistrationRecord;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.rpc.RpcException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
@@ -97,6 +98,16 @@ public final class Server {
   /** Returns whether an operator has asked the server to give up its ranges. */
   public boolean isLeaving() {
     return info.getState() != ServerInfo.State.ACTIVE;
+  }
+
+  /** Refuses a delayed command. A client that still waits repeats it with a new base version. */
+  public void requireUnchangedSince(long baseVersion) throws RpcException {
+    if (info.getMapVersion() > baseVersion) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "the command has base_map_version=%d, but server %s has changed at map_version=%d"
+              .formatted(baseVersion, this, info.getMapVersion()));
+    }
   }
 
   @Override

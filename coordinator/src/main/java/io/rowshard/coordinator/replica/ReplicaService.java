@@ -1,7 +1,5 @@
 package io.rowshard.coordinator.replica;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.coordinator.metadata.FileReferences;
@@ -13,6 +11,7 @@ import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LossReport;
@@ -33,6 +32,8 @@ import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,13 +114,17 @@ public final class ReplicaService {
   }
 
   /** Starts {@code command}, or returns the operation of an earlier attempt with its token. */
-  public ReplicaOperation startOperation(ReplicaCommand command) throws RpcException {
+  public ReplicaOperation startOperation(ReplicaCommand command, CommandId id, long baseVersion)
+      throws RpcException {
+    for (Server server : findServers(command.getDeclareLost())) {
+      server.requireUnchangedSince(baseVersion);
+    }
     ReplicaOperation operation = operationsByToken.getAndMoveToLast(command.getToken());
     if (operation == null) {
       operation =
           switch (command.getActionCase()) {
             case WAIT_UNTIL_REPLICATED -> startWait();
-            case DECLARE_LOST -> startDeclaration(command.getDeclareLost());
+            case DECLARE_LOST -> startDeclaration(command.getDeclareLost(), id);
             case ACCEPT_LOSS ->
                 new LossOperation(
                     auditor,
@@ -190,8 +195,7 @@ public final class ReplicaService {
     };
   }
 
-  private ReplicaOperation startDeclaration(ReplicaCommand.DeclareLost command)
-      throws RpcException {
+  private Set<Server> findServers(ReplicaCommand.DeclareLost command) throws RpcException {
     Set<Server> servers = new LinkedHashSet<>();
     for (String address : command.getServerAddressesList()) {
       Server server = metadata.getServer(address);
@@ -200,14 +204,20 @@ public final class ReplicaService {
       }
       servers.add(server);
     }
+    return servers;
+  }
+
+  private ReplicaOperation startDeclaration(ReplicaCommand.DeclareLost command, CommandId id)
+      throws RpcException {
+    Set<Server> servers = findServers(command);
     return new LossOperation(
         auditor,
         servers,
         () -> unfencedLogs.findWaitReason(servers),
-        () -> planDeclaration(servers, command.getConfirmed()));
+        () -> planDeclaration(servers, command.getConfirmed(), id));
   }
 
-  private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed) {
+  private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed, CommandId id) {
     Int2ObjectMap<LossDeclaration> declarations = new Int2ObjectLinkedOpenHashMap<>();
     for (Server server : servers) {
       declarations.put(server.id, LossDeclaration.create(server, metadata, auditor));
@@ -240,10 +250,12 @@ public final class ReplicaService {
         survey,
         () -> {
           if (confirmed) {
-            declarations.values().forEach(recorder::declareReplicasLost);
+            metadata.applyOnce(
+                id, () -> declarations.values().forEach(recorder::declareReplicasLost));
           }
           return survey
-              .buildReport(clusterTimeMillis.getAsLong(), LongSet.of()).setReplicaCount(
+              .buildReport(clusterTimeMillis.getAsLong(), LongSet.of())
+              .setReplicaCount(
                   declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
               .build();
         });
@@ -256,7 +268,12 @@ public final class ReplicaService {
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
     LongSet segmentIds = listSegmentsAtRisk(logs);
-    LossSurvey survey = new LossSurvey(metadata, logs, auditor::isLost, (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
+    LossSurvey survey =
+        new LossSurvey(
+            metadata,
+            logs,
+            auditor::isLost,
+            (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
     return new LossOperation.Plan(
         survey,
         () -> {
@@ -286,7 +303,8 @@ public final class ReplicaService {
     return segmentIds;
   }
 
-  private Stream<TimeWindow> findLostWindows(RangeRecord range, List<LogChain.Entry> logs, LongSet segmentIds) {
+  private Stream<TimeWindow> findLostWindows(
+      RangeRecord range, List<LogChain.Entry> logs, LongSet segmentIds) {
     Predicate<FileInfo> isAtRisk = file -> segmentIds.contains(file.getFileId());
     Stream<TimeWindow> logWindows =
         logs.stream()

@@ -18,6 +18,7 @@ import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.AuditLog;
@@ -189,6 +190,7 @@ public final class AdminService {
 
   private Operation startOperation(AdminRequest request) throws RpcException {
     long baseVersion = request.hasBaseMapVersion() ? request.getBaseMapVersion() : Long.MAX_VALUE;
+    CommandId id = request.getCommandId();
     switch (request.getCommandCase()) {
       case CREATE_TABLE -> {
         return awaitOpenRanges(tables.createTable(request.getCreateTable(), baseVersion));
@@ -228,10 +230,11 @@ public final class AdminService {
         return startMove(request.getMoveRange());
       }
       case SET_SERVER_STATE -> {
-        return setServerState(request.getSetServerState());
+        metadata.applyOnce(id, () -> setServerState(request.getSetServerState(), baseVersion));
+        return awaitServerState(request.getSetServerState());
       }
       case REPLICA_COMMAND -> {
-        return startReplicaCommand(request.getReplicaCommand());
+        return startReplicaCommand(request.getReplicaCommand(), id, baseVersion);
       }
       case CHANGE_TABLE -> {
         conditionalChanges.applyChange(request.getChangeTable());
@@ -240,8 +243,10 @@ public final class AdminService {
           return awaitPublication(table);
         }
       }
-      case ALTER_TABLE -> tables.alterTable(request.getAlterTable(), baseVersion);
-      case SET_GRANT -> tables.setGrant(request.getSetGrant(), baseVersion);
+      case ALTER_TABLE ->
+          metadata.applyOnce(id, () -> tables.alterTable(request.getAlterTable(), baseVersion));
+      case SET_GRANT ->
+          metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }
@@ -327,8 +332,9 @@ public final class AdminService {
     };
   }
 
-  private Operation startReplicaCommand(ReplicaCommand command) throws RpcException {
-    ReplicaOperation operation = replicas.startOperation(command);
+  private Operation startReplicaCommand(ReplicaCommand command, CommandId id, long baseVersion)
+      throws RpcException {
+    ReplicaOperation operation = replicas.startOperation(command, id, baseVersion);
     return new Operation() {
       @Override
       public @Nullable String advanceCommand() throws RpcException {
@@ -400,8 +406,10 @@ public final class AdminService {
     };
   }
 
-  private Operation setServerState(AdminRequest.SetServerState command) throws RpcException {
+  private void setServerState(AdminRequest.SetServerState command, long baseVersion)
+      throws RpcException {
     Server server = getServer(command.getServerAddress());
+    server.requireUnchangedSince(baseVersion);
     ServerInfo.State requestedState = command.getState();
     if (requestedState == ServerInfo.State.UNRECOGNIZED) {
       throw new RpcException(
@@ -417,15 +425,32 @@ public final class AdminService {
               + " is decommissioned and does not run; to use it again, start it first");
     }
     ServerInfo.State state = decommission ? ServerInfo.State.DECOMMISSIONING : requestedState;
+    ServerInfo.Builder info = server.info.toBuilder();
     if (server.info.getState() != state
         && !(decommission && isDecommission(server.info.getState()))) {
       if (state != ServerInfo.State.ACTIVE) {
         verifyRemainingMachines(server);
       }
-      metadata.putServer(server.info.toBuilder().setState(state));
+      info.setState(state);
     }
+    // A command without effect also takes a version, which bars older, delayed ones.
+    metadata.putServer(info);
+  }
+
+  private Operation awaitServerState(AdminRequest.SetServerState command) throws RpcException {
+    if (command.getState() == ServerInfo.State.ACTIVE) {
+      return COMPLETE;
+    }
+    Server server = getServer(command.getServerAddress());
+    boolean decommission = isDecommission(command.getState());
     return () -> {
-      if (state != ServerInfo.State.ACTIVE && !server.getRanges().isEmpty()) {
+      if (decommission ? !isDecommission(server.info.getState()) : !server.isLeaving()) {
+        throw new RpcException(
+            Code.INVALID_ARGUMENT,
+            "a later command has set server %s to state=%s"
+                .formatted(server, server.info.getState()));
+      }
+      if (!server.getRanges().isEmpty()) {
         return "server " + server + " still owns " + server.getRanges().size() + " ranges";
       }
       if (decommission && server.info.getState() != ServerInfo.State.DECOMMISSIONED) {

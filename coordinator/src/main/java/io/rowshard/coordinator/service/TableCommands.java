@@ -173,7 +173,10 @@ final class TableCommands {
   private void updateOptions(Table table, long baseVersion, TableOptions.Builder builder)
       throws RpcException {
     TableOptions options = validateOptions(builder);
-    if (!options.equals(table.getInfo().getOptions())) {
+    // A current command without effect also takes a version, which bars older, delayed ones.
+    boolean isCurrent =
+        baseVersion != Long.MAX_VALUE && table.getInfo().getMapVersion() <= baseVersion;
+    if (isCurrent || !options.equals(table.getInfo().getOptions())) {
       requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
       metadata.putTable(
           recordCutoffs(table.getInfo()).setOptions(options), table.record.getCreationToken());

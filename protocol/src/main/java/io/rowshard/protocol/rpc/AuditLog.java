@@ -40,7 +40,10 @@ public final class AuditLog {
     boolean isForwarded =
         peer.role() == PeerIdentity.Role.NODE && !request.getCallerName().isEmpty();
     String caller = isForwarded ? request.getCallerName() : peer.name();
-    logCommand(caller, formatRequest(request.toBuilder().clearCallerName().clearBaseMapVersion()));
+    logCommand(
+        caller,
+        formatRequest(
+            request.toBuilder().clearCallerName().clearBaseMapVersion().clearCommandId()));
   }
 
   /** Logs a call that a node serves without the active coordinator. */

@@ -2,6 +2,7 @@ package io.rowshard.segment.recovery;
 
 import com.google.common.base.Throwables;
 import io.rowshard.protocol.proto.BlockedRecovery;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,12 +25,13 @@ final class BlockedRecoveries {
 
   /** Records the end of an attempt. {@code failure} is null if it succeeded. */
   void recordAttempt(LogInfo log, @Nullable Throwable failure) {
- int logId = log.getLogId();
+    int logId = log.getLogId();
     if (failure != null
         && Throwables.getRootCause(failure) instanceof RecoveryBlockedException blocked) {
       BlockedRecovery recovery =
           BlockedRecovery.newBuilder()
-              .setLogId(logId).addAllAcceptedSegmentIds(log.getAcceptedSegmentIdsList())
+              .setLogId(logId)
+              .addAllAcceptedSegmentIds(log.getAcceptedSegmentIdsList())
               .setReason(String.valueOf(blocked.getMessage()))
               .addAllMissingReplicas(blocked.getMissingReplicas())
               .build();

@@ -32,6 +32,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PurgeStatus;
@@ -610,6 +611,27 @@ public final class AsyncAdmin {
         operation -> findTable(operation, table, found -> change.sendAttempt(operation, found)));
   }
 
+  /** Fetches the coordinator's map version, which the lookup of any name returns. */
+  private void fetchMapVersion(Operation<?> operation, Consumer<AdminResponse> continuation) {
+    findTable(operation, "", continuation);
+  }
+
+  /** The attempts of one command, of which at most one takes effect, and no delayed one. */
+  private final class CommandAttempts {
+    private @Nullable CommandId id;
+
+    AdminRequest.Builder prepareRequest(AdminRequest.Builder request, AdminResponse base) {
+      if (id == null) {
+        id =
+            CommandId.newBuilder()
+                .setToken(createToken())
+                .setFirstMapVersion(base.getMapVersion())
+                .build();
+      }
+      return request.setCommandId(id).setBaseMapVersion(base.getMapVersion());
+    }
+  }
+
   /** Builds a command from the current state of its table. */
   private interface CommandFactory {
     AdminRequest.Builder createRequest(TableInfo table) throws RpcException;
@@ -620,6 +642,7 @@ public final class AsyncAdmin {
    */
   private final class TableChange {
     private final CommandFactory factory;
+    private final CommandAttempts attempts = new CommandAttempts();
     private @Nullable TableInfo table;
 
     TableChange(CommandFactory factory) {
@@ -636,8 +659,7 @@ public final class AsyncAdmin {
         return;
       }
       try {
-        sendCommand(
-            operation, factory.createRequest(table).setBaseMapVersion(found.getMapVersion()));
+        sendCommand(operation, attempts.prepareRequest(factory.createRequest(table), found));
       } catch (RpcException e) {
         operation.handleFailure(e);
       }
@@ -712,6 +734,7 @@ public final class AsyncAdmin {
     Address target = Address.parse(serverAddress);
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getSetServerStateBuilder().setServerAddress(target.toString()).setState(state);
+    CommandAttempts attempts = new CommandAttempts();
     return auditFailure(
         verb + " of server=" + target,
         runOnFreshMap(
@@ -719,7 +742,9 @@ public final class AsyncAdmin {
             null,
             operation -> {
               if (isKnownServer(operation, target)) {
-                sendCommand(operation, request);
+                fetchMapVersion(
+                    operation,
+                    base -> sendCommand(operation, attempts.prepareRequest(request, base)));
               }
             }));
   }
@@ -737,15 +762,23 @@ public final class AsyncAdmin {
 
   private CompletableFuture<AdminResponse> runReplicaCommand(
       String description, ReplicaCommand.Builder command) {
+    CommandAttempts attempts = new CommandAttempts();
     return runOperation(
         description,
         operation -> {
           if (command.getToken() == 0) {
             command.setToken(createToken());
           }
-          operation.await(
-              callCoordinator(operation, AdminRequest.newBuilder().setReplicaCommand(command)),
-              operation::complete);
+          AdminRequest.Builder request = AdminRequest.newBuilder().setReplicaCommand(command);
+          Consumer<AdminRequest.Builder> sender =
+              prepared ->
+                  operation.await(callCoordinator(operation, prepared), operation::complete);
+          if (command.getDeclareLost().getConfirmed()) {
+            fetchMapVersion(
+                operation, base -> sender.accept(attempts.prepareRequest(request, base)));
+          } else {
+            sender.accept(request);
+          }
         });
   }
 
