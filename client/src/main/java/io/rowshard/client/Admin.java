@@ -138,8 +138,8 @@ public interface Admin {
 
   /**
    * Stops recoveries from waiting for the replicas that a running server lacks, and for all
-   * replicas of a server that does not respond. If nearly all servers are declared lost, they must
-   * be stopped, not merely cut off. The newest writes are lost if the other replicas are old or
+   * replicas of a server that does not respond. If most servers are declared lost, they must be
+   * stopped, not merely cut off. The newest writes are lost if the other replicas are old or
    * damaged too.
    */
   void declareReplicasLost(String... serverAddresses);

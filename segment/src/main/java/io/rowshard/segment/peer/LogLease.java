@@ -11,6 +11,7 @@ import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,7 @@ import org.slf4j.LoggerFactory;
  * evicted owner at once, but a recovery omits it if all holders of a segment are declared lost.
  *
  * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
- * do: a majority of them, and all but two, must know of no eviction. An eviction needs three
- * machines that follow a coordinator, so the remaining two cannot have taken part in one.
+ * do: a majority of them must know of no eviction. So only a minority partition stops.
  */
 public final class LogLease {
   private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
@@ -124,15 +124,20 @@ public final class LogLease {
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
-  /** Neighboring IDs often share a rack, so a sample is spread evenly. */
+  /** Each rack has about the same share of the sample as of the machines. */
   private List<Integer> chooseWitnessIds(ServerInfo local) {
-    Map<String, Integer> serverIdsByMachine = new LinkedHashMap<>();
+    Map<String, ServerInfo> serversByMachine = new LinkedHashMap<>();
     for (ServerInfo server : map.getServers()) {
       if (server.getLive() && !server.getMachine().equals(local.getMachine())) {
-        serverIdsByMachine.putIfAbsent(server.getMachine(), server.getServerId());
+        serversByMachine.putIfAbsent(server.getMachine(), server);
       }
     }
-    List<Integer> serverIds = serverIdsByMachine.values().stream().sorted().toList();
+    List<Integer> serverIds =
+        serversByMachine.values().stream()
+            .sorted(
+                Comparator.comparing(ServerInfo::getRack).thenComparingInt(ServerInfo::getServerId))
+            .map(ServerInfo::getServerId)
+            .toList();
     int witnessCount = Math.min(MAX_WITNESS_COUNT, serverIds.size());
     return IntStream.range(0, witnessCount)
         .map(index -> local.getServerId() + index * serverIds.size() / witnessCount)
@@ -141,7 +146,7 @@ public final class LogLease {
   }
 
   private long computeQuorumExpiryNanos(List<Integer> witnessIds) {
-    int maxSilentCount = Math.min(Placement.REPLICA_COUNT - 1, (witnessIds.size() - 1) / 2);
+    int maxSilentCount = (witnessIds.size() - 1) / 2;
     return witnessIds.stream()
         .mapToLong(serverId -> getWitness(serverId).expiryNanos)
         .sorted()
