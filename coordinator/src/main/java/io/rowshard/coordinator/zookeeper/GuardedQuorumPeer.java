@@ -496,6 +496,13 @@ final class GuardedQuorumPeer extends QuorumPeer {
           && (!rules.isEligible(oldId, oldEpoch) || ranksHigher);
     }
 
+    /** The others repeat this member's vote from before its restart on an older disk. */
+    private boolean isVoteForLostState(Vote vote, long ownEpoch) {
+      return vote.getState() == ServerState.LOOKING
+          && vote.getId() == getMyId()
+          && (vote.getPeerEpoch() != ownEpoch || vote.getZxid() != getLastLoggedZxid());
+    }
+
     /** A candidate cannot lead without followers that accepted the result. */
     @Override
     protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
@@ -503,6 +510,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
       if (candidate.getState() == ServerState.LOOKING
           && rules.isAbandoned(candidate.getId(), candidate.getPeerEpoch())
           && !createRules(roundEvidence).isAbandoned(candidate.getId(), candidate.getPeerEpoch())) {
+        throw new AbandonedCandidateException();
+      }
+      if (isVoteForLostState(candidate, rules.ownEpoch())) {
         throw new AbandonedCandidateException();
       }
       Map<Long, Vote> otherVotes = Maps.filterKeys(votes, voterId -> voterId != getMyId());
