@@ -3,6 +3,7 @@ package io.rowshard.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
@@ -87,14 +88,12 @@ public final class BackupJob extends TransferJob {
     return loop.submit(Pool.BACKUP, () -> prepareLocation(manifest))
         .thenCompose(
             parts ->
-                cluster
-                    .listLiveServers()
-                    .thenCompose(servers -> uploadParts(manifest, parts, servers)))
+                listUsableServers().thenCompose(servers -> uploadParts(manifest, parts, servers)))
         .thenCompose(unused -> loop.submit(Pool.BACKUP, () -> completeBackup(manifest)));
   }
 
   private Collection<Part> prepareLocation(BackupManifest manifest) throws IOException {
-    checkNameIsFree(manifest);
+    checkStoredManifest(manifest);
     repository.createDirectories(manifest.getClusterId());
     return findMissingParts(manifest).values();
   }
@@ -108,12 +107,20 @@ public final class BackupJob extends TransferJob {
           "%d files that servers have written are not visible here, such as %s; all machines must share the location"
               .formatted(missingNames.size(), missingNames.iterator().next()));
     }
-    checkNameIsFree(manifest);
-    repository.writeManifest(snapshotName, manifest);
+    if (checkStoredManifest(manifest)) {
+      repository.writeManifest(snapshotName, manifest);
+    } else if (!repository.createManifest(snapshotName, manifest)) {
+      // The next pass finds out whose it is.
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "another command has just created " + repository.describeManifest(snapshotName));
+    }
     return manifest;
   }
 
-  private void checkNameIsFree(BackupManifest manifest) throws IOException {
+  /** Returns whether this snapshot has a manifest, and fails if another snapshot has its name. */
+  @CanIgnoreReturnValue
+  private boolean checkStoredManifest(BackupManifest manifest) throws IOException {
     BackupManifest stored = repository.findManifest(snapshotName);
     if (stored != null
         && !(stored.getClusterId().equals(manifest.getClusterId())
@@ -123,6 +130,7 @@ public final class BackupJob extends TransferJob {
           "%s belongs to another snapshot named '%s'"
               .formatted(repository.describeManifest(snapshotName), snapshotName));
     }
+    return stored != null;
   }
 
   private Map<String, Part> findMissingParts(BackupManifest manifest) throws IOException {

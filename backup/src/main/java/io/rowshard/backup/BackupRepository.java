@@ -53,10 +53,22 @@ public final class BackupRepository implements AutoCloseable {
     store.createDirectory(RunParts.getDirectory(clusterId));
   }
 
+  /** Returns false, without effect, if the name is taken. */
+  boolean createManifest(String snapshotName, BackupManifest manifest) throws IOException {
+    String name = getManifestName(snapshotName);
+    return store.createObject(name, encodeManifest(name, manifest));
+  }
+
   void writeManifest(String snapshotName, BackupManifest manifest) throws IOException {
-    writeFile(
-        getManifestName(snapshotName),
-        Arrays.copyOf(manifest.toByteArray(), manifest.getSerializedSize() + TRAILER_BYTES));
+    String name = getManifestName(snapshotName);
+    store.writeObject(name, encodeManifest(name, manifest));
+  }
+
+  private static byte[] encodeManifest(String name, BackupManifest manifest) {
+    byte[] file =
+        Arrays.copyOf(manifest.toByteArray(), manifest.getSerializedSize() + TRAILER_BYTES);
+    setTrailer(name, file);
+    return file;
   }
 
   public BackupManifest readManifest(String snapshotName) throws IOException {
@@ -91,7 +103,8 @@ public final class BackupRepository implements AutoCloseable {
 
   /** {@code file} holds the part's content, followed by {@link #TRAILER_BYTES} of space. */
   public void writePart(RunParts run, int partIndex, byte[] file) throws IOException {
-    writeFile(run.getName(partIndex), file);
+    setTrailer(run.getName(partIndex), file);
+    store.writeObject(run.getName(partIndex), file);
   }
 
   /** Returns the verified content of a part. */
@@ -114,11 +127,10 @@ public final class BackupRepository implements AutoCloseable {
         (name, length) -> visitor.accept(name, length - TRAILER_BYTES));
   }
 
-  private void writeFile(String name, byte[] file) throws IOException {
+  private static void setTrailer(String name, byte[] file) {
     ByteBuffer trailer = ByteBuffer.wrap(file, file.length - TRAILER_BYTES, TRAILER_BYTES);
     trailer.putInt(FORMAT_VERSION);
     trailer.putInt(computeChecksum(name, file));
-    store.writeObject(name, file);
   }
 
   private ByteBuffer verifyFile(String name, byte[] file) throws RpcException {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -46,6 +47,7 @@ public final class ClusterCalls {
   private List<Address> gateways;
 
   private String jobDescription = "";
+  private long callTimeoutNanos = CALL_TIMEOUT_NANOS;
 
   public ClusterCalls(EventLoop loop, Network transport, List<Address> bootstrapServers) {
     checkArgument(!bootstrapServers.isEmpty(), "bootstrapServers must not be empty");
@@ -61,6 +63,12 @@ public final class ClusterCalls {
   /** Sets the text that the coordinator logs with the caller of each later command. */
   void setJobDescription(String jobDescription) {
     this.jobDescription = jobDescription;
+  }
+
+  /** A call may still wait for one keep-alive interval, because a server holds a poll. */
+  void limitCallTimeout(long timeoutNanos) {
+    callTimeoutNanos =
+        Longs.constrainToRange(timeoutNanos, KEEP_ALIVE_INTERVAL_NANOS, CALL_TIMEOUT_NANOS);
   }
 
   /** Returns an empty string before the first response. */
@@ -175,7 +183,7 @@ public final class ClusterCalls {
             request,
             KEEP_ALIVE_INTERVAL_NANOS,
             KEEP_ALIVE_INTERVAL_NANOS,
-            CALL_TIMEOUT_NANOS);
+            callTimeoutNanos);
   }
 
   private static Address getAddress(ServerInfo server) {

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -26,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryStore implements ObjectStore {
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** Unlike the POSIX permissions, this keeps a directory's set-group-ID bit. */
+  private static final String MODE_ATTRIBUTE = "unix:mode";
+
+  private static final int GROUP_AND_OTHERS_WRITE = 0b010_010;
+  private static final int READ_WRITE = 0b110;
+  private static final int READ_WRITE_EXECUTE = 0b111;
+
   /** For each thread, the JDK retains a direct buffer as large as its largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
@@ -38,19 +46,58 @@ final class DirectoryStore implements ObjectStore {
 
   @Override
   public void createDirectory(String directory) throws IOException {
-    DurableFiles.createDirectories(root.resolve(directory));
+    Path path = root;
+    for (Path name : Path.of(directory)) {
+      path = path.resolve(name);
+      if (!Files.isDirectory(path)) {
+        DurableFiles.createDirectories(path);
+        shareWithWriters(path, READ_WRITE_EXECUTE);
+      }
+    }
+  }
+
+  /**
+   * Gives {@code permissions} on a new file to the group and to others, if they can write the root.
+   * The servers and the command may run as different users, with any umask.
+   */
+  private void shareWithWriters(Path path, int permissions) throws IOException {
+    int writerBits = ((int) Files.getAttribute(root, MODE_ATTRIBUTE) & GROUP_AND_OTHERS_WRITE) >> 1;
+    int mode = (int) Files.getAttribute(path, MODE_ATTRIBUTE);
+    int sharedMode = mode | (writerBits * permissions);
+    if (sharedMode != mode) {
+      Files.setAttribute(path, MODE_ATTRIBUTE, sharedMode);
+    }
   }
 
   @Override
   public void writeObject(String name, byte[] content) throws IOException {
+    publishFile(name, content, /* replaces= */ true);
+  }
+
+  @Override
+  public boolean createObject(String name, byte[] content) throws IOException {
+    try {
+      publishFile(name, content, /* replaces= */ false);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
+  }
+
+  private void publishFile(String name, byte[] content, boolean replaces) throws IOException {
     Path target = root.resolve(name);
     Path temporary = target.resolveSibling(UUID.randomUUID() + TEMPORARY_SUFFIX);
     try (FileChannel channel = createFile(temporary)) {
+      shareWithWriters(temporary, READ_WRITE);
       for (int offset = 0; offset < content.length; ) {
         offset += channel.write(wrapTransfer(content, offset));
       }
       channel.force(true);
-      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+      if (replaces) {
+        Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.createLink(target, temporary);
+      }
     } finally {
       Files.deleteIfExists(temporary);
     }
@@ -104,6 +151,8 @@ final class DirectoryStore implements ObjectStore {
     } catch (DirectoryIteratorException e) {
       throw requireNonNull(e.getCause());
     }
+    // A writer may have been killed between its rename and its sync.
+    DurableFiles.syncPath(root.resolve(directory));
   }
 
   @Override

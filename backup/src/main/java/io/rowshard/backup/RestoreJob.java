@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.RouteKey;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.BackupCommand;
@@ -23,8 +24,11 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.SnapshotPage;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,6 +41,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -56,7 +61,9 @@ public final class RestoreJob extends TransferJob {
   public RestoreJob(ClusterCalls cluster, BackupLocation location, BackupManifest manifest) {
     super(cluster, location, "restore of tables " + listTableNames(manifest) + " from");
     this.manifest = manifest;
-    snapshotName = "restore-" + Hashing.farmHashFingerprint64().hashBytes(manifest.toByteArray());
+    // A repeated backup of the same snapshot records other owners, epochs and holders.
+    byte[] identity = manifest.toBuilder().clearRanges().build().toByteArray();
+    snapshotName = "restore-" + Hashing.farmHashFingerprint64().hashBytes(identity);
   }
 
   /**
@@ -73,7 +80,7 @@ public final class RestoreJob extends TransferJob {
     BackupManifest.Builder selection = manifest.toBuilder().clearTables().clearRanges();
     for (TableInfo table : manifest.getTablesList()) {
       if (tableNames.isEmpty() || tableNames.contains(table.getName())) {
-        selection.addTables(table.toBuilder().setName(table.getName() + suffix));
+        selection.addTables(TableOrigins.renameTable(table, table.getName() + suffix));
         manifest.getRangesList().stream()
             .filter(range -> range.getTableId() == table.getTableId())
             .forEach(selection::addRanges);
@@ -132,8 +139,7 @@ public final class RestoreJob extends TransferJob {
     groups.removeIf(
         group -> group.ranges.stream().map(RouteKey::ofStart).allMatch(importedStarts::contains));
     resetProgress(totalBytes, sumLengths(groups));
-    return cluster
-        .listLiveServers()
+    return listUsableServers()
         .thenCompose(servers -> runTasks(servers, server -> groups, this::importGroup));
   }
 
@@ -182,7 +188,7 @@ public final class RestoreJob extends TransferJob {
             .setToken(loop.getRandom().nextLong())
             .build();
     CompletableFuture<List<FileInfo>> download = new CompletableFuture<>();
-    pollDownload(server, request, 0, download);
+    pollDownload(server, request, 0, loop.getMonotonicNanos(), download);
     return download.thenCompose(
         files -> {
           Map<FileInfo, FileInfo> newFiles = new HashMap<>();
@@ -198,21 +204,33 @@ public final class RestoreJob extends TransferJob {
       ServerInfo server,
       DownloadRunsRequest request,
       long reportedBytes,
+      long progressNanos,
       CompletableFuture<List<FileInfo>> download) {
+    Consumer<IOException> onFailure =
+        failure -> {
+          addProgress(-reportedBytes);
+          download.completeExceptionally(failure);
+        };
     loop.observe(
         cluster.callServer(server, Methods.DOWNLOAD_RUNS, request),
         response -> {
           addProgress(response.getCopiedBytes() - reportedBytes);
           if (response.getFilesCount() == request.getFilesCount()) {
             download.complete(response.getFilesList());
+          } else if (response.getCopiedBytes() != reportedBytes) {
+            pollDownload(
+                server, request, response.getCopiedBytes(), loop.getMonotonicNanos(), download);
+          } else if (hasTimedOut(progressNanos)) {
+            onFailure.accept(
+                new RpcException(
+                    Code.TIMEOUT,
+                    "server %s has copied nothing within the timeout"
+                        .formatted(server.getClientAddress())));
           } else {
-            pollDownload(server, request, response.getCopiedBytes(), download);
+            pollDownload(server, request, reportedBytes, progressNanos, download);
           }
         },
-        failure -> {
-          addProgress(-reportedBytes);
-          download.completeExceptionally(failure);
-        });
+        onFailure);
   }
 
   private CompletableFuture<AdminResponse> importRange(

@@ -7,6 +7,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -67,13 +69,32 @@ final class S3Store implements ObjectStore {
   @Override
   public void writeObject(String name, byte[] content) throws IOException {
     try {
-      client.putObject(
-          request -> request.bucket(bucket.getName()).key(bucket.getPrefix() + name),
-          RequestBody.fromContentProvider(
-              () -> new ByteArrayInputStream(content), content.length, "application/octet-stream"));
+      putObject(PutObjectRequest.builder(), name, content);
     } catch (SdkException | UncheckedIOException e) {
       throw convertFailure(name, e);
     }
+  }
+
+  @Override
+  public boolean createObject(String name, byte[] content) throws IOException {
+    try {
+      putObject(PutObjectRequest.builder().ifNoneMatch("*"), name, content);
+      return true;
+    } catch (SdkException | UncheckedIOException e) {
+      if (e instanceof S3Exception refusal
+          && (refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED
+              || refusal.statusCode() == HttpURLConnection.HTTP_CONFLICT)) {
+        return false;
+      }
+      throw convertFailure(name, e);
+    }
+  }
+
+  private void putObject(PutObjectRequest.Builder request, String name, byte[] content) {
+    client.putObject(
+        request.bucket(bucket.getName()).key(bucket.getPrefix() + name).build(),
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream"));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.rowshard.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
@@ -11,8 +12,10 @@ import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -32,8 +35,10 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
   final EventLoop loop;
   final BackupLocation location;
   private final CompletableFuture<BackupSummary> result = new CompletableFuture<>();
+  private final Set<Integer> failedServerIds = new HashSet<>();
   private ProgressListener listener = (completed, total) -> {};
   private int transfersPerServer;
+  private long timeoutNanos;
   private long totalBytes;
   private long completedBytes;
   private long copiedBytes;
@@ -66,19 +71,21 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
     this.transfersPerServer = transfersPerServer;
     this.listener = listener;
     lastProgressNanos = loop.getMonotonicNanos();
-    runPasses(timeout.toNanos());
+    timeoutNanos = NANOSECONDS.convert(timeout);
+    cluster.limitCallTimeout(timeoutNanos);
+    runPasses();
     return result;
   }
 
   abstract CompletableFuture<BackupManifest> runPass();
 
-  private void runPasses(long timeoutNanos) {
+  private void runPasses() {
     loop.observe(
         runPass(),
         manifest -> result.complete(BackupSummary.summarizeManifest(manifest, copiedBytes)),
         failure -> {
-          if (isTransient(failure) && loop.getMonotonicNanos() - lastProgressNanos < timeoutNanos) {
-            loop.schedule(RETRY_DELAY_NANOS, () -> runPasses(timeoutNanos));
+          if (isTransient(failure) && !hasTimedOut(lastProgressNanos)) {
+            loop.schedule(RETRY_DELAY_NANOS, this::runPasses);
           } else {
             loop.observe(
                 cluster.reportFailure(failure),
@@ -86,6 +93,27 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
                 reportError -> result.completeExceptionally(failure));
           }
         });
+  }
+
+  final boolean hasTimedOut(long progressNanos) {
+    return loop.getMonotonicNanos() - progressNanos >= timeoutNanos;
+  }
+
+  /** Returns the live servers that have not failed a task, or all of them if each has. */
+  final CompletableFuture<List<ServerInfo>> listUsableServers() {
+    return cluster
+        .listLiveServers()
+        .thenApply(
+            servers -> {
+              if (servers.stream()
+                  .map(ServerInfo::getServerId)
+                  .allMatch(failedServerIds::contains)) {
+                failedServerIds.clear();
+              }
+              return servers.stream()
+                  .filter(server -> !failedServerIds.contains(server.getServerId()))
+                  .toList();
+            });
   }
 
   private static boolean isTransient(IOException failure) {
@@ -133,7 +161,13 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
     for (int index = 0; index < transfersPerServer; index++) {
       for (ServerInfo server : servers) {
         CompletableFuture<Void> worker = new CompletableFuture<>();
-        workers.add(worker);
+        workers.add(
+            worker.whenComplete(
+                (unused, failure) -> {
+                  if (failure != null) {
+                    failedServerIds.add(server.getServerId());
+                  }
+                }));
         runWorker(queues.apply(server), task -> executor.apply(server, task), worker);
       }
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,6 +118,33 @@ final class BackupCommandTest {
     }
     runSuccessfully("backup", "restore", SNAPSHOT, backup, "--suffix=-damaged");
     verifyReplay("-damaged");
+  }
+
+  @Test
+  void restoreTimesOutWhileAServerCannotReadAFile(@TempDir Path parent) throws Exception {
+    Path copy = parent.resolve("backup");
+    String script = "cp -R \"$0\" \"$1\" && set -- \"$1\"/runs/*/* && rm \"$1\" && mkfifo \"$1\"";
+    assertThat(
+            new ProcessBuilder("sh", "-c", script, backup.toString(), copy.toString())
+                .start()
+                .waitFor())
+        .isZero();
+
+    CommandResult result =
+        CompletableFuture.supplyAsync(
+                () ->
+                    CommandResult.runCommand(
+                        "backup",
+                        "restore",
+                        SNAPSHOT,
+                        copy,
+                        "--suffix=-stuck",
+                        "--timeout=10s",
+                        "--bootstrap-servers=" + cluster.getBootstrapServers()))
+            .get(100, TimeUnit.SECONDS);
+
+    assertFailure(result, "has copied nothing");
+    runSuccessfully("backup", "restore", SNAPSHOT, backup, "--suffix=-stuck");
   }
 
   private static void assertRefusal(Path file) {

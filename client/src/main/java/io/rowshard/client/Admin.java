@@ -90,9 +90,15 @@ public interface Admin {
   /**
    * Creates {@code newTable}, without grants, from a snapshot's copy of {@code table}, and returns
    * when every range accepts writes. Cells and idempotency keys have the lifetime that remained at
-   * the snapshot.
+   * the snapshot. Fails with {@link ErrorCode#INVALID_ARGUMENT} if that copy has lost runs.
    */
   void restoreSnapshot(String snapshot, String table, String newTable);
+
+  /**
+   * Like {@link #restoreSnapshot}, but accepts a copy that has lost runs. The new table may then
+   * lack rows, and have overwritten or deleted cells.
+   */
+  void restoreDamagedSnapshot(String snapshot, String table, String newTable);
 
   /** Returns all snapshots in name order. */
   List<SnapshotDescription> listSnapshots();

@@ -67,6 +67,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void restoreDamagedSnapshot(String snapshot, String table, String newTable) {
+    Blocking.await(admin.restoreDamagedSnapshot(snapshot, table, newTable));
+  }
+
+  @Override
   public List<SnapshotDescription> listSnapshots() {
     return Blocking.await(admin.listSnapshots());
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rowshard snapshot}. */
@@ -31,9 +32,15 @@ public final class SnapshotCommand {
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "TABLE") String table,
       @Parameters(paramLabel = "NEW_TABLE") String newTable,
+      @Option(
+              names = "--allow-damaged",
+              description = "Restores the rest of a table that has lost runs.")
+          boolean allowsDamage,
       @Mixin AdminOptions options) {
     options.apply(
-        admin -> admin.restoreSnapshot(name, table, newTable),
+        allowsDamage
+            ? admin -> admin.restoreDamagedSnapshot(name, table, newTable)
+            : admin -> admin.restoreSnapshot(name, table, newTable),
         "restored table " + table + " of snapshot " + name + " as " + newTable);
   }
 

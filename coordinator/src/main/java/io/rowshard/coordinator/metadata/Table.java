@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableRecord;
 import java.util.LinkedHashSet;
@@ -25,6 +26,17 @@ public final class Table {
   /** Returns whether a snapshot's table has data that was restored under {@code name}. */
   public boolean wasRestoredAs(String name) {
     return record.getSnapshot().getRestoredNamesList().contains(name);
+  }
+
+  /** Returns whether {@code other} has another name, but data of the same origin. */
+  public boolean isRelatedTo(Table other) {
+    return !getInfo().getName().equals(other.getInfo().getName())
+        && TableOrigins.getOriginName(getInfo())
+            .equals(TableOrigins.getOriginName(other.getInfo()));
+  }
+
+  public boolean admitsRestoredName() {
+    return record.getSerializedSize() <= MetadataStore.MAX_VALUE_BYTES / 2;
   }
 
   public String describeName() {

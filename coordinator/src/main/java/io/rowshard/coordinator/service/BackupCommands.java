@@ -168,9 +168,9 @@ final class BackupCommands {
         sources.add(source);
       }
     }
-    snapshots.checkRestorable(sources, timeMillis);
+    snapshots.checkRestorable(sources, Long.MAX_VALUE, timeMillis);
     for (Table source : sources) {
-      snapshots.copyTable(source, source.getInfo().getName(), token, Long.MAX_VALUE, timeMillis);
+      snapshots.copyTable(source, source.getInfo().getName(), token, timeMillis);
     }
     return snapshot.listTableNames().stream()
         .map(name -> requireNonNull(metadata.getTable(name)))

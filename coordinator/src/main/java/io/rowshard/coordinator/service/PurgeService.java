@@ -159,9 +159,12 @@ public final class PurgeService {
     }
 
     private boolean isUnpurgedCopy(Table copy) {
+      boolean hasSameOrigin =
+          copy.getInfo().getName().equals(tableName)
+              || copy.getInfo().getOriginName().equals(tableName)
+              || (table != null && copy.isRelatedTo(table));
       return copy.wasRestoredAs(tableName)
-          || (copy.getInfo().getName().equals(tableName)
-              && copy.record.getSnapshot().getPurgedVersion() < version);
+          || (hasSameOrigin && copy.record.getSnapshot().getPurgedVersion() < version);
     }
 
     private void reportUnsweptServer(Server server) {

@@ -7,12 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
-import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.RangeCapture;
@@ -255,10 +255,14 @@ public final class SnapshotService {
       return existing;
     }
     Table source = getSnapshotTable(command.getSnapshotId(), command.getTableName());
-    checkRestorable(List.of(source), timeMillis);
+    TableCommands.requireValid(
+        command.getAllowDamaged() || !source.record.getSnapshot().getDamaged(),
+        "table '%s' has lost runs through accept-loss; restore a backup instead, or its remaining rows with --allow-damaged (in Java, restoreDamagedSnapshot)"
+            .formatted(source.describeName()));
+    checkRestorable(List.of(source), baseVersion, timeMillis);
     String newName = command.getNewTableName();
     List<Table> ancestors = listNewAncestors(command.getTableName(), newName);
-    Table table = copyTable(source, newName, command.getToken(), baseVersion, timeMillis);
+    Table table = copyTable(source, newName, command.getToken(), timeMillis);
     for (Table ancestor : ancestors) {
       metadata.putMembership(
           ancestor, ancestor.record.getSnapshot().toBuilder().addRestoredNames(newName));
@@ -277,7 +281,7 @@ public final class SnapshotService {
             .filter(table -> hasDataOf(table, sourceName) && !hasDataOf(table, newName))
             .toList();
     for (Table ancestor : ancestors) {
-      if (ancestor.record.getSerializedSize() > MetadataStore.MAX_VALUE_BYTES / 2) {
+      if (!ancestor.admitsRestoredName()) {
         throw new RpcException(
             Code.RESOURCE_EXHAUSTED,
             "table '%s' has been restored under %d names; reuse a name or delete that snapshot"
@@ -293,22 +297,22 @@ public final class SnapshotService {
     return copy.getInfo().getName().equals(tableName) || copy.wasRestoredAs(tableName);
   }
 
-  void checkRestorable(List<Table> sources, long timeMillis) throws RpcException {
+  void checkRestorable(List<Table> sources, long baseVersion, long timeMillis) throws RpcException {
     if (timeMillis == 0) {
       throw new RpcException(Code.UNAVAILABLE, "no majority of the machines agrees on the time");
     }
     checkCapacity(sources);
+    tables.checkCanAddTables(baseVersion);
   }
 
-  Table copyTable(Table source, String name, long token, long baseVersion, long timeMillis)
-      throws RpcException {
-    TableInfo.Builder info = source.getInfo().toBuilder().setName(name).clearSnapshotId();
+  Table copyTable(Table source, String name, long token, long timeMillis) {
+    TableInfo.Builder info = TableOrigins.renameTable(source.getInfo(), name).clearSnapshotId();
     ExpiryPause.Builder pause = info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1);
     pause
         .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()))
         .setLeadMillis(Math.max(0, computeMaxTimestampMillis(source) + 1 - pause.getStartMillis()))
         .setExpiredBeforeMillis(info.getExpiredBeforeMillis());
-    Table table = tables.addTable(info, token, baseVersion);
+    Table table = tables.addTable(info, token);
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();
       metadata.createRange(

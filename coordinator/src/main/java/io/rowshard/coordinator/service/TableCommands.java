@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Limits;
@@ -53,11 +54,11 @@ final class TableCommands {
         .getBudget()
         .checkCapacity(
             splitKeys.size() + 1, keyBytes + options.getSerializedSize() + schema.size());
+    checkCanAddTables(baseVersion);
     Table table =
         addTable(
             TableInfo.newBuilder().setName(command.getName()).setOptions(options).setSchema(schema),
-            command.getToken(),
-            baseVersion);
+            command.getToken());
     assigner.createRanges(table, splitKeys);
     LOG.info("Created table '{}' with {} ranges", command.getName(), table.ranges.size());
     return table;
@@ -82,8 +83,8 @@ final class TableCommands {
         "a " + kind + " name must have 1 to 255 characters and no control character");
   }
 
-  /** Stores a table under a new ID. The caller creates its ranges. */
-  Table addTable(TableInfo.Builder info, long token, long baseVersion) throws RpcException {
+  /** Must precede the first {@link #addTable} of a command, whose changes cannot be undone. */
+  void checkCanAddTables(long baseVersion) throws RpcException {
     requireServer();
     // Otherwise a former owner could still accept writes for a dropped table of the same name.
     String waitReason =
@@ -92,6 +93,10 @@ final class TableCommands {
       throw new RpcException(Code.UNAVAILABLE, waitReason);
     }
     requireUnchanged(metadata.getTableDropVersion(), baseVersion);
+  }
+
+  /** Stores a table under a new ID. The caller creates its ranges. */
+  Table addTable(TableInfo.Builder info, long token) {
     return metadata.putTable(info.clearUnpublished().setTableId(metadata.allocateTableId()), token);
   }
 
@@ -223,7 +228,23 @@ final class TableCommands {
     dropTable(getLiveTable(tableId));
   }
 
+  /** A dropped table's record is later pruned, so the snapshots of its origin keep its name. */
+  private void markRelatedSnapshots(Table table) {
+    String name = table.getInfo().getName();
+    for (Snapshot snapshot : metadata.getSnapshots()) {
+      for (Table copy : snapshot.tables()) {
+        if (copy.isRelatedTo(table) && !copy.wasRestoredAs(name) && copy.admitsRestoredName()) {
+          metadata.putMembership(
+              copy, copy.record.getSnapshot().toBuilder().addRestoredNames(name));
+        }
+      }
+    }
+  }
+
   void dropTable(Table table) {
+    if (!table.isInSnapshot() && !table.getInfo().getOriginName().isEmpty()) {
+      markRelatedSnapshots(table);
+    }
     // The change comes first, so that it retains the closed logs that only these ranges need.
     metadata.putTable(
         table.record.toBuilder()

@@ -31,7 +31,9 @@ import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.storage.StorageConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -44,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -219,6 +222,142 @@ class BackupScenarioTest {
     createSnapshot("first");
     assertThatThrownBy(() -> awaitJob(createBackupJob("first")))
         .hasMessageContaining("first.manifest belongs to another snapshot");
+  }
+
+  @Test
+  void failedRestoreCreatesNoTable() throws IOException {
+    createSource(3, 1);
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.createSnapshot("both", List.of(TABLE, Scenario.TABLE)));
+    awaitJob(createBackupJob("both"));
+    scenario.simulation.await(admin.deleteSnapshot("both"));
+    int rangeCount = scenario.cluster.getMetadata().getRanges().size();
+    CompletableFuture<BackupSummary> restore =
+        createRestoreJob("both", "2").start(1, Duration.ofSeconds(20), (completed, total) -> {});
+    scenario.simulation.runUntil(
+        () -> scenario.cluster.getMetadata().getRanges().size() == rangeCount + 2);
+
+    List<Node> nodes =
+        List.of(scenario.cluster.getServers().get(2), scenario.cluster.findActiveCoordinator());
+    nodes.forEach(Node::kill);
+    scenario.simulation.runUntil(restore::isDone);
+    nodes.forEach(Node::start);
+
+    assertThat(scenario.simulation.await(admin.listTables()).size()).isIn(2, 4);
+  }
+
+  @Test
+  void damagedSnapshotIsRestoredOnlyWithConfirmation() {
+    createSource(3, 2);
+    acceptLossOfNewestRun();
+    AsyncAdmin admin = scenario.getAdmin();
+
+    assertThatThrownBy(
+            () -> scenario.simulation.await(admin.restoreSnapshot("first", TABLE, "copy")))
+        .hasMessageContaining("has lost runs");
+    scenario.simulation.await(admin.restoreDamagedSnapshot("first", TABLE, "copy"));
+  }
+
+  @Test
+  void purgeNamesLaterSnapshotsOfTheSourceUntilThatIsPurged() {
+    createSource(3, 1);
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.restoreSnapshot("first", TABLE, "copy"));
+    scenario.simulation.await(admin.deleteSnapshot("first"));
+    createSnapshot("later");
+
+    assertThatThrownBy(() -> purgeTable("copy")).hasMessageContaining("snapshots [later]");
+
+    scenario.simulation.await(admin.deleteSnapshot("later"));
+    purgeTable(TABLE);
+    createSnapshot("clean");
+    scenario.simulation.await(admin.finishPurge("copy", progress -> {}));
+  }
+
+  @Test
+  void purgeNamesSnapshotsAcrossARestoreWithASuffix() throws IOException {
+    createSource(3, 1);
+    awaitJob(createBackupJob("first"));
+    awaitJob(createRestoreJob("first", "2"));
+    scenario.simulation.await(scenario.getAdmin().createSnapshot("second", List.of(TABLE + "2")));
+    scenario.simulation.await(scenario.getAdmin().dropTable(TABLE + "2"));
+
+    for (String table : List.of(TABLE + "2", TABLE)) {
+      assertThatThrownBy(() -> purgeTable(table)).hasMessageContaining("snapshots [first, second]");
+    }
+  }
+
+  @Test
+  void restoreResumesAfterItsBackupIsRepeated() throws IOException {
+    createSource(3, ROW_COUNT);
+    awaitJob(createBackupJob("first"));
+    BackupManifest manifest =
+        RestoreJob.selectTables(openRepository().readManifest("first"), List.of(), "2");
+    interruptJob(cluster -> new RestoreJob(cluster, getLocation(), manifest), "restore");
+    scenario.cluster.getServers().forEach(Node::kill);
+    scenario.cluster.getServers().forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    awaitJob(createBackupJob("first"));
+
+    BackupSummary restore = awaitJob(createRestoreJob("first", "2"));
+
+    assertThat(restore.copiedBytes()).isLessThan(restore.totalBytes());
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).hasSize(1);
+  }
+
+  @Test
+  void jobsAvoidALiveServerThatTheyCannotReach() throws IOException {
+    createSource(4, 4);
+    Node server = scenario.cluster.findNode(scenario.cluster.getMetadata().getHost(1));
+    Set<Integer> methodIds = Set.of(Methods.UPLOAD_PART.id(), Methods.DOWNLOAD_RUNS.id());
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            source == scenario.observerProcess.getMachine()
+                    && target == server.getMachine()
+                    && methodIds.contains(Scenario.getMethodId(frame))
+                ? Verdict.RESET
+                : Verdict.DELIVER);
+
+    awaitJob(createBackupJob("first"));
+    awaitJob(createRestoreJob("first", "2"));
+
+    verifyTable(TABLE + "2");
+  }
+
+  @Test
+  void manifestThatTheLastCheckDidNotSeeIsNotReplaced() throws IOException {
+    createSource(3, 1);
+    Path manifest = Files.createDirectory(directory.resolve("snapshots")).resolve("first.manifest");
+    // Like a file that another job creates after the check, it reads as absent but takes the name.
+    Files.createSymbolicLink(manifest, directory.resolve("absent"));
+
+    CompletableFuture<BackupSummary> backup =
+        createBackupJob("first").start(1, Duration.ofSeconds(5), (completed, total) -> {});
+
+    assertThatThrownBy(() -> scenario.simulation.await(backup))
+        .hasMessageContaining("first.manifest");
+    assertThat(manifest).isSymbolicLink();
+  }
+
+  @Test
+  void filesAreSharedWithThoseWhoCanWriteTheLocation() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwx---"));
+    createSource(3, 1);
+
+    awaitJob(createBackupJob("first"));
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .matches("rw.rw..-."));
+    }
+  }
+
+  private void purgeTable(String table) {
+    scenario.simulation.await(scenario.getAdmin().startPurge(table));
+    scenario.simulation.await(scenario.getAdmin().finishPurge(table, progress -> {}));
   }
 
   /** The example holds the rows 0 to 2 in two ranges, with payloads of 100 bytes. */

@@ -338,8 +338,21 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Void> restoreSnapshot(String snapshot, String table, String newTable) {
+    return restoreTable(snapshot, table, newTable, /* allowsDamage= */ false);
+  }
+
+  public CompletableFuture<Void> restoreDamagedSnapshot(
+      String snapshot, String table, String newTable) {
+    return restoreTable(snapshot, table, newTable, /* allowsDamage= */ true);
+  }
+
+  private CompletableFuture<Void> restoreTable(
+      String snapshot, String table, String newTable, boolean allowsDamage) {
     AdminRequest.RestoreSnapshot.Builder command =
-        AdminRequest.RestoreSnapshot.newBuilder().setTableName(table).setNewTableName(newTable);
+        AdminRequest.RestoreSnapshot.newBuilder()
+            .setTableName(table)
+            .setNewTableName(newTable)
+            .setAllowDamaged(allowsDamage);
     return useSnapshot(
         "restoreSnapshot",
         snapshot,

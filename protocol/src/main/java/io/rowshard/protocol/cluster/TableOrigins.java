@@ -1,0 +1,19 @@
+package io.rowshard.protocol.cluster;
+
+import io.rowshard.protocol.proto.TableInfo;
+
+/** Relates the tables that restores have copied from one table, directly or through others. */
+public final class TableOrigins {
+  private TableOrigins() {}
+
+  /** Returns the name under which the data of {@code table} was first stored. */
+  public static String getOriginName(TableInfo table) {
+    return table.getOriginName().isEmpty() ? table.getName() : table.getOriginName();
+  }
+
+  /** Returns a copy of {@code table} with another name and the same origin. */
+  public static TableInfo.Builder renameTable(TableInfo table, String name) {
+    String originName = getOriginName(table);
+    return table.toBuilder().setName(name).setOriginName(originName.equals(name) ? "" : originName);
+  }
+}
