@@ -9,6 +9,7 @@ import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.SupervisedLoop;
 import io.rowshard.client.internal.SupervisedNetwork;
+import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
@@ -104,14 +105,28 @@ public final class RowshardClient implements AutoCloseable {
    *     every later read, or fails with a {@link WriteException} by {@code deliveryTimeout}
    */
   public CompletableFuture<WriteResult> write(Mutation mutation) {
+    return addWrite(mutation, PendingWrite.NO_EXPIRY);
+  }
+
+  /**
+   * For the HBase adapter: like {@link #write}, but the write also times out, and this method stops
+   * blocking, when {@link System#nanoTime} reaches {@code deadlineNanos}.
+   */
+  public CompletableFuture<WriteResult> writeWithDeadline(Mutation mutation, long deadlineNanos) {
+    // The clocks are read in this order so that a pause between them cannot extend the deadline.
+    return addWrite(mutation, core.getNowNanos() + (deadlineNanos - System.nanoTime()));
+  }
+
+  private CompletableFuture<WriteResult> addWrite(Mutation mutation, long expiryNanos) {
     if (Thread.currentThread().isInterrupted()) {
-      return core.tryWrite(mutation);
+      return core.addWrite(mutation, /* mayExceedCapacity= */ false, expiryNanos);
     }
-    CompletableFuture<WriteResult> result = core.write(mutation);
+    CompletableFuture<WriteResult> result =
+        core.addWrite(mutation, /* mayExceedCapacity= */ true, expiryNanos);
     try {
       CompletableFuture<Void> writable = core.whenWritable();
       if (!writable.isDone() || dispatcher.isBacklogged()) {
-        awaitCapacity(writable);
+        awaitCapacity(writable, expiryNanos);
       }
     } catch (OutOfMemoryError e) {
       // The write is buffered. A caller that got this error instead of the future would repeat it.
@@ -309,9 +324,11 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /** Waits for space in the buffer, and for slow callbacks, whose queue would otherwise grow. */
-  private void awaitCapacity(CompletableFuture<Void> writable) {
+  private void awaitCapacity(CompletableFuture<Void> writable, long expiryNanos) {
     long startNanos = System.nanoTime();
-    long timeoutNanos = config.getDeliveryTimeout().toNanos();
+    long nowNanos = core.getNowNanos();
+    long timeoutNanos =
+        Math.min(expiryNanos, nowNanos + config.getDeliveryTimeout().toNanos()) - nowNanos;
     try {
       writable.get(timeoutNanos, NANOSECONDS);
       while (dispatcher.isBacklogged() && System.nanoTime() - startNanos < timeoutNanos) {

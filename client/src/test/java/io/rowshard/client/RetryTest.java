@@ -56,6 +56,22 @@ class RetryTest {
     assertThat(client.getMetrics().getRetriedRowCount()).isEqualTo(4);
   }
 
+  @Test
+  void writeIsNotSentAfterTheCallersDeadline() {
+    server.refusal = WriteOutcome.RETRY;
+    var earlier = client.write(createIncrement("a"));
+    var expiring =
+        client.addWrite(createIncrement("a"), true, client.getNowNanos() + ofSeconds(1).toNanos());
+    var later = client.write(createIncrement("a"));
+
+    assertThat(test.measureWait(expiring)).isBetween(ofSeconds(1), ofMillis(1_100));
+    assertThat(test.awaitFailure(expiring).getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    server.refusal = null;
+
+    assertThat(test.await(earlier).getLong("n")).isEqualTo(1);
+    assertThat(test.await(later).getLong("n")).isEqualTo(2);
+  }
+
   static Stream<UnaryOperator<List<Answer>>> listCorruptions() {
     return Stream.of(
         answers -> List.of(),

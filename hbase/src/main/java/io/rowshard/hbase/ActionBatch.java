@@ -3,18 +3,23 @@ package io.rowshard.hbase;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.rowshard.client.Condition;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.WriteResult;
 import io.rowshard.hbase.ConditionalWrite.ColumnCheck;
 import io.rowshard.hbase.ConditionalWrite.FilterCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
@@ -25,38 +30,59 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the actions of one call of a blocking or asynchronous table. */
+/**
+ * Starts the actions of one call of a blocking or asynchronous table. As in HBase, a get sees none
+ * of the call's writes.
+ */
 final class ActionBatch {
+  /**
+   * Identifies the gets that share a read.
+   *
+   * @param writtenRow their row if the call also writes it, so that its writes wait for no other
+   */
+  private record GroupKey(ReadPlan.Selection selection, @Nullable Bytes writtenRow) {}
+
+  private final ClientSession session;
   private final RowshardClient client;
   private final TableCall call;
   private final String table;
   private final boolean isBlocking;
-  private final Map<ReadPlan.Selection, GetGroup> getGroups = new HashMap<>();
+  private final Map<GroupKey, GetGroup> getGroups = new HashMap<>();
+  private final Set<Bytes> writtenRows = new HashSet<>();
+  private final SetMultimap<Bytes, GetGroup> getGroupsByWrittenRow = HashMultimap.create();
 
-  private ActionBatch(RowshardClient client, TableCall call, boolean isBlocking) {
+  private ActionBatch(ClientSession session, TableCall call, boolean isBlocking) {
     this.isBlocking = isBlocking;
-    this.client = client;
+    this.session = session;
     this.call = call;
+    client = session.client();
     table = call.getTableName().getNameAsString();
   }
 
   /**
    * Returns a future for each action. An unsupported or illegal action throws before any has
-   * started. Blocks while the schema is loaded, and while the client's buffer is full.
+   * started, unless only its row shows that. Blocks while the schema is loaded, and while the
+   * client's buffer is full.
    */
   static List<CompletableFuture<Outcome>> startActions(
-      List<? extends Row> actions, RowshardClient client, TableCall call) {
-    ActionBatch batch = new ActionBatch(client, call, /* isBlocking= */ false);
+      List<? extends Row> actions, ClientSession session, TableCall call) {
+    ActionBatch batch = new ActionBatch(session, call, /* isBlocking= */ false);
+    if (actions.stream().anyMatch(Get.class::isInstance)) {
+      actions.stream()
+          .filter(action -> !(action instanceof Get))
+          .forEach(write -> batch.writtenRows.add(new Bytes(write.getRow())));
+    }
     var prepared = actions.stream().map(batch::prepareOrFail).toList();
     return prepared.stream().map(call::startAction).toList();
   }
 
   /** Executes one action. A get waits on this thread, which saves a handoff and a timer. */
-  static Outcome executeAction(Row action, RowshardClient client, TableCall call)
+  static Outcome executeAction(Row action, ClientSession session, TableCall call)
       throws IOException {
-    ActionBatch batch = new ActionBatch(client, call, /* isBlocking= */ true);
+    ActionBatch batch = new ActionBatch(session, call, /* isBlocking= */ true);
     return call.awaitAction(call.startAction(batch.prepareOrFail(action)));
   }
 
@@ -75,7 +101,7 @@ final class ActionBatch {
     }
     if (Outcome.isUnconditional(action)) {
       Write write = prepareWrite(action);
-      return () -> startWrite(write, null);
+      return () -> startWrite(write);
     }
     if (action instanceof ConditionalWrite conditional) {
       return prepareConditionalWrite(conditional);
@@ -91,9 +117,16 @@ final class ActionBatch {
     Unsupported.rejectIf(get.getReplicaId() > 0, "region replicas");
     boolean isExistenceCheck = get.isCheckExistenceOnly();
     var plan = new ReadPlan(new Scan(get), isExistenceCheck, call.checkAccess(get.familySet()));
-    GetGroup group = getGroups.computeIfAbsent(plan.getSelection(), GetGroup::new);
+    Bytes rowKey = new Bytes(get.getRow().clone());
+    Bytes writtenRow = writtenRows.contains(rowKey) ? rowKey : null;
+    GetGroup group =
+        getGroups.computeIfAbsent(
+            new GroupKey(plan.getSelection(), writtenRow), key -> new GetGroup(key.selection()));
+    if (writtenRow != null) {
+      getGroupsByWrittenRow.put(writtenRow, group);
+    }
     int index = group.rowKeys.size();
-    group.rowKeys.add(get.getRow());
+    group.rowKeys.add(rowKey.get());
     return () ->
         group.readRows().thenCompose(rows -> evaluateGet(plan, rows.get(index), isExistenceCheck));
   }
@@ -116,7 +149,9 @@ final class ActionBatch {
   private Write prepareWrite(Row action) throws IOException {
     List<Mutation> mutations =
         action instanceof RowMutations row ? row.getMutations() : List.of((Mutation) action);
-    return new Write(mutations, Mutations.convert(mutations, /* needsResult= */ true, call));
+    return new Write(
+        Mutations.convert(mutations, /* needsResult= */ true, call),
+        Mutations.listResultColumns(mutations));
   }
 
   private Supplier<CompletableFuture<Outcome>> prepareConditionalWrite(ConditionalWrite conditional)
@@ -124,27 +159,44 @@ final class ActionBatch {
     Write write = prepareWrite(conditional.action());
     if (conditional.check() instanceof ColumnCheck check) {
       call.checkAccess(List.of(check.family()));
-      Condition condition = check.toCondition();
-      return () -> startWrite(write, condition);
+      write.converted().condition(check.toCondition());
+      return () -> startWrite(write);
     }
     var filter = new FilterCondition(((FilterCheck) conditional.check()).filter(), call);
-    return () -> startWriteIfAccepted(write, filter);
+    return () ->
+        sequenceWrite(write, RowSequencer.Mode.READING, () -> startWriteIfAccepted(write, filter));
   }
 
-  private CompletableFuture<Outcome> startWrite(Write write, @Nullable Condition condition) {
-    return client
-        .write(condition == null ? write.converted() : write.converted().condition(condition))
+  private CompletableFuture<Outcome> startWrite(Write write) {
+    var expiring = new ExpiringWrite(write.converted(), call.estimateMaxCutoffMillis());
+    return sequenceWrite(write, expiring.getMode(), () -> sendWrite(write, expiring));
+  }
+
+  /** Only the first write of a row waits for its gets, because the others follow that write. */
+  private CompletableFuture<Outcome> sequenceWrite(
+      Write write, RowSequencer.Mode mode, Supplier<CompletableFuture<Outcome>> sender) {
+    CompletableFuture<?>[] gets =
+        getGroupsByWrittenRow.removeAll(new Bytes(write.converted().getRowKey())).stream()
+            .map(GetGroup::readRows)
+            .toArray(CompletableFuture<?>[]::new);
+    return session
+        .sequencer()
+        .startWrite(write.converted(), mode, CompletableFuture.allOf(gets), sender);
+  }
+
+  private CompletableFuture<Outcome> sendWrite(Write write, ExpiringWrite expiring) {
+    return expiring
+        .sendMutation(call::startWrite)
         .thenApply(
             result ->
-                result.isApplied()
-                    ? new Outcome(true, Mutations.toResult(write.mutations(), result))
-                    : Outcome.NOT_APPLIED);
+                result
+                    .map(write::toOutcome)
+                    .orElseGet(() -> new Outcome(true, Result.create(List.of()))));
   }
 
   /** Starts over, within the call's timeout, if the filter's column changes after the read. */
   private CompletableFuture<Outcome> startWriteIfAccepted(Write write, FilterCondition filter) {
-    return client
-        .getAsync(table, write.converted().getRowKey())
+    return startRead(() -> client.getAsync(table, write.converted().getRowKey()))
         .thenCompose(
             row -> {
               Optional<Condition> condition;
@@ -156,7 +208,9 @@ final class ActionBatch {
               if (condition.isEmpty()) {
                 return completedFuture(Outcome.NOT_APPLIED);
               }
-              return call.startAction(() -> startWrite(write, condition.get()))
+              var conditional = write.converted().condition(condition.get());
+              return sendWrite(
+                      write, new ExpiringWrite(conditional, /* maxCutoffMillis= */ Long.MAX_VALUE))
                   .thenCompose(
                       outcome ->
                           outcome.isApplied()
@@ -165,7 +219,18 @@ final class ActionBatch {
             });
   }
 
-  private record Write(List<Mutation> mutations, io.rowshard.client.Mutation converted) {}
+  private <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+    return session.readLimiter().startRead(() -> call.startAction(read));
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Writes are not compared.
+  private record Write(io.rowshard.client.Mutation converted, byte[][] resultColumns) {
+    Outcome toOutcome(WriteResult result) {
+      return result.isApplied()
+          ? new Outcome(true, Mutations.toResult(converted.getRowKey(), resultColumns, result))
+          : Outcome.NOT_APPLIED;
+    }
+  }
 
   /** The gets of one selection. The first to start reads the rows of all. */
   private final class GetGroup {
@@ -182,14 +247,14 @@ final class ActionBatch {
         rows =
             rowKeys.size() == 1
                 ? readRow(rowKeys.get(0)).thenApply(List::of)
-                : client.getAllAsync(table, rowKeys, options);
+                : startRead(() -> client.getAllAsync(table, rowKeys, options));
       }
       return rows;
     }
 
     private CompletableFuture<Optional<io.rowshard.client.Row>> readRow(byte[] rowKey) {
       if (!isBlocking || !call.coversClientTimeout()) {
-        return client.getAsync(table, rowKey, options);
+        return startRead(() -> client.getAsync(table, rowKey, options));
       }
       try {
         return completedFuture(client.get(table, rowKey, options));

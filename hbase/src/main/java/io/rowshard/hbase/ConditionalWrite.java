@@ -38,14 +38,15 @@ record ConditionalWrite(Check check, Row action) implements Row {
             ? Condition.isGreater(column, EMPTY_BYTE_ARRAY)
             : Condition.isAbsentOrEmpty(column);
       }
+      byte[] operand = value.clone(); // The write may reach the client after its call has returned.
       // A Condition has the cell on the left.
       return switch (operator) {
-        case LESS -> Condition.isGreater(column, value);
-        case LESS_OR_EQUAL -> Condition.isGreaterOrEqual(column, value);
-        case EQUAL -> Condition.isEqual(column, value);
-        case NOT_EQUAL -> Condition.isNotEqual(column, value);
-        case GREATER_OR_EQUAL -> Condition.isLessOrEqual(column, value);
-        case GREATER -> Condition.isLess(column, value);
+        case LESS -> Condition.isGreater(column, operand);
+        case LESS_OR_EQUAL -> Condition.isGreaterOrEqual(column, operand);
+        case EQUAL -> Condition.isEqual(column, operand);
+        case NOT_EQUAL -> Condition.isNotEqual(column, operand);
+        case GREATER_OR_EQUAL -> Condition.isLessOrEqual(column, operand);
+        case GREATER -> Condition.isLess(column, operand);
         case NO_OP -> throw new IllegalArgumentException("operator=NO_OP is no comparison");
       };
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.filter.BinaryComparator;
 import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
@@ -159,7 +160,9 @@ record FilterPushdown(
       return KeyRanges.createPrefixSet(List.of(prefix.getPrefix()));
     }
     if (filter instanceof MultipleColumnPrefixFilter prefixes && prefixes.getPrefix().length > 0) {
-      return KeyRanges.createPrefixSet(List.of(prefixes.getPrefix()));
+      return hasNestedPrefixes(prefixes)
+          ? null
+          : KeyRanges.createPrefixSet(List.of(prefixes.getPrefix()));
     }
     // In this filter, an empty bound is the empty qualifier.
     if (filter instanceof ColumnRangeFilter range
@@ -173,6 +176,16 @@ record FilterPushdown(
               range.getMaxColumnInclusive()));
     }
     return null;
+  }
+
+  /**
+   * The filter tests a qualifier only against the greatest prefix that is not above it, so with
+   * nested prefixes it accepts less than their union.
+   */
+  private static boolean hasNestedPrefixes(MultipleColumnPrefixFilter filter) {
+    byte[][] sortedPrefixes = filter.getPrefix();
+    return IntStream.range(1, sortedPrefixes.length)
+        .anyMatch(index -> Bytes.startsWith(sortedPrefixes[index], sortedPrefixes[index - 1]));
   }
 
   private static boolean isEmpty(byte @Nullable [] bound) {

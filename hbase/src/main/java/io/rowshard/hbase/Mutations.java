@@ -33,7 +33,7 @@ final class Mutations {
 
   /**
    * Validates {@code mutations}, which change one row atomically, and converts them. Nothing is
-   * written.
+   * written, and the result shares no array with them.
    *
    * @param needsResult whether the caller will use {@link #toResult}
    */
@@ -41,17 +41,18 @@ final class Mutations {
       List<? extends Mutation> mutations, boolean needsResult, TableCall call) throws IOException {
     checkArgument(!mutations.isEmpty(), "the RowMutations has no mutations");
     String table = call.getTableName().getNameAsString();
+    byte[] rowKey = mutations.get(0).getRow().clone();
     List<io.rowshard.client.Mutation> steps = new ArrayList<>();
     for (Mutation mutation : mutations) {
       List<Cell> cells = getCells(mutation);
       rejectUnsupported(mutation, cells);
       Schema schema = call.checkAccess(mutation.getFamilyCellMap().keySet());
       if (mutation instanceof Delete delete) {
-        steps.addAll(convertDelete(table, delete, cells, schema));
+        steps.addAll(convertDelete(table, rowKey, delete, cells, schema));
       } else if (mutation instanceof Put) {
-        steps.add(convertPut(table, mutation.getRow(), cells, call.getMaxCellBytes()));
+        steps.add(convertPut(table, rowKey, cells, call.getMaxCellBytes()));
       } else {
-        steps.add(convertReadModifyWrite(table, mutation, cells));
+        steps.add(convertReadModifyWrite(table, rowKey, mutation, cells));
       }
     }
     rejectOverlappingOperands(mutations);
@@ -69,22 +70,24 @@ final class Mutations {
         : steps.get(0);
   }
 
-  /** Returns the new cells of an applied write of {@code mutations}. */
-  static Result toResult(List<? extends Mutation> mutations, WriteResult result) {
-    byte[][] columns =
-        mutations.stream()
-            .filter(Mutations::returnsCells)
-            .flatMap(mutation -> getCells(mutation).stream())
-            .map(Cells::toColumn)
-            .sorted(Bytes.BYTES_COMPARATOR)
-            .toArray(byte[][]::new);
+  /** Returns the columns whose new cells a write of {@code mutations} returns, in order. */
+  static byte[][] listResultColumns(List<? extends Mutation> mutations) {
+    return mutations.stream()
+        .filter(Mutations::returnsCells)
+        .flatMap(mutation -> getCells(mutation).stream())
+        .map(Cells::toColumn)
+        .sorted(Bytes.BYTES_COMPARATOR)
+        .toArray(byte[][]::new);
+  }
+
+  /** Returns the new cells of an applied write, given its {@link #listResultColumns}. */
+  static Result toResult(byte[] rowKey, byte[][] columns, WriteResult result) {
     byte[][] values = new byte[columns.length][];
     long[] timestampsMillis = new long[columns.length];
     for (int index = 0; index < columns.length; index++) {
       values[index] = result.getValue(columns[index]);
       timestampsMillis[index] = result.getTimestamp(columns[index]);
     }
-    byte[] rowKey = mutations.get(0).getRow();
     return Result.create(
         Cells.toCells(new io.rowshard.client.Row(rowKey, columns, values, timestampsMillis)));
   }
@@ -163,7 +166,7 @@ final class Mutations {
   }
 
   private static io.rowshard.client.Mutation convertReadModifyWrite(
-      String table, Mutation mutation, List<Cell> cells) throws IOException {
+      String table, byte[] rowKey, Mutation mutation, List<Cell> cells) throws IOException {
     if (cells.isEmpty()) {
       throw new DoNotRetryIOException(
           "the " + mutation.getClass().getSimpleName() + " has no columns");
@@ -173,7 +176,7 @@ final class Mutations {
         "a timestamp in an increment or append");
     if (mutation instanceof Increment source) {
       rejectTimeRange(source.getTimeRange());
-      var increment = new io.rowshard.client.Increment(table, mutation.getRow());
+      var increment = new io.rowshard.client.Increment(table, rowKey);
       for (Cell cell : cells) {
         if (cell.getValueLength() != Long.BYTES) {
           throw new DoNotRetryIOException(
@@ -185,7 +188,7 @@ final class Mutations {
     }
     if (mutation instanceof Append source) {
       rejectTimeRange(source.getTimeRange());
-      var append = new io.rowshard.client.Append(table, mutation.getRow());
+      var append = new io.rowshard.client.Append(table, rowKey);
       cells.forEach(cell -> append.add(Cells.toColumn(cell), CellUtil.cloneValue(cell)));
       return append;
     }
@@ -197,10 +200,10 @@ final class Mutations {
   }
 
   private static List<io.rowshard.client.Delete> convertDelete(
-      String table, Delete source, List<Cell> cells, Schema schema) {
+      String table, byte[] rowKey, Delete source, List<Cell> cells, Schema schema) {
     if (cells.isEmpty()) {
       return List.of(
-          createDelete(table, source.getRow(), new DeleteTimestamp(source.getTimestamp(), false)));
+          createDelete(table, rowKey, new DeleteTimestamp(source.getTimestamp(), false)));
     }
     Map<DeleteTimestamp, io.rowshard.client.Delete> deletes = new LinkedHashMap<>();
     for (Cell cell : cells) {
@@ -218,7 +221,7 @@ final class Mutations {
           deletes.computeIfAbsent(
               new DeleteTimestamp(
                   cell.getTimestamp(), isExact && cell.getTimestamp() != LATEST_TIMESTAMP),
-              timestamp -> createDelete(table, source.getRow(), timestamp));
+              timestamp -> createDelete(table, rowKey, timestamp));
       if (isFamilyDelete(cell)) {
         delete.addRange(Cells.getFamilyStart(family), Cells.getFamilyEnd(family));
       } else {

@@ -11,6 +11,7 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each failure of one mutator to its listener, once. If the listener throws, as the default
@@ -20,11 +21,15 @@ import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 final class MutatorFailures {
   private record Failure(Mutation mutation, IOException cause, Thread writer) {}
 
+  private static final String FLINK_SINK_PACKAGE = "org.apache.flink.connector.hbase.sink";
+
   private final BufferedMutator.ExceptionListener listener;
   private final BlockingQueue<Failure> unreported = new LinkedBlockingQueue<>();
 
   // Guarded by this. The keys are weak, so a thread's entry ends with the thread.
   private final Map<Thread, BatchFailures> thrownToOthersByWriter = new WeakHashMap<>();
+
+  private volatile @Nullable IOException firstFlinkReport;
 
   MutatorFailures(BufferedMutator.ExceptionListener listener) {
     this.listener = listener;
@@ -46,11 +51,20 @@ final class MutatorFailures {
     }
   }
 
+  /** Returns the first report to the listener if that is Flink's sink, and otherwise null. */
+  @Nullable IOException getFirstFlinkReport() {
+    return firstFlinkReport;
+  }
+
   private void notifyListener(BufferedMutator mutator) throws RetriesExhaustedWithDetailsException {
     List<Failure> failures = new ArrayList<>();
     unreported.drainTo(failures);
     BatchFailures report = new BatchFailures();
     failures.forEach(failure -> report.add(failure.mutation(), failure.cause()));
+    if (firstFlinkReport == null
+        && listener.getClass().getPackageName().equals(FLINK_SINK_PACKAGE)) {
+      firstFlinkReport = report.toException();
+    }
     try {
       listener.onException(report.toException(), mutator);
     } catch (RetriesExhaustedWithDetailsException | RuntimeException e) {

@@ -2,11 +2,13 @@ package io.rowshard.hbase;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.rowshard.client.Condition;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowKeys;
+import io.rowshard.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +63,12 @@ final class ReadPlan {
     }
   }
 
+  /** Ranges of this many column names of any length fit a request. */
+  private static final int MAX_COVERING_RANGE_COUNT = 100;
+
+  /** At least the framing of a range's two bounds, and of the selection, in a request. */
+  private static final int RANGE_OVERHEAD_BYTES = 8;
+
   private final Schema schema;
   private final FilterPushdown pushdown;
   private final RowEvaluator evaluator;
@@ -70,6 +78,9 @@ final class ReadPlan {
   private final boolean acceptsEveryRow;
   private final Selection selection;
   private final boolean filterSeesSelection;
+
+  /** The selected columns if they exceed a request, so that servers return others too. */
+  private final @Nullable ImmutableRangeSet<Bytes> oversizedColumns;
 
   ReadPlan(Scan scan, boolean isExistenceCheck, Schema schema) throws IOException {
     this.schema = schema;
@@ -87,9 +98,13 @@ final class ReadPlan {
 
     boolean filtersQualifiers = !pushdown.qualifiers().equals(KeyRanges.ALL);
     boolean selectsColumns = scan.hasFamilies() || (filtersQualifiers && !families.isEmpty());
+    List<Range<Bytes>> columns = selectsColumns ? selectColumns(scan, families) : null;
+    oversizedColumns =
+        columns != null && exceedsRequest(columns) ? ImmutableRangeSet.unionOf(columns) : null;
     // Unless the scan names its families, a row may have others than the cached descriptor.
     boolean isSelectionExact =
         isTimeRangeOnServer
+            && oversizedColumns == null
             && (scan.hasFamilies() || (!filtersQualifiers && !schema.hasPendingDeletion()))
             && scan.getRowOffsetPerColumnFamily() <= 0;
     acceptsEveryRow = isSelectionExact && pushdown.acceptsEveryRow();
@@ -105,7 +120,7 @@ final class ReadPlan {
     }
     selection =
         new Selection(
-            selectsColumns ? selectColumns(scan, families) : null,
+            oversizedColumns == null ? columns : createCoveringRanges(oversizedColumns),
             pushdown.isKeysOnly() || (isExistenceCheck && pushdown.acceptsEveryRow()),
             isTimeRangeOnServer ? timeRange.getMin() : 0,
             isTimeRangeOnServer ? timeRange.getMax() : Long.MAX_VALUE,
@@ -148,6 +163,9 @@ final class ReadPlan {
     if (schema.hasPendingDeletion()) {
       cells.removeIf(cell -> schema.isDeletionPending(CellUtil.cloneFamily(cell)));
     }
+    if (oversizedColumns != null) {
+      cells.removeIf(cell -> !oversizedColumns.contains(new Bytes(Cells.toColumn(cell))));
+    }
     if (!isTimeRangeOnServer) {
       cells.removeIf(cell -> !isInTimeRange(cell));
     }
@@ -187,6 +205,22 @@ final class ReadPlan {
       columns.addAll(selectOtherFamilies(families).asRanges());
     }
     return columns;
+  }
+
+  private static boolean exceedsRequest(List<Range<Bytes>> columns) {
+    long byteCount = 0;
+    for (Range<Bytes> range : columns) {
+      byteCount +=
+          RANGE_OVERHEAD_BYTES + KeyRanges.getStart(range).length + KeyRanges.getEnd(range).length;
+    }
+    return byteCount > Limits.MAX_SELECTION_BYTES;
+  }
+
+  private static List<Range<Bytes>> createCoveringRanges(ImmutableRangeSet<Bytes> columns) {
+    List<Range<Bytes>> ranges = columns.asRanges().asList();
+    return Lists.partition(ranges, ranges.size() / MAX_COVERING_RANGE_COUNT + 1).stream()
+        .map(part -> part.get(0).span(part.get(part.size() - 1)))
+        .toList();
   }
 
   private static ImmutableRangeSet<Bytes> selectOtherFamilies(Collection<byte[]> families) {

@@ -3,7 +3,6 @@ package io.rowshard.hbase;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -25,33 +24,14 @@ import org.apache.hadoop.hbase.client.ScanResultConsumerBase;
 import org.apache.hadoop.hbase.security.User;
 import org.jspecify.annotations.Nullable;
 
-/** An asynchronous HBase connection, which {@link RowshardRegistry} selects. Thread-safe. */
-public final class RowshardAsyncConnection implements AsyncConnection {
+/** An asynchronous HBase connection to a Rowshard cluster. Thread-safe. */
+final class RowshardAsyncConnection implements AsyncConnection {
   private final RowshardConnection connection;
   private final Executor callbackExecutor =
       MoreExecutors.newSequentialExecutor(AsyncCalls.EXECUTOR);
 
-  /** Called by {@code ConnectionFactory} since HBase 2.6. */
-  public RowshardAsyncConnection(
-      Configuration configuration,
-      Object registry,
-      String clusterId,
-      @Nullable User user,
-      @Nullable Map<String, byte[]> attributes)
-      throws IOException {
-    this(configuration, registry, clusterId, user);
-  }
-
-  /** Called by {@code ConnectionFactory} before HBase 2.6. */
-  public RowshardAsyncConnection(
-      Configuration configuration, Object registry, String clusterId, @Nullable User user)
-      throws IOException {
+  RowshardAsyncConnection(Configuration configuration, @Nullable User user) throws IOException {
     connection = new RowshardConnection(configuration, null, user);
-  }
-
-  static void selectImplementation(Configuration configuration) {
-    configuration.set(
-        "hbase.client.async.connection.impl", RowshardAsyncConnection.class.getName());
   }
 
   @Override

@@ -6,10 +6,11 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.PublicAsyncRegistry;
 
 /** Replaces {@link RowshardRegistry} with HBase 2.2. */
-public final class RowshardAsyncRegistry implements PublicAsyncRegistry {
+public final class RowshardAsyncRegistry
+    implements PublicAsyncRegistry, SelectedAsyncConnection.RowshardSelector {
   /** Called by {@code ConnectionFactory}. */
   public RowshardAsyncRegistry(Configuration configuration) {
-    RowshardAsyncConnection.selectImplementation(configuration);
+    SelectedAsyncConnection.selectImplementation(configuration);
   }
 
   @Override

@@ -179,7 +179,7 @@ final class RowshardAsyncTable {
 
   private Stream<CompletableFuture<Outcome>> startActions(List<? extends Row> actions) {
     TableCall call = context.startCall();
-    return ActionBatch.startActions(actions, context.client(), call).stream()
+    return ActionBatch.startActions(actions, context.session(), call).stream()
         .map(call::applyDeadline);
   }
 

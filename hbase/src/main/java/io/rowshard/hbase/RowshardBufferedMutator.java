@@ -2,7 +2,9 @@ package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.rowshard.client.WriteResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -86,8 +88,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void flush() throws IOException {
     CompletableFuture<?>[] earlierWrites = pendingWrites.toArray(CompletableFuture<?>[]::new);
-    // This only ends the linger. Its result also covers other mutators' writes, so it is not used.
-    var unused = context.client().flushAsync();
+    endLinger();
     Failures.await(CompletableFuture.allOf(earlierWrites));
     failures.reportFailures(this);
   }
@@ -99,9 +100,22 @@ final class RowshardBufferedMutator implements BufferedMutator {
     try {
       flush();
     } finally {
-      if (!Thread.currentThread().isInterrupted()) {
+      if (!Thread.currentThread().isInterrupted() && failures.getFirstFlinkReport() == null) {
         closeListener.accept(this);
       }
+    }
+  }
+
+  /**
+   * Throws if Flink's sink was given a failure. Its listener only records one for the next row or
+   * checkpoint, and when it closes its connection, it ignores both that record and any {@link
+   * IOException}, so a job would succeed without its last rows.
+   */
+  void throwIgnoredFailure() {
+    IOException report = failures.getFirstFlinkReport();
+    if (report != null) {
+      closeListener.accept(this);
+      throw new UncheckedIOException(report);
     }
   }
 
@@ -127,10 +141,42 @@ final class RowshardBufferedMutator implements BufferedMutator {
   private Runnable prepareWrite(Mutation mutation, TableCall call) {
     try {
       var converted = Mutations.convert(List.of(mutation), /* needsResult= */ false, call);
-      return () -> trackWrite(mutation, context.client().write(converted));
+      return () -> trackWrite(mutation, startWrite(converted, call));
     } catch (IOException e) {
       return () -> failures.addFailure(mutation, e, Thread.currentThread());
     }
+  }
+
+  /** Blocks until the row is writable, because a delayed write would bypass the buffer's limit. */
+  private CompletableFuture<?> startWrite(io.rowshard.client.Mutation mutation, TableCall call) {
+    RowSequencer sequencer = context.session().sequencer();
+    CompletableFuture<Void> writable = sequencer.whenRowWritable(mutation);
+    if (!writable.isDone()) {
+      endLinger();
+      writable.join();
+    }
+    var write = new ExpiringWrite(mutation, call.estimateMaxCutoffMillis());
+    return sequencer.startWrite(
+        mutation,
+        write.getMode(),
+        RowSequencer.NO_PREREQUISITE,
+        () ->
+            write.sendMutation(
+                attempt -> bufferAttempt(attempt, /* isRetry= */ !attempt.equals(mutation))));
+  }
+
+  private CompletableFuture<WriteResult> bufferAttempt(
+      io.rowshard.client.Mutation attempt, boolean isRetry) {
+    CompletableFuture<WriteResult> result = context.session().client().write(attempt);
+    if (isRetry) {
+      endLinger(); // A flush may already be waiting for it.
+    }
+    return result;
+  }
+
+  private void endLinger() {
+    // The result also covers other mutators' writes, so it is not used.
+    var unused = context.session().client().flushAsync();
   }
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.

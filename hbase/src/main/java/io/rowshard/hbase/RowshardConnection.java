@@ -1,5 +1,7 @@
 package io.rowshard.hbase;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.io.Closer;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.ClientResources;
@@ -51,6 +53,8 @@ public final class RowshardConnection implements Connection {
   private final ClientResources resources;
   private final RowshardClient directClient;
   private final RowshardClient bufferedClient;
+  private final ClientSession directSession;
+  private final ClientSession bufferedSession;
   private final Schemas schemas;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Set<RowshardBufferedMutator> openMutators = ConcurrentHashMap.newKeySet();
@@ -78,6 +82,8 @@ public final class RowshardConnection implements Connection {
       resources.close();
       throw Failures.toIoException(e);
     }
+    directSession = new ClientSession(directClient);
+    bufferedSession = new ClientSession(bufferedClient);
     schemas = new Schemas(directClient);
   }
 
@@ -173,7 +179,10 @@ public final class RowshardConnection implements Connection {
   public void close() throws IOException {
     try (Closer closer = Closer.create()) {
       closer.register(this::closeClients); // A Closer closes in reverse order.
-      openMutators.forEach(closer::register);
+      for (RowshardBufferedMutator mutator : openMutators) {
+        closer.register(mutator::throwIgnoredFailure);
+        closer.register(mutator);
+      }
     }
   }
 
@@ -194,18 +203,18 @@ public final class RowshardConnection implements Connection {
   }
 
   TableContext createDirectContext(TableName name) {
-    return createContext(name, directClient);
+    return createContext(name, directSession);
   }
 
   TableContext createBufferedContext(TableName name) {
-    return createContext(name, bufferedClient);
+    return createContext(name, bufferedSession);
   }
 
-  private TableContext createContext(TableName name, RowshardClient client) {
+  private TableContext createContext(TableName name, ClientSession session) {
     return new TableContext(
         name,
         getConfiguration(),
-        client,
+        session,
         schemas,
         /* clientTimeoutMillis= */ settings.operationTimeoutMillis(),
         settings.operationTimeoutMillis(),
@@ -214,6 +223,12 @@ public final class RowshardConnection implements Connection {
 
   private void closeClients() {
     if (closed.compareAndSet(false, true)) {
+      // A closed client would refuse the asynchronous writes that have not reached it yet.
+      directSession
+          .sequencer()
+          .whenWritesFinished()
+          .completeOnTimeout(null, settings.operationTimeoutMillis(), MILLISECONDS)
+          .join();
       closeClient(bufferedClient);
       closeClient(directClient);
       resources.close();

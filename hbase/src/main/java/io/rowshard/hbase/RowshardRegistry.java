@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The value of {@code hbase.client.registry.impl}. {@code ConnectionFactory.createAsyncConnection}
  * ignores {@code hbase.client.connection.impl} and finds its cluster through the registry. This one
- * selects {@link RowshardAsyncConnection} and locates no server, so that no part of an application
- * keeps using an HBase cluster.
+ * selects Rowshard's connection and locates no server, so that no part of an application keeps
+ * using an HBase cluster.
  */
-public final class RowshardRegistry implements PublicConnectionRegistry {
+public final class RowshardRegistry
+    implements PublicConnectionRegistry, SelectedAsyncConnection.RowshardSelector {
   /** Called by {@code ConnectionFactory}. */
   public RowshardRegistry(Configuration configuration, @Nullable User user) {
     this(configuration);
@@ -23,7 +24,7 @@ public final class RowshardRegistry implements PublicConnectionRegistry {
 
   /** Called by {@code ConnectionFactory} of older HBase releases. */
   public RowshardRegistry(Configuration configuration) {
-    RowshardAsyncConnection.selectImplementation(configuration);
+    SelectedAsyncConnection.selectImplementation(configuration);
   }
 
   @Override

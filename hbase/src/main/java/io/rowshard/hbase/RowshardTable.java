@@ -1,6 +1,7 @@
 package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -228,7 +229,10 @@ final class RowshardTable implements Table {
     batchCallback(actions, results, null);
   }
 
-  /** The callback runs in the calling thread, and gets an empty region name. */
+  /**
+   * The callback runs in the calling thread, and gets an empty region name. Once the actions have
+   * started, an unchecked exception is thrown only after each of them has its result.
+   */
   @Override
   @SuppressWarnings("unchecked") // As in HBase, the caller knows the type of its results.
   public <R> void batchCallback(
@@ -241,10 +245,11 @@ final class RowshardTable implements Table {
         "results must have one element for each of the %s actions",
         actions.size());
     TableCall call = context.startCall();
-    var futures = ActionBatch.startActions(actions, context.client(), call);
+    var futures = ActionBatch.startActions(actions, context.session(), call);
     BatchFailures failures = new BatchFailures();
+    RuntimeException uncheckedFailure = null;
     for (int index = 0; index < futures.size(); index++) {
-      Object result;
+      Object result = null;
       try {
         result = call.awaitAction(futures.get(index)).toBatchResult(actions.get(index));
         if (callback != null) {
@@ -255,10 +260,19 @@ final class RowshardTable implements Table {
       } catch (IOException e) {
         failures.add(actions.get(index), e);
         result = e;
+      } catch (RuntimeException e) {
+        uncheckedFailure = requireNonNullElse(uncheckedFailure, e);
+        result = requireNonNullElse(result, e);
       }
       if (results != null) {
         results[index] = result;
       }
+    }
+    if (uncheckedFailure != null) {
+      if (!failures.isEmpty()) {
+        uncheckedFailure.addSuppressed(failures.toException());
+      }
+      throw uncheckedFailure;
     }
     if (!failures.isEmpty()) {
       throw failures.toException();
@@ -269,7 +283,7 @@ final class RowshardTable implements Table {
   public void close() {}
 
   private Outcome executeAction(Row action) throws IOException {
-    return ActionBatch.executeAction(action, context.client(), context.startCall());
+    return ActionBatch.executeAction(action, context.session(), context.startCall());
   }
 
   private Object[] executeAll(List<? extends Row> actions) throws IOException {

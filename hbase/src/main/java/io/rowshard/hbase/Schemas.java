@@ -79,6 +79,14 @@ final class Schemas {
     return completedFuture(lease.table().getSchema());
   }
 
+  /** Returns the time to live as of the last {@link #getCachedSchema}, which is zero for none. */
+  Duration getCachedTimeToLive(TableName name) {
+    Lease lease = leases.getIfPresent(name);
+    return lease == null
+        ? Duration.ZERO
+        : lease.table().state().description().options().timeToLive();
+  }
+
   /** Returns the schema of the table that has {@code name} now. */
   Schema loadSchema(TableName name) throws IOException {
     return loadTable(name).getSchema();

@@ -3,6 +3,8 @@ package io.rowshard.hbase;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.rowshard.client.Mutation;
+import io.rowshard.client.WriteResult;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of a table or mutator. All its actions share one deadline, and one outcome of loading
- * the schema, so that a list does not wait for one timeout per action. Not thread-safe.
+ * the schema, so that a list does not wait for one timeout per action. Only {@link #checkAccess} is
+ * not thread-safe.
  */
 final class TableCall {
   /** The client's own timeout gets time to arrive, because it says whether a write was applied. */
@@ -78,6 +81,19 @@ final class TableCall {
     return getRemainingNanos() > 0
         ? action.get()
         : CompletableFuture.failedFuture(new HBaseIOException(describeTimeout("was not sent")));
+  }
+
+  /** Buffers {@code mutation}, which the client stops sending at this call's deadline. */
+  CompletableFuture<WriteResult> startWrite(Mutation mutation) {
+    return startAction(() -> context.session().client().writeWithDeadline(mutation, deadlineNanos));
+  }
+
+  /** Returns a timestamp from which on no cell should expire before a write of this call ends. */
+  long estimateMaxCutoffMillis() {
+    long timeToLiveMillis = context.schemas().getCachedTimeToLive(context.name()).toMillis();
+    return timeToLiveMillis == 0
+        ? 0
+        : System.currentTimeMillis() + context.clientTimeoutMillis() - timeToLiveMillis;
   }
 
   /** Returns whether a call of the client that starts now times out by this call's deadline. */

@@ -1,6 +1,5 @@
 package io.rowshard.hbase;
 
-import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
@@ -11,7 +10,7 @@ import org.apache.hadoop.hbase.client.Scan;
 record TableContext(
     TableName name,
     Configuration configuration,
-    RowshardClient client,
+    ClientSession session,
     Schemas schemas,
     int clientTimeoutMillis,
     int timeoutMillis,
@@ -21,7 +20,7 @@ record TableContext(
     return millis <= 0 || millis >= timeoutMillis
         ? this
         : new TableContext(
-            name, configuration, client, schemas, clientTimeoutMillis, (int) millis, maxCellBytes);
+            name, configuration, session, schemas, clientTimeoutMillis, (int) millis, maxCellBytes);
   }
 
   /** Zero or less is unset. */
@@ -29,7 +28,7 @@ record TableContext(
     return bytes <= 0
         ? this
         : new TableContext(
-            name, configuration, client, schemas, clientTimeoutMillis, timeoutMillis, bytes);
+            name, configuration, session, schemas, clientTimeoutMillis, timeoutMillis, bytes);
   }
 
   TableCall startCall() {
@@ -39,10 +38,10 @@ record TableContext(
   ResultScanner openScanner(Scan scan) throws IOException {
     Unsupported.rejectQueryMetrics(scan);
     return new RowshardResultScanner(
-        client, startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
+        session.client(), startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
   }
 
   RowshardRegionLocator createRegionLocator() {
-    return new RowshardRegionLocator(name, client.admin());
+    return new RowshardRegionLocator(name, session.client().admin());
   }
 }

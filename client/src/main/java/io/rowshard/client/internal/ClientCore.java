@@ -122,12 +122,17 @@ public final class ClientCore {
    * #whenWritable} before it writes again.
    */
   public CompletableFuture<WriteResult> write(Mutation mutation) {
-    return addWrite(mutation, true);
+    return addWrite(mutation, true, PendingWrite.NO_EXPIRY);
+  }
+
+  /** Returns the monotonic time of the loop. */
+  public long getNowNanos() {
+    return context.getNowNanos();
   }
 
   /** Accepts {@code mutation}, or fails it as not applied if the buffer is full. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
-    return addWrite(mutation, false);
+    return addWrite(mutation, false, PendingWrite.NO_EXPIRY);
   }
 
   /** Returns a future that completes, on the loop, when the buffer is within its capacity. */
@@ -297,13 +302,19 @@ public final class ClientCore {
     dispatcher.dispatch(closed, null, null);
   }
 
-  private CompletableFuture<WriteResult> addWrite(Mutation mutation, boolean mayExceedCapacity) {
+  /**
+   * Like {@link #write} if {@code mayExceedCapacity}, and otherwise like {@link #tryWrite}. The
+   * write also times out when {@link #getNowNanos} reaches {@code expiryNanos}.
+   */
+  public CompletableFuture<WriteResult> addWrite(
+      Mutation mutation, boolean mayExceedCapacity, long expiryNanos) {
     PendingWrite write;
     try {
       write = MutationEncoder.encode(requireNonNull(mutation, "mutation"));
     } catch (IllegalArgumentException e) {
       return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
+    write.callerExpiryNanos = expiryNanos;
     write.batch = failureLog.getOpenBatch();
     WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
     if (admission == WriteBuffer.Admission.ACCEPTED) {

@@ -16,7 +16,7 @@ public final class ClusterClock {
   private final TimeEstimate time;
   private long unansweredDeadlineMillis;
 
-  /** The largest difference between an unanswered write's deadline and its monotonic expiry. */
+  /** The largest difference between an unanswered write's deadline and its timeout's end. */
   private long unansweredOffsetMillis = Long.MIN_VALUE;
 
   ClusterClock(EventLoop loop) {
@@ -48,8 +48,11 @@ public final class ClusterClock {
    * predecessorMillis}, of the previous pending write to the range, or one given to {@link
    * #recordUnanswered}. No other write raises it, because a server applies a write until its
    * deadline, even after the client has reported it as unknown.
+   *
+   * @param timeoutEndNanos the end of the write's delivery timeout, which ascends with the sequence
+   *     and is not before {@code expiryNanos}
    */
-  public long assignDeadline(long expiryNanos, long predecessorMillis) {
+  public long assignDeadline(long expiryNanos, long timeoutEndNanos, long predecessorMillis) {
     long deadlineMillis =
         Math.min(
             time.getMillisAt(expiryNanos) + DEADLINE_MARGIN_MILLIS,
@@ -57,14 +60,15 @@ public final class ClusterClock {
     // The second bound holds for the earlier writes, and excludes the deadline of a later one.
     long unansweredMillis =
         Math.min(
-            unansweredDeadlineMillis, NANOSECONDS.toMillis(expiryNanos) + unansweredOffsetMillis);
+            unansweredDeadlineMillis,
+            NANOSECONDS.toMillis(timeoutEndNanos) + unansweredOffsetMillis);
     return Longs.max(deadlineMillis, predecessorMillis, unansweredMillis);
   }
 
   /** Records the deadline of a write that failed while one of its attempts was unanswered. */
-  public void recordUnanswered(long expiryNanos, long deadlineMillis) {
+  public void recordUnanswered(long timeoutEndNanos, long deadlineMillis) {
     unansweredDeadlineMillis = Math.max(unansweredDeadlineMillis, deadlineMillis);
     unansweredOffsetMillis =
-        Math.max(unansweredOffsetMillis, deadlineMillis - NANOSECONDS.toMillis(expiryNanos));
+        Math.max(unansweredOffsetMillis, deadlineMillis - NANOSECONDS.toMillis(timeoutEndNanos));
   }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * holds and a node of two lists, so a write allocates little besides its encoding.
  */
 public final class PendingWrite extends Completion<WriteResult> {
+  /** The {@link #callerExpiryNanos} of a write that only the delivery timeout bounds. */
+  public static final long NO_EXPIRY = Long.MAX_VALUE;
+
   /** The buffer bytes charged for a write beyond its encoding. */
   private static final int OVERHEAD_BYTES = 96;
 
@@ -35,6 +38,9 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   long sequence;
   long enqueueNanos;
+
+  /** The caller's own deadline, in monotonic time. Constant once the write is buffered. */
+  public long callerExpiryNanos = NO_EXPIRY;
 
   /** The deadline in the cluster time. Zero until the first attempt. */
   long deadlineMillis;
@@ -101,6 +107,11 @@ public final class PendingWrite extends Completion<WriteResult> {
    */
   int getSizeBytes() {
     return resolveTarget == null ? encoding.length + OVERHEAD_BYTES : 1;
+  }
+
+  /** Returns the monotonic time at which the write times out. */
+  long getExpiryNanos(long deliveryTimeoutNanos) {
+    return Math.min(callerExpiryNanos, enqueueNanos + deliveryTimeoutNanos);
   }
 
   int getKeyLength() {

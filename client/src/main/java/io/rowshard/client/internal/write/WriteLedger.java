@@ -13,9 +13,12 @@ import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,13 @@ final class WriteLedger {
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
   private final Queue<UnknownWrite> unknownWrites = new LinkedList<>();
 
-  // The pending writes in sequence order, which is also deadline order.
+  /** The pending writes that have a {@link PendingWrite#callerExpiryNanos}, in that order. */
+  private final NavigableSet<PendingWrite> writesByCallerExpiry =
+      new TreeSet<>(
+          Comparator.<PendingWrite>comparingLong(write -> write.callerExpiryNanos)
+              .thenComparingLong(write -> write.sequence));
+
+  // The pending writes in sequence order, in which their delivery timeouts also end.
   private @Nullable PendingWrite oldest;
   private @Nullable PendingWrite newest;
 
@@ -75,6 +84,7 @@ final class WriteLedger {
   /** Detaches the pending writes from their queues, and drops the flushes and the resolves. */
   void recover() {
     flushes = new ArrayDeque<>(1);
+    writesByCallerExpiry.clear();
     for (PendingWrite write = oldest, next; write != null; write = next) {
       next = write.next;
       write.queue = null;
@@ -86,8 +96,28 @@ final class WriteLedger {
         remove(write);
       } else if (write.hasOutcome()) {
         publishOutcome(write);
+      } else {
+        indexCallerExpiry(write);
       }
     }
+  }
+
+  /** Follows {@link #add}, which must not allocate. */
+  void indexCallerExpiry(PendingWrite write) {
+    if (write.callerExpiryNanos != PendingWrite.NO_EXPIRY) {
+      writesByCallerExpiry.add(write);
+    }
+  }
+
+  /** Returns the pending write that times out first. */
+  @Nullable PendingWrite findFirstExpiringWrite() {
+    if (oldest == null || writesByCallerExpiry.isEmpty()) {
+      return oldest;
+    }
+    PendingWrite first = writesByCallerExpiry.first();
+    return first.callerExpiryNanos < oldest.getExpiryNanos(context.deliveryTimeoutNanos())
+        ? first
+        : oldest;
   }
 
   void add(PendingWrite write) {
@@ -238,6 +268,9 @@ final class WriteLedger {
   }
 
   private void remove(PendingWrite write) {
+    if (write.callerExpiryNanos != PendingWrite.NO_EXPIRY) {
+      writesByCallerExpiry.remove(write);
+    }
     RangeQueue queue = write.queue;
     if (queue != null) {
       queue.remove(write);

@@ -148,6 +148,7 @@ public final class WritePipeline {
     router.applyMapChanges();
     PendingWrite firstNewWrite = addBufferedWrites();
     for (PendingWrite write = firstNewWrite; write != null; write = write.next) {
+      ledger.indexCallerExpiry(write);
       router.routeWrite(write);
     }
     long nowNanos = context.getNowNanos();
@@ -167,9 +168,9 @@ public final class WritePipeline {
     sender.sendDueRequests(nowNanos);
     timer.runBy(sender.acknowledgeIfIdle(nowNanos));
     ledger.finishFlushes();
-    PendingWrite oldest = ledger.getOldest();
-    if (oldest != null) {
-      timer.runBy(context.alignDeadline(getDeadlineNanos(oldest)));
+    PendingWrite firstExpiring = ledger.findFirstExpiringWrite();
+    if (firstExpiring != null) {
+      timer.runBy(context.alignDeadline(getDeadlineNanos(firstExpiring)));
     }
     // Rows that cannot be sent start no linger, but their successors need not each wake the loop
     // either.
@@ -200,11 +201,16 @@ public final class WritePipeline {
   private boolean expireWrites(long nowNanos) {
     int failureCount = 0;
     for (PendingWrite write;
-        (write = ledger.getOldest()) != null && getDeadlineNanos(write) <= nowNanos; ) {
+        (write = ledger.findFirstExpiringWrite()) != null
+            && getDeadlineNanos(write) <= nowNanos; ) {
       if (failureCount++ == MAX_FAILURES_PER_STEP) {
         return false;
       }
-      String reason = "exceeded " + context.describeDeliveryTimeout() + describeAttempts(write);
+      String limit =
+          getDeadlineNanos(write) == write.callerExpiryNanos
+              ? "the deadline of its call"
+              : context.describeDeliveryTimeout();
+      String reason = "exceeded " + limit + describeAttempts(write);
       ledger.fail(write, ErrorCode.TIMEOUT, reason);
     }
     ledger.expireUnknownWrites(nowNanos);
@@ -227,6 +233,6 @@ public final class WritePipeline {
   }
 
   private long getDeadlineNanos(PendingWrite write) {
-    return write.enqueueNanos + context.deliveryTimeoutNanos();
+    return write.getExpiryNanos(context.deliveryTimeoutNanos());
   }
 }

@@ -40,6 +40,31 @@ class WriteDeadlineTest {
     assertThat(sendHead(createRange()).deadlineMillis).isEqualTo(expectedDeadlineMillis);
   }
 
+  @Test
+  void predecessorDoesNotExtendTheCallersDeadline() {
+    fixture.addRows(range, 1);
+    PendingWrite predecessor = range.getHead();
+    predecessor.nextInRange.callerExpiryNanos = predecessor.enqueueNanos + ofSeconds(1).toNanos();
+
+    assertThat(fixture.startCall(range.server).writes).containsExactly(predecessor);
+  }
+
+  @Test
+  void serverGetsTheCallersDeadline() {
+    range.getHead().callerExpiryNanos = range.getHead().enqueueNanos + ofSeconds(1).toNanos();
+
+    assertThat(sendHead(range).deadlineMillis).isEqualTo(expectedDeadlineMillis - 29_000);
+  }
+
+  @Test
+  void callersDeadlineIsNotBelowThatOfAnEarlierUnknownWrite() {
+    fixture.ledger.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
+    RangeQueue later = createRange();
+    later.getHead().callerExpiryNanos = later.getHead().enqueueNanos + ofSeconds(1).toNanos();
+
+    assertThat(sendHead(later).deadlineMillis).isEqualTo(expectedDeadlineMillis);
+  }
+
   private RangeQueue createRange() {
     return fixture.createRange(fixture.createServer(), 1);
   }

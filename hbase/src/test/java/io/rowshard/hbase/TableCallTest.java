@@ -1,0 +1,416 @@
+package io.rowshard.hbase;
+
+import static org.apache.hadoop.hbase.util.Bytes.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.cli.LocalCluster;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.RowshardClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.flink.connector.hbase.sink.FakeSinkListener;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.CompareOperator;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.RegionLocations;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.AsyncConnection;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Increment;
+import org.apache.hadoop.hbase.client.PublicConnectionRegistry;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.Row;
+import org.apache.hadoop.hbase.client.RowMutations;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
+import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
+import org.apache.hadoop.hbase.security.User;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The order, outcomes, deadlines and limits of the calls of tables and mutators. */
+final class TableCallTest {
+  private static final byte[] KEY = toBytes("key");
+  private static final byte[] FAMILY = toBytes("f");
+  private static final byte[] QUALIFIER = toBytes("q");
+  private static final byte[] OTHER_QUALIFIER = toBytes("other");
+  private static final long EXPIRED_MILLIS = 1_000;
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static Connection connection;
+  private static AsyncConnection asyncConnection;
+  private static int tableCount;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.builder(directory)
+            .serverCount(3)
+            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
+            .build();
+    cluster.start();
+    connection = ConnectionFactory.createConnection(createConfiguration());
+    asyncConnection = ConnectionFactory.createAsyncConnection(createConfiguration()).join();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try (LocalCluster unusedCluster = cluster;
+        Connection unusedConnection = connection;
+        AsyncConnection unusedAsyncConnection = asyncConnection) {
+      // Closes whichever were opened.
+    }
+  }
+
+  @Test
+  void filterConditionsKeepTheCallOrder() throws IOException {
+    Table table = createTable(family -> family);
+    List<CompletableFuture<CheckAndMutateResult>> results = new ArrayList<>();
+    List<CompletableFuture<Void>> puts = new ArrayList<>();
+
+    try (var closed = ConnectionFactory.createAsyncConnection(createConfiguration()).join()) {
+      var asyncTable = closed.getTable(table.getName());
+      for (int value = 0; value < 60; value += 3) {
+        puts.add(asyncTable.put(createPut(value)));
+        results.add(asyncTable.checkAndMutate(createFilteredPut(value, createPut(value + 1))));
+        results.add(asyncTable.checkAndMutate(createFilteredPut(value + 1, createPut(value + 2))));
+      }
+      puts.add(asyncTable.put(createPut(60)));
+    }
+
+    puts.forEach(CompletableFuture::join);
+    assertThat(results).allMatch(result -> result.join().isSuccess());
+    assertThat(readValue(table)).isEqualTo(60);
+  }
+
+  @Test
+  void getsOfABatchSeeNoneOfItsWrites() throws Exception {
+    Table table = createTable(family -> family);
+    List<byte[]> keys = IntStream.range(0, 200).mapToObj(Bytes::toBytes).toList();
+    List<Row> actions = new ArrayList<>();
+    keys.forEach(key -> actions.add(new Get(key)));
+    keys.forEach(key -> actions.add(new Delete(key)));
+
+    for (int round = 0; round < 20; round++) {
+      table.put(keys.stream().map(key -> new Put(key).addColumn(FAMILY, QUALIFIER, key)).toList());
+      Object[] results = new Object[actions.size()];
+      table.batch(actions, results);
+
+      assertThat(results).filteredOn(result -> !((Result) result).isEmpty()).hasSameSizeAs(keys);
+      Collections.reverse(actions);
+    }
+  }
+
+  @Test
+  void batchReportsEveryResultBeforeItThrowsARefusal() throws IOException {
+    Table table = createTable(family -> family.setMaxVersions(3));
+    table.put(createPut(1));
+    List<Row> actions = List.of(new Get(KEY).setTimeRange(0, 10), createIncrement());
+    Object[] results = new Object[2];
+
+    assertThatThrownBy(() -> table.batch(actions, results))
+        .isInstanceOf(UnsupportedOperationException.class);
+
+    assertThat(results[0]).isInstanceOf(UnsupportedOperationException.class);
+    assertThat(((Result) results[1]).value()).isEqualTo(toBytes(2L));
+  }
+
+  @Test
+  void batchReportsEveryResultIfItsCallbackThrows() throws IOException {
+    Table table = createTable(family -> family);
+    Object[] results = new Object[2];
+    var failure = new IllegalStateException("scripted failure");
+
+    assertThatThrownBy(
+            () ->
+                table.batchCallback(
+                    List.of(createIncrement(), createIncrement()),
+                    results,
+                    (region, row, result) -> {
+                      throw failure;
+                    }))
+        .isSameAs(failure);
+
+    assertThat(results)
+        .extracting(result -> Bytes.toLong(((Result) result).value()))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void asyncIncrementIgnoresLaterChangesOfItsArgument() throws IOException {
+    Increment increment = createIncrement();
+    var result =
+        asyncConnection.getTable(createTable(family -> family).getName()).increment(increment);
+    increment.addColumn(FAMILY, OTHER_QUALIFIER, 1);
+
+    assertThat(result.join().rawCells()).hasSize(1);
+  }
+
+  @Test
+  @Timeout(60) // The client's own timeout is 10 minutes.
+  void clientGivesUpAWriteAtTheDeadlineOfItsCall() throws Exception {
+    TableName name = createTable(family -> family).getName();
+    Schemas schemas = ((RowshardConnection) connection).createDirectContext(name).schemas();
+    schemas.getCachedSchema(name).join();
+    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      RowshardClient client =
+          RowshardClient.connect(
+              ClientConfig.builder()
+                  .bootstrapServers("127.0.0.1:" + silentServer.getLocalPort())
+                  .deliveryTimeout(Duration.ofMinutes(10))
+                  .build());
+      Table table =
+          new RowshardTable(
+              new TableContext(
+                  name,
+                  createConfiguration(),
+                  new ClientSession(client),
+                  schemas,
+                  /* clientTimeoutMillis= */ 600_000,
+                  /* timeoutMillis= */ 3_000,
+                  /* maxCellBytes= */ 0));
+
+      assertThatThrownBy(() -> table.put(createPut(1))).isInstanceOf(IOException.class);
+
+      assertThatThrownBy(client::close)
+          .isInstanceOf(FlushException.class)
+          .hasMessageContaining("exceeded the deadline of its call");
+    }
+  }
+
+  @Test
+  void existsAgreesWithGetForNestedPrefixes() throws IOException {
+    Table table = createTable(family -> family);
+    byte[] otherFamily = toBytes("g");
+    connection
+        .getAdmin()
+        .addColumnFamily(table.getName(), ColumnFamilyDescriptorBuilder.of(otherFamily));
+    table.put(
+        new Put(KEY)
+            .addColumn(FAMILY, toBytes("gps_time"), KEY)
+            .addColumn(otherFamily, toBytes("gps_lat"), KEY));
+    Get get =
+        new Get(KEY)
+            .setFilter(
+                new MultipleColumnPrefixFilter(new byte[][] {toBytes("gps"), toBytes("gps_lat")}));
+    get.addFamily(FAMILY).addFamily(otherFamily);
+
+    assertThat(table.get(get).isEmpty()).isFalse();
+    assertThat(table.exists(get)).isTrue();
+  }
+
+  @Test
+  void putOmitsItsExpiredCells() throws IOException {
+    Table table = createTable(family -> family.setTimeToLive(3_600));
+    Put expired = new Put(KEY).addColumn(FAMILY, QUALIFIER, EXPIRED_MILLIS, KEY);
+
+    table.put(expired);
+    assertThat(table.exists(new Get(KEY))).isFalse();
+
+    table.put(createPartlyExpiredPut(1));
+    assertThat(table.checkAndMutate(createFilteredPut(1, createPartlyExpiredPut(2))).isSuccess())
+        .isTrue();
+    for (long value = 1; value <= 2; value++) {
+      var conditional =
+          CheckAndMutate.newBuilder(KEY).ifEquals(FAMILY, QUALIFIER, toBytes(value)).build(expired);
+      assertThat(table.checkAndMutate(conditional).isSuccess()).isEqualTo(value == 2);
+    }
+    Put otherExpired = new Put(KEY).addColumn(FAMILY, OTHER_QUALIFIER, EXPIRED_MILLIS, KEY);
+    assertThat(table.mutateRow(RowMutations.of(List.of(otherExpired, createIncrement()))).value())
+        .isEqualTo(toBytes(3L));
+    assertThat(readValue(table)).isEqualTo(3);
+  }
+
+  @Test
+  void partlyExpiredPutKeepsTheCallOrder() throws IOException {
+    Table table = createTable(family -> family.setTimeToLive(3_600));
+
+    table.put(List.of(createPartlyExpiredPut(1), createPut(2)));
+    assertThat(readValue(table)).isEqualTo(2);
+
+    try (BufferedMutator mutator = connection.getBufferedMutator(table.getName())) {
+      mutator.mutate(List.of(createPartlyExpiredPut(10), createIncrement()));
+    }
+    assertThat(readValue(table)).isEqualTo(11);
+  }
+
+  @Test
+  void closeThrowsTheFailureThatFlinksSinkIgnores() throws IOException {
+    TableName name = createTable(family -> family).getName();
+    Connection sinkConnection = ConnectionFactory.createConnection(createConfiguration());
+    try (BufferedMutator mutator =
+        sinkConnection.getBufferedMutator(
+            new BufferedMutatorParams(name).listener(new FakeSinkListener()))) {
+      mutator.mutate(new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, KEY));
+      mutator.flush();
+    }
+
+    assertThatThrownBy(sinkConnection::close)
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("row key");
+    assertThat(sinkConnection.isClosed()).isTrue();
+  }
+
+  @Test
+  void copiedConfigurationWithAnotherRegistrySelectsHBase() throws IOException {
+    Configuration copy = new Configuration(asyncConnection.getConfiguration());
+    copy.set("hbase.client.registry.impl", FakeRegistry.class.getName());
+    copy.setInt(HConstants.HBASE_CLIENT_RETRIES_NUMBER, 0);
+    Table table = createTable(family -> family);
+
+    try (AsyncConnection hbase = ConnectionFactory.createAsyncConnection(copy).join()) {
+      assertThatThrownBy(hbase.getTable(table.getName()).put(createPut(1))::join)
+          .hasStackTraceContaining(FakeRegistry.FAILURE_MESSAGE);
+    }
+    assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  @Test
+  void getSelectsMoreColumnsThanFitARequest() throws IOException {
+    Table table = createTable(family -> family);
+    Put put = new Put(KEY);
+    Get get = new Get(KEY);
+    for (int index = 0; index < 10_000; index++) {
+      byte[] qualifier = toBytes("%036d".formatted(index));
+      put.addColumn(FAMILY, qualifier, KEY);
+      if (index % 2 == 0) {
+        get.addColumn(FAMILY, qualifier);
+      }
+    }
+    table.put(new Put(KEY).addColumn(FAMILY, toBytes("%036d".formatted(1)), KEY));
+    assertThat(table.exists(get)).isFalse();
+    table.put(put);
+
+    assertThat(Stream.of(table.get(get).rawCells()).map(CellUtil::cloneQualifier).toArray())
+        .isEqualTo(get.getFamilyMap().get(FAMILY).toArray());
+  }
+
+  @Test
+  void getsBeyondTheClientsLimitOfCallsWait() {
+    ReadLimiter limiter = new ReadLimiter();
+    CompletableFuture<Integer> reply = new CompletableFuture<>();
+    AtomicInteger startedCount = new AtomicInteger();
+    var reads =
+        IntStream.range(0, 70_000)
+            .mapToObj(
+                index ->
+                    limiter.startRead(
+                        () -> {
+                          startedCount.incrementAndGet();
+                          return reply;
+                        }))
+            .toList();
+
+    assertThat(startedCount).hasValueBetween(1, 32_768);
+    reply.complete(1);
+    assertThat(reads.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(70_000);
+  }
+
+  private static Configuration createConfiguration() {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set("hbase.client.connection.impl", RowshardConnection.class.getName());
+    configuration.set("hbase.client.registry.impl", RowshardRegistry.class.getName());
+    configuration.set(RowshardConnection.BOOTSTRAP_SERVERS_KEY, cluster.getBootstrapServers());
+    return configuration;
+  }
+
+  private static Table createTable(UnaryOperator<ColumnFamilyDescriptorBuilder> familyOptions)
+      throws IOException {
+    TableName name = TableName.valueOf("table" + tableCount++);
+    var family = familyOptions.apply(ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)).build();
+    connection
+        .getAdmin()
+        .createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamily(family).build());
+    return connection.getTable(name);
+  }
+
+  private static Put createPut(long value) {
+    return new Put(KEY).addColumn(FAMILY, QUALIFIER, toBytes(value));
+  }
+
+  private static Put createPartlyExpiredPut(long value) {
+    return createPut(value).addColumn(FAMILY, OTHER_QUALIFIER, EXPIRED_MILLIS, KEY);
+  }
+
+  private static Increment createIncrement() {
+    return new Increment(KEY).addColumn(FAMILY, QUALIFIER, 1);
+  }
+
+  private static CheckAndMutate createFilteredPut(long expectedValue, Put put) {
+    return CheckAndMutate.newBuilder(KEY)
+        .ifMatches(
+            new SingleColumnValueFilter(
+                FAMILY, QUALIFIER, CompareOperator.EQUAL, toBytes(expectedValue)))
+        .build(put);
+  }
+
+  /** Returns the value of the only cell of {@link #KEY}. */
+  private static long readValue(Table table) throws IOException {
+    Result result = table.get(new Get(KEY));
+    assertThat(result.rawCells()).hasSize(1);
+    return Bytes.toLong(result.value());
+  }
+
+  /** Stands for the registry of an HBase cluster that has no server. */
+  public static final class FakeRegistry implements PublicConnectionRegistry {
+    static final String FAILURE_MESSAGE = "scripted failure of the registry";
+
+    public FakeRegistry(Configuration configuration, User user) {}
+
+    @Override
+    public CompletableFuture<String> getClusterId() {
+      return CompletableFuture.completedFuture("hbase");
+    }
+
+    @Override
+    public CompletableFuture<RegionLocations> getMetaRegionLocations() {
+      return CompletableFuture.failedFuture(new DoNotRetryIOException(FAILURE_MESSAGE));
+    }
+
+    @Override
+    public CompletableFuture<ServerName> getActiveMaster() {
+      return CompletableFuture.failedFuture(new DoNotRetryIOException(FAILURE_MESSAGE));
+    }
+
+    @Override
+    public String getConnectionString() {
+      return "hbase";
+    }
+
+    @Override
+    public void close() {}
+  }
+}
