@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
  */
 public final class RowMutations extends Mutation {
   private final List<Mutation> mutations = new ArrayList<>();
+  private boolean usesDeleteMarkers;
 
   public RowMutations(String table, byte[] rowKey) {
     super(table, rowKey);
@@ -21,6 +22,7 @@ public final class RowMutations extends Mutation {
 
   private RowMutations(RowMutations source, UnaryOperator<byte[]> arrayCopier) {
     super(source, arrayCopier);
+    usesDeleteMarkers = source.usesDeleteMarkers;
     source.mutations.forEach(step -> mutations.add(step.createCopy(arrayCopier)));
   }
 
@@ -66,6 +68,21 @@ public final class RowMutations extends Mutation {
   public RowMutations returnCells() {
     setReturnsCells();
     return this;
+  }
+
+  /**
+   * For the HBase adapter: among the mutations with this option, a delete of named columns with a
+   * {@link Delete#maxTimestamp} also hides later puts up to that timestamp, until a compaction of
+   * the range's oldest run.
+   */
+  public RowMutations useDeleteMarkers() {
+    usesDeleteMarkers = true;
+    return this;
+  }
+
+  /** Returns whether {@link #useDeleteMarkers} was called. */
+  public boolean usesDeleteMarkers() {
+    return usesDeleteMarkers;
   }
 
   @Override

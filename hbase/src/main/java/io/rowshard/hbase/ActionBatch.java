@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -101,6 +102,11 @@ final class ActionBatch {
     }
     if (Outcome.isUnconditional(action)) {
       Write write = prepareWrite(action);
+      if (action instanceof Mutation mutation
+          && JanusGraphWrites.isGraphTable(
+              call.checkAccess(mutation.getFamilyCellMap().keySet()))) {
+        return () -> startGraphWrite(write);
+      }
       return () -> startWrite(write);
     }
     if (action instanceof ConditionalWrite conditional) {
@@ -170,6 +176,25 @@ final class ActionBatch {
   private CompletableFuture<Outcome> startWrite(Write write) {
     var expiring = new ExpiringWrite(write.converted(), call.estimateMaxCutoffMillis());
     return sequenceWrite(write, expiring.getMode(), () -> sendWrite(write, expiring));
+  }
+
+  private CompletableFuture<Outcome> startGraphWrite(Write write) {
+    List<CompletableFuture<Outcome>> parts =
+        JanusGraphWrites.splitMutation(write.converted()).stream()
+            .map(part -> startWrite(new Write(part, write.resultColumns())))
+            .toList();
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    new DoNotRetryIOException(
+                        "one of the %d parts of a mutation failed; the others may have been applied: %s"
+                            .formatted(parts.size(), failure.getMessage()),
+                        failure)))
+        .thenCompose(unused -> parts.get(0));
   }
 
   /** Only the first write of a row waits for its gets, because the others follow that write. */

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,15 +125,12 @@ final class ExpiringWrite {
   }
 
   private static Put selectLiveCells(Put put, long cutoffMillis) {
-    Put live = new Put(put.getTable(), put.getRowKey());
-    for (int index = 0; index < put.getColumnCount(); index++) {
-      long timestampMillis = put.getTimestamp(index);
-      if (timestampMillis == NO_TIMESTAMP) {
-        live.add(put.getColumn(index), put.getValue(index));
-      } else if (timestampMillis >= cutoffMillis) {
-        live.add(put.getColumn(index), timestampMillis, put.getValue(index));
-      }
-    }
-    return live;
+    return Mutations.copyCells(
+        put,
+        IntStream.range(0, put.getColumnCount())
+            .filter(
+                index ->
+                    put.getTimestamp(index) == NO_TIMESTAMP
+                        || put.getTimestamp(index) >= cutoffMillis));
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -90,6 +91,20 @@ final class Mutations {
     }
     return Result.create(
         Cells.toCells(new io.rowshard.client.Row(rowKey, columns, values, timestampsMillis)));
+  }
+
+  /** Returns a put of the cells of {@code source} at {@code indexes}, without its condition. */
+  static io.rowshard.client.Put copyCells(io.rowshard.client.Put source, IntStream indexes) {
+    var copy = new io.rowshard.client.Put(source.getTable(), source.getRowKey());
+    for (int index : indexes.toArray()) {
+      long timestampMillis = source.getTimestamp(index);
+      if (timestampMillis == io.rowshard.client.Mutation.NO_TIMESTAMP) {
+        copy.add(source.getColumn(index), source.getValue(index));
+      } else {
+        copy.add(source.getColumn(index), timestampMillis, source.getValue(index));
+      }
+    }
+    return copy;
   }
 
   private static boolean returnsCells(Mutation mutation) {

@@ -32,6 +32,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.RegionLocations;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.AsyncConnection;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
@@ -59,6 +60,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order, outcomes, deadlines and limits of the calls of tables and mutators. */
 final class TableCallTest {
@@ -337,6 +339,73 @@ final class TableCallTest {
     assertThat(startedCount).hasValueBetween(1, 32_768);
     reply.complete(1);
     assertThat(reads.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(70_000);
+  }
+
+  @Test
+  void graphDeleteHidesAnOlderPutThatArrivesLater() throws IOException {
+    Table table = createGraphTable();
+
+    table.delete(new Delete(KEY).addColumns(FAMILY, QUALIFIER, 10));
+    table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, 9, KEY));
+    assertThat(table.exists(new Get(KEY))).isFalse();
+
+    table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, 11, KEY));
+    assertThat(table.exists(new Get(KEY))).isTrue();
+  }
+
+  @Test
+  void graphWritesExceedTheLimitsOfAMutation() throws IOException {
+    Table table = createGraphTable();
+    Put put = new Put(KEY);
+    Delete delete = new Delete(KEY);
+    for (int index = 0; index < 70_000; index++) {
+      put.addColumn(FAMILY, toBytes(index), 1, new byte[250]);
+      delete.addColumns(FAMILY, toBytes(index), 2);
+    }
+
+    table.put(put);
+    assertThat(table.get(new Get(KEY)).size()).isEqualTo(70_000);
+    table.delete(delete);
+    assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A result has at most 1 MiB",
+      withExceptions = DoNotRetryIOException.class)
+  void appendReturnsALargeCell() throws IOException {
+    Table table = createTable(family -> family);
+    table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, new byte[1 << 20]));
+
+    assertThat(table.append(new Append(KEY).addColumn(FAMILY, QUALIFIER, new byte[1])).value())
+        .hasSize((1 << 20) + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A delete of a column range covers at most 65,536 columns",
+      withExceptions = DoNotRetryIOException.class)
+  void deleteCoversAWideFamily() throws IOException {
+    Table table = createTable(family -> family);
+    Put put = new Put(KEY);
+    IntStream.range(0, 70_000).forEach(index -> put.addColumn(FAMILY, toBytes(index), KEY));
+    table.put(put);
+
+    table.delete(new Delete(KEY).addFamily(FAMILY));
+
+    assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  private static Table createGraphTable() throws IOException {
+    TableName name = TableName.valueOf("graph" + tableCount++);
+    var families =
+        Stream.of("e", "f", "g", "h", "i", "l", "m", "s", "t")
+            .map(ColumnFamilyDescriptorBuilder::of)
+            .toList();
+    connection
+        .getAdmin()
+        .createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamilies(families).build());
+    return connection.getTable(name);
   }
 
   private static Configuration createConfiguration() {

@@ -48,6 +48,7 @@ final class ColumnLookup {
 
     int valueLength;
     long timestampMillis;
+    long deleteMarkerMillis = Version.NO_DELETE_MARKER;
     Need need = Need.COUNTER;
 
     private boolean isResolved;
@@ -60,6 +61,7 @@ final class ColumnLookup {
     private void setCell(long cellMillis, boolean isLive) {
       timestampMillis = cellMillis;
       exists = isLive;
+      deleteMarkerMillis = Version.NO_DELETE_MARKER;
       value = Bytes.EMPTY;
       valueLength = 0;
     }
@@ -215,6 +217,8 @@ final class ColumnLookup {
       column.setCell(stored.timestampMillis(), true);
       column.valueLength = stored.valueLength();
       column.value = stored.value();
+    } else if (!column.isGuarded) {
+      column.deleteMarkerMillis = stored.deleteMarkerMillis();
     }
     markResolved(column);
   }
@@ -250,6 +254,7 @@ final class ColumnLookup {
       if (isCurrent) {
         column.setCell(
             timestampMillis, !isTombstone && cell.readExpiryTimestampMillis() >= cutoffMillis);
+        column.deleteMarkerMillis = cell.readDeleteMarkerMillis();
       }
     }
     if (isCurrent && column.exists) {

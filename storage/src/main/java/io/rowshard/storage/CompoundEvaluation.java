@@ -56,6 +56,7 @@ final class CompoundEvaluation {
   private final BitSet liveIndexes = new BitSet();
   private final BitSet changedIndexes = new BitSet();
   private final byte[][] results;
+  private final long[] deleteMarkersMillis;
 
   private boolean isRowDeleted;
 
@@ -69,6 +70,8 @@ final class CompoundEvaluation {
     compound = mutation.getCompound();
     cells = new Cell[columns.getCount()];
     results = new byte[columns.getCount()][];
+    deleteMarkersMillis = new long[columns.getCount()];
+    Arrays.fill(deleteMarkersMillis, Version.NO_DELETE_MARKER);
   }
 
   /** Appends the row's entry to {@code record} if the result is applied and the row changes. */
@@ -158,6 +161,8 @@ final class CompoundEvaluation {
         cells[index] = new Cell(column.timestampMillis, column.valueLength, column.value);
         liveIndexes.set(index);
         neededBytes += column.need == Need.VALUE ? column.valueLength : 0;
+      } else if (column != null && compound.usesDeleteMarkers()) {
+        deleteMarkersMillis[index] = column.deleteMarkerMillis;
       }
     }
     String violation =
@@ -186,7 +191,9 @@ final class CompoundEvaluation {
       case PUT -> {
         if (!step.hasTimestamp()) {
           setCell(index, cutoffs.nowMillis(), step.operand());
-        } else if (cell == null || cell.timestampMillis <= step.timestampMillis()) {
+        } else if (cell == null
+            ? deleteMarkersMillis[index] < step.timestampMillis()
+            : cell.timestampMillis <= step.timestampMillis()) {
           setCell(index, step.timestampMillis(), step.operand());
         }
       }
@@ -200,6 +207,9 @@ final class CompoundEvaluation {
         if (!step.hasTimestamp() || (cell != null && matchesTimestamp(step, cell))) {
           deleteCell(index);
         }
+        if (compound.usesDeleteMarkers()) {
+          raiseDeleteMarker(step, index);
+        }
       }
       case DELETE_RANGE, DELETE_RANGE_EXACT -> deleteRange(step, index);
       case DELETE_ROW -> {
@@ -209,6 +219,16 @@ final class CompoundEvaluation {
       }
     }
     return null;
+  }
+
+  /** A cell that survives {@code delete} needs no marker, because it wins against the same puts. */
+  private void raiseDeleteMarker(Step delete, int index) {
+    if (delete.kind() == Kind.DELETE
+        && !liveIndexes.get(index)
+        && delete.timestampMillis() > deleteMarkersMillis[index]) {
+      deleteMarkersMillis[index] = delete.timestampMillis();
+      changedIndexes.set(index);
+    }
   }
 
   private @Nullable String incrementCell(Step step, int index, @Nullable Cell cell) {
@@ -302,7 +322,11 @@ final class CompoundEvaluation {
     record.beginEntry(Namespace.ROW, mutation, flags, cutoffs.nowMillis());
     for (int index : changedIndexes.stream().toArray()) {
       Cell cell = findCell(index);
-      if (cell == null) {
+      if (cell == null && deleteMarkersMillis[index] != Version.NO_DELETE_MARKER) {
+        record
+            .beginCell(Version.CELL_TOMBSTONE, columns.getName(index), Long.BYTES)
+            .appendLong(deleteMarkersMillis[index]);
+      } else if (cell == null) {
         record.beginCell(Version.CELL_TOMBSTONE, columns.getName(index), 0);
       } else {
         int cellFlags = cell.timestampMillis == cutoffs.nowMillis() ? 0 : Version.CELL_TIMESTAMP;

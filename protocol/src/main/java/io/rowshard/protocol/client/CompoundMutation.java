@@ -13,15 +13,25 @@ import org.jspecify.annotations.Nullable;
  * atomically, if a condition holds. Fingerprints cover this encoding, so it must not change.
  *
  * <pre>
- * body:      returnsCells:u8  hasCheck:u8  [comparison:u8 operands]  step*
+ * body:      flags:u8  hasCheck:u8  [comparison:u8 operands]  step*
  * step:      kind:u8  timestampMillis:i64  operands
  * operands:  columnLength:u16  operandLength:u32  column  operand
  * </pre>
  *
  * @param returnsCells whether the result includes appended cells, and not only counters
+ * @param usesDeleteMarkers whether a {@link Kind#DELETE} with a timestamp leaves a marker with that
+ *     timestamp, and a {@link Kind#PUT} whose timestamp is not above its column's marker is skipped
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
-public record CompoundMutation(@Nullable Check check, List<Step> steps, boolean returnsCells) {
+public record CompoundMutation(
+    @Nullable Check check, List<Step> steps, boolean returnsCells, boolean usesDeleteMarkers) {
+  private static final int RETURNS_CELLS_FLAG = 1;
+  private static final int DELETE_MARKERS_FLAG = 2;
+
+  public CompoundMutation(@Nullable Check check, List<Step> steps, boolean returnsCells) {
+    this(check, steps, returnsCells, /* usesDeleteMarkers= */ false);
+  }
+
   /** The condition, which is tested before the first step. */
   public record Check(Comparison comparison, byte[] column, byte[] operand) {}
 
@@ -68,7 +78,7 @@ public record CompoundMutation(@Nullable Check check, List<Step> steps, boolean 
    * @throws IndexOutOfBoundsException if it is truncated or has an unknown ID
    */
   static CompoundMutation decode(ByteBuf source) {
-    boolean returnsCells = source.readBoolean();
+    int flags = source.readUnsignedByte();
     Check check = null;
     if (source.readBoolean()) {
       Comparison comparison = COMPARISONS.get(source.readUnsignedByte());
@@ -82,7 +92,8 @@ public record CompoundMutation(@Nullable Check check, List<Step> steps, boolean 
       byte[][] operands = readOperands(source);
       steps.add(new Step(kind, timestampMillis, operands[0], operands[1]));
     }
-    return new CompoundMutation(check, steps, returnsCells);
+    return new CompoundMutation(
+        check, steps, (flags & RETURNS_CELLS_FLAG) != 0, (flags & DELETE_MARKERS_FLAG) != 0);
   }
 
   private static byte[][] readOperands(ByteBuf source) {
@@ -108,7 +119,9 @@ public record CompoundMutation(@Nullable Check check, List<Step> steps, boolean 
 
   @SuppressWarnings("EnumOrdinal") // Both enums document it as their ID.
   public void encode(ByteBuf target) {
-    target.writeBoolean(returnsCells).writeBoolean(check != null);
+    int flags =
+        (returnsCells ? RETURNS_CELLS_FLAG : 0) | (usesDeleteMarkers ? DELETE_MARKERS_FLAG : 0);
+    target.writeByte(flags).writeBoolean(check != null);
     if (check != null) {
       target.writeByte(check.comparison.ordinal());
       CellCursor.writeCell(target, check.column, check.operand);

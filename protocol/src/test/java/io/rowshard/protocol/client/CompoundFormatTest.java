@@ -65,6 +65,11 @@ final class CompoundFormatTest {
   }
 
   @Test
+  void deleteMarkerFlagKeepsItsEncoding() {
+    assertThat(encodeAsHex(new CompoundMutation(null, List.of(), false, true))).isEqualTo("0200");
+  }
+
+  @Test
   void resultKeepsItsEncoding() {
     byte[] stored = HexFormat.of().parseHex("01" + "0000000000000005" + CELL_HEX);
 

@@ -266,6 +266,13 @@ public final class CellSeeker {
     return Bytes.getLong(window.getArray(), position);
   }
 
+  /** Returns the timestamp of this cell's delete marker, or {@link Version#NO_DELETE_MARKER}. */
+  public long readDeleteMarkerMillis() {
+    return hasFlag(Version.CELL_TOMBSTONE) && valueLength == Long.BYTES
+        ? Bytes.getLong(readValue(), 0)
+        : Version.NO_DELETE_MARKER;
+  }
+
   public int getValueLength() {
     return valueLength;
   }

@@ -35,7 +35,10 @@ public final class Version {
   /** The cell has its own timestamp, instead of the version's. */
   public static final int CELL_TIMESTAMP = 0x8000;
 
-  /** The cell deletes its column. */
+  /** Stands for the absence of a delete marker, and is below every cell's timestamp. */
+  public static final long NO_DELETE_MARKER = -1;
+
+  /** The cell deletes its column. Its value is empty, or the timestamp of a delete marker. */
   public static final int CELL_TOMBSTONE = 0x4000;
 
   /** The value extends the column's previous value, which is in the same memtable. */

@@ -108,6 +108,8 @@ final class CellExtractor {
         budget.releaseRowBytes(newer.value().length);
       }
       request.setCell(copyCell(request));
+    } else if (isFound && newer != null && newer.isAbsent()) {
+      request.setCell(StoredCell.ofTombstone(cell.readDeleteMarkerMillis()));
     }
     if (cell.hidesOlderVersions() || (isFound && !cell.hasFlag(Version.CELL_GUARDED))) {
       request.finish();

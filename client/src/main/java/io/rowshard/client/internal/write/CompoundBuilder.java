@@ -58,7 +58,9 @@ final class CompoundBuilder {
                 Comparison.valueOf(condition.getOperator()),
                 condition.getColumn(),
                 condition.getValue());
-    CompoundMutation compound = new CompoundMutation(check, builder.steps, returnsCells);
+    boolean usesDeleteMarkers = mutation instanceof RowMutations row && row.usesDeleteMarkers();
+    CompoundMutation compound =
+        new CompoundMutation(check, builder.steps, returnsCells, usesDeleteMarkers);
     String violation = compound.findViolation();
     checkArgument(violation == null, "%s", violation);
     return compound;

@@ -1,0 +1,95 @@
+package io.rowshard.hbase;
+
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import com.google.common.collect.ImmutableSet;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.RowMutations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * Converts the writes of a JanusGraph table. JanusGraph stores an edge in two rows, so it does not
+ * rely on a row's atomicity. It needs instead that no row of a commit is refused for its size, and
+ * that a delete hides an older put which arrives later.
+ */
+final class JanusGraphWrites {
+  private static final ImmutableSet<String> LONG_FAMILIES =
+      ImmutableSet.of("edgestore", "graphindex", "system_properties");
+  private static final ImmutableSet<String> SHORT_FAMILIES =
+      ImmutableSet.of("e", "f", "g", "h", "i", "l", "m", "s", "t");
+
+  private static final int MAX_PART_COLUMN_COUNT = 4_096;
+
+  /** A part's last cell may exceed this, and the part still fits a mutation. */
+  private static final int TARGET_PART_BYTES = 1 << 20;
+
+  private JanusGraphWrites() {}
+
+  /** Returns whether the table has the families that JanusGraph creates. */
+  static boolean isGraphTable(Schema schema) {
+    TableDescriptor descriptor = schema.descriptor();
+    if (descriptor == null || descriptor.getColumnFamilyCount() < SHORT_FAMILIES.size()) {
+      return false;
+    }
+    ImmutableSet<String> families =
+        descriptor.getColumnFamilyNames().stream().map(Bytes::toString).collect(toImmutableSet());
+    // Each user log adds a family with a long name.
+    return families.containsAll(LONG_FAMILIES)
+        || families.stream()
+            .filter(name -> name.length() == 1)
+            .collect(toImmutableSet())
+            .equals(SHORT_FAMILIES);
+  }
+
+  /**
+   * Returns the parts of an unconditional {@code mutation}. Only the kinds that JanusGraph writes
+   * change: a put with timestamps, and a delete of named columns up to a timestamp.
+   */
+  static List<Mutation> splitMutation(Mutation mutation) {
+    if (!(mutation instanceof Put put && put.hasTimestamps()) && !isColumnDelete(mutation)) {
+      return List.of(mutation);
+    }
+    List<Mutation> parts = new ArrayList<>();
+    long partBytes = 0;
+    for (int startIndex = 0, endIndex = 1; endIndex <= mutation.getColumnCount(); endIndex++) {
+      partBytes +=
+          (long) mutation.getColumn(endIndex - 1).length + mutation.getValue(endIndex - 1).length;
+      if (endIndex == mutation.getColumnCount()
+          || endIndex - startIndex == MAX_PART_COLUMN_COUNT
+          || partBytes >= TARGET_PART_BYTES) {
+        parts.add(
+            new RowMutations(mutation.getTable(), mutation.getRowKey())
+                .add(copyColumns(mutation, startIndex, endIndex))
+                .useDeleteMarkers());
+        startIndex = endIndex;
+        partBytes = 0;
+      }
+    }
+    return parts;
+  }
+
+  private static boolean isColumnDelete(Mutation mutation) {
+    return mutation instanceof Delete delete
+        && delete.getTimestamp() != Mutation.NO_TIMESTAMP
+        && !delete.isTimestampExact()
+        && delete.getRanges().isEmpty()
+        && delete.getColumnCount() > 0;
+  }
+
+  private static Mutation copyColumns(Mutation source, int startIndex, int endIndex) {
+    if (source instanceof Put put) {
+      return Mutations.copyCells(put, IntStream.range(startIndex, endIndex));
+    }
+    Delete copy = new Delete(source.getTable(), source.getRowKey());
+    for (int index = startIndex; index < endIndex; index++) {
+      copy.add(source.getColumn(index));
+    }
+    return copy.maxTimestamp(((Delete) source).getTimestamp());
+  }
+}

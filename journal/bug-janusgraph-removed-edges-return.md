@@ -1,0 +1,16 @@
+# JanusGraph kept one half of removed edges
+
+**Found by:** A model-run test of the clients and connectors, on real processes.
+
+**Symptom:** Of 100,000 edges that a consumer removed while their producer was still committing, over 1,000 remained at their targets.
+
+**Cause:** JanusGraph orders writes by timestamp. The consumer's delete could arrive before the producer's older put, and left nothing that hid it.
+
+**Fix:** In a table with JanusGraph's families, `JanusGraphWrites` sends puts and deletes as compounds that use delete markers. A marker is a
+tombstone whose value is the delete's timestamp. Only the evaluation of such a compound reads it, so merges, expiry and all other writes are
+unchanged, and a hidden put is never stored. As with HBase's major compaction, a merge that includes the oldest run drops the marker, and a put that
+arrives after that is applied.
+
+**Cost:** JanusGraph's puts now read their columns and retain an outcome. The compound's first byte has a new flag.
+
+**Test:** `DeleteMarkerTest` and `TableCallTest.graphDeleteHidesAnOlderPutThatArrivesLater`.

@@ -1,0 +1,68 @@
+package io.rowshard.storage;
+
+import static io.rowshard.storage.TestMutation.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Kind;
+import io.rowshard.protocol.client.CompoundMutation.Step;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeleteMarkerTest {
+  private final StoreFixture fixture = new StoreFixture(1, StorageConfig.builder(1 << 20).build());
+
+  @AfterEach
+  void closeStore() {
+    fixture.closeAndAssertNoLeak();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markerHidesLaterPutsUpToItsTimestamp(boolean isFlushed) {
+    applyStep(Kind.DELETE, 10, true);
+    applyStep(Kind.DELETE, 5, true);
+    if (isFlushed) {
+      fixture.flush();
+      fixture.reopen(1, "", "");
+    }
+
+    applyStep(Kind.PUT, 10, true);
+    applyStep(Kind.PUT, 9, true);
+    assertThat(fixture.scanAll()).isEmpty();
+
+    applyStep(Kind.PUT, 11, true);
+    applyStep(Kind.DELETE, 10, true);
+    assertThat(fixture.get("row")).isEqualTo(Map.of("c", "11"));
+
+    applyStep(Kind.DELETE, 12, true);
+    applyStep(Kind.PUT, 11, true);
+    assertThat(fixture.scanAll()).isEmpty();
+  }
+
+  @Test
+  void otherMutationsIgnoreMarkers() {
+    applyStep(Kind.DELETE, 10, true);
+    applyStep(Kind.PUT, 5, false);
+    assertThat(fixture.get("row")).isEqualTo(Map.of("c", "5"));
+
+    applyStep(Kind.DELETE, 10, true);
+    fixture.apply(TestMutation.put("row", "c", 4, "4"));
+    assertThat(fixture.get("row")).isEqualTo(Map.of("c", "4"));
+
+    applyStep(Kind.DELETE, 10, false);
+    applyStep(Kind.PUT, 3, true);
+    assertThat(fixture.get("row")).isEqualTo(Map.of("c", "3"));
+  }
+
+  private void applyStep(Kind kind, long timestampMillis, boolean usesDeleteMarkers) {
+    byte[] operand = toBytes(kind == Kind.PUT ? String.valueOf(timestampMillis) : "");
+    List<Step> steps = List.of(new Step(kind, timestampMillis, toBytes("c"), operand));
+    fixture.apply(
+        TestMutation.of("row", new CompoundMutation(null, steps, false, usesDeleteMarkers)));
+  }
+}
