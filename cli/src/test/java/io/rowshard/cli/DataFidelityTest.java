@@ -151,6 +151,17 @@ final class DataFidelityTest {
   }
 
   @Test
+  void rejectedRecordKeepsNoTimestampThatWasReset() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("reset.csv"), "key,a,_rowshard\nr,x,counter=a&timestamp=10\n");
+
+    expectExitCode(4, "import", table, file, "--reset-timestamps");
+
+    assertThat(Path.of(file + ".rejected.csv")).content().endsWith(",r,x,counter=a\r\n");
+  }
+
+  @Test
   void timestampedRecordMayExceedTheColumnsOfAMutation() throws IOException {
     String record =
         IntStream.range(100_000, 170_000)

@@ -58,6 +58,11 @@ final class ColumnLookup {
 
     private boolean needsSuffixBase;
 
+    /** Returns the least timestamp with which a cell of an older version is the current one. */
+    long getMinOlderMillis() {
+      return isGuarded ? timestampMillis + 1 : Long.MIN_VALUE;
+    }
+
     private void setCell(long cellMillis, boolean isLive) {
       timestampMillis = cellMillis;
       exists = isLive;
@@ -212,8 +217,7 @@ final class ColumnLookup {
   /** Resolves a column with the newest cell of all remaining runs. */
   void offerLoaded(int index, StoredCell stored) {
     Column column = columns.get(index);
-    if (stored.isLive(cutoffMillis)
-        && (!column.isGuarded || stored.timestampMillis() > column.timestampMillis)) {
+    if (stored.isLive(cutoffMillis) && stored.timestampMillis() >= column.getMinOlderMillis()) {
       column.setCell(stored.timestampMillis(), true);
       column.valueLength = stored.valueLength();
       column.value = stored.value();

@@ -30,11 +30,18 @@ final class HashedKeyBatch implements RunWriteJob.Plan {
     this.limitBytes = limitBytes;
   }
 
-  /** Adds the hashed form of an idempotency key's entry. */
+  /**
+   * Adds the hashed form of an entry. Entries that are already hashed come last, and are of earlier
+   * uses of their keys, so the first entry for a hash stays.
+   */
   void addKey(Slice key, Slice version) {
-    versions.put(
-        EntryKey.computeHashedKey(key).getBytes().toByteArray(),
-        IdempotencyRecord.createHashedVersion(key, version));
+    if (EntryKey.isHashed(key)) {
+      versions.putIfAbsent(key.toByteArray(), version.toByteArray());
+    } else {
+      versions.put(
+          EntryKey.computeHashedKey(key).getBytes().toByteArray(),
+          IdempotencyRecord.createHashedVersion(key, version));
+    }
   }
 
   boolean isEmpty() {

@@ -1,5 +1,7 @@
 package io.rowshard.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.rowshard.protocol.Limits;
@@ -73,6 +75,7 @@ final class LoadRound {
       new EnumMap<>(Namespace.class);
   private final ColumnLookup lookup = new ColumnLookup();
   private final ListMultimap<EntryKey, ColumnListing> listings = LinkedListMultimap.create();
+  private List<MissingCell> lastMissingCells = List.of();
   private int listingBytes = SHARED_LISTING_BYTES;
   private long requestBytes;
   private long recordBytes;
@@ -146,7 +149,8 @@ final class LoadRound {
     recordBytes += computeRecordBytes(mutation);
     requestBytes += costBytes - computeRecordBytes(mutation);
     List<CellRequest> added = new ArrayList<>(2);
-    for (MissingCell missing : listMissingCells(mutation)) {
+    lastMissingCells = listMissingCells(mutation);
+    for (MissingCell missing : lastMissingCells) {
       CellId id = missing.id;
       CellRequest request = requests.computeIfAbsent(id, this::createRequest);
       if (id.key().getNamespace() == Namespace.IDEMPOTENCY_KEY) {
@@ -192,7 +196,11 @@ final class LoadRound {
     return found;
   }
 
-  private record MissingCell(CellId id, boolean needsLongValue) {}
+  private record MissingCell(CellId id, boolean needsLongValue, long minTimestampMillis) {
+    MissingCell(CellId id, boolean needsLongValue) {
+      this(id, needsLongValue, Long.MIN_VALUE);
+    }
+  }
 
   private List<MissingCell> listMissingCells(MutationView mutation) {
     List<MissingCell> missingCells = new ArrayList<>(2);
@@ -209,7 +217,8 @@ final class LoadRound {
         index = lookup.findUnresolved(index + 1)) {
       Column column = lookup.getColumn(index);
       CellId id = new CellId(rowKey, Slice.of(column.name.toByteArray()));
-      missingCells.add(new MissingCell(id, column.need != Need.COUNTER));
+      missingCells.add(
+          new MissingCell(id, column.need != Need.COUNTER, column.getMinOlderMillis()));
     }
     lookup.clear();
     if (mutation.getIdempotencyKeyLength() > 0) {
@@ -250,6 +259,36 @@ final class LoadRound {
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> budget.isExhausted());
+  }
+
+  /**
+   * Follows {@link #readCells} in a round for one mutation. If cells that have expired or lost to
+   * others took the memory of a needed value, this reads only the current values again.
+   */
+  CompletableFuture<Void> rereadCurrentValues(BatchLookup.Context context) {
+    List<CellRequest> rowRequests = requestsByNamespace.getOrDefault(Namespace.ROW, List.of());
+    if (rowRequests.stream().noneMatch(CellRequest::isTruncated)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Cutoffs cutoffs = state.clock.readCutoffs();
+    List<CellRequest> repeatedRequests = new ArrayList<>();
+    for (MissingCell missing : lastMissingCells) {
+      CellRequest request = requireNonNull(requests.get(missing.id));
+      StoredCell cell = request.getCell();
+      if (cell != null && missing.id.key().getNamespace() == Namespace.ROW) {
+        boolean isCurrent =
+            cell.isLive(cutoffs.rowMillis())
+                && cell.timestampMillis() >= missing.minTimestampMillis;
+        request.restartLookup(isCurrent ? cell.timestampMillis() : Long.MAX_VALUE);
+        repeatedRequests.add(request);
+      }
+    }
+    return BatchLookup.findCells(
+        context,
+        RangeState.selectLiveRuns(runs, Namespace.ROW, cutoffs),
+        repeatedRequests,
+        new ValueBudget(Limits.MAX_MUTATION_BYTES, 0),
+        /* filter= */ null);
   }
 
   /** Returns the newest cell in {@code run} and all older runs, or null if it is not known. */

@@ -123,10 +123,6 @@ final class LoadScheduler {
       setBytes(byteCount);
     }
 
-    boolean isExclusive() {
-      return isExclusive;
-    }
-
     long getBytes() {
       return byteCount;
     }

@@ -84,17 +84,18 @@ final class RangeLoader {
   }
 
   /**
-   * Starts a round for the first waiting load. Unless it is exclusive, it also serves later loads
-   * and reads ahead, as far as {@code memory} allows.
+   * Starts a round for the first waiting load. Unless that load needs all its memory for values, it
+   * also serves later loads and reads ahead, as far as {@code memory} allows.
    */
   void startRound(LoadScheduler.Reservation memory) {
     state.engine.metrics().loads.increment();
     LoadRound round = new LoadRound(state, resolver, memory.getBytes(), hasLongCells);
-    Subscription started = new Subscription(round, memory);
+    boolean hasLargestValues = waitingLoads.iterator().next().needsExclusiveRound;
+    Subscription started = new Subscription(round, memory, hasLargestValues);
     running = started;
     // The last quarter is left for the cells that appends extend.
     long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, memory.getBytes() / 4 * 3);
-    if (memory.isExclusive()) {
+    if (hasLargestValues) {
       round.allowLargestValues();
       remainingBytes = 0;
     }
@@ -122,13 +123,20 @@ final class RangeLoader {
             unused -> {
               started.memory.shrinkTo(round.getMemoryBytes());
               return round.readCells(scheduler.getLookupContext(), filters);
-            });
+            })
+        .thenCompose(
+            isTruncated ->
+                started.hasLargestValues
+                    ? round
+                        .rereadCurrentValues(scheduler.getLookupContext())
+                        .thenApply(unused -> isTruncated)
+                    : CompletableFuture.completedFuture(isTruncated));
   }
 
   private void finishRound(Subscription finished, boolean isTruncated) {
     running = null;
     hasLongCells |= isTruncated;
-    if (!finished.memory.isExclusive()) {
+    if (!finished.hasLargestValues) {
       readAheadBytes =
           isTruncated
               ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
@@ -155,13 +163,15 @@ final class RangeLoader {
   private final class Subscription {
     final LoadRound round;
     final LoadScheduler.Reservation memory;
+    final boolean hasLargestValues;
     final Set<BatchLoad> loads = new LinkedHashSet<>();
 
     /** True from the end of the round's reads until its release. */
     private boolean isPinned;
 
-    Subscription(LoadRound round, LoadScheduler.Reservation memory) {
+    Subscription(LoadRound round, LoadScheduler.Reservation memory, boolean hasLargestValues) {
       this.round = round;
+      this.hasLargestValues = hasLargestValues;
       this.memory = memory;
     }
 
@@ -195,8 +205,7 @@ final class RangeLoader {
           state.tasks.isClosed() ? state.tasks.describeClosure() : load.findFailure();
       if (failure != null) {
         load.fail(failure);
-      } else if (!memory.isExclusive()
-          && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
+      } else if (!hasLargestValues && load.requests.stream().anyMatch(CellRequest::isTruncated)) {
         removeLoad(load);
         load.needsExclusiveRound = round.expectsLongCells();
         hasLongCells = true;

@@ -270,7 +270,7 @@ final class RunWriteJob {
     continueWith(
         written,
         runs -> {
-          hashedKeyRuns.addAll(runs);
+          hashedKeyRuns.addAll(0, runs); // An earlier batch may have a later use of the same key.
           hashedKeys.clear();
           submitStep();
         });
@@ -374,9 +374,9 @@ final class RunWriteJob {
         || state.containsRow(EntryKey.sliceRowKey(key, rowKeyView));
   }
 
-  /** Returns whether a purge must hash {@code key}, at which the last seek has ended. */
+  /** Returns whether a purge stores {@code key}, at which the last seek has ended, as a hash. */
   private boolean needsHashing(Slice key) {
-    return outputRows != null && !EntryKey.isHashed(key) && !outputRows.hasRowOf(key);
+    return outputRows != null && (EntryKey.isHashed(key) || !outputRows.hasRowOf(key));
   }
 
   private Status mergeFragment(Slice key, FragmentMerger row) throws IOException {

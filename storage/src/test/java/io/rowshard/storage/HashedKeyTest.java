@@ -90,6 +90,22 @@ class HashedKeyTest {
   }
 
   @Test
+  void laterUseOfAKeyReplacesAnExpiredHashThatThePurgeRetains() {
+    applyDeleteAndPurge(List.of(FIRST));
+    fixture.simulation.runFor(Duration.ofMinutes(2));
+    TestMutation second = increment("row", "cents", 8).withIdempotencyKey("e1");
+    // As during a snapshot, the key has expired for writes, but not for merges.
+    fixture.setExpiry(Duration.ZERO, Duration.ofMinutes(1));
+    assertThat(((Result.Applied) fixture.apply(second)).isDuplicate()).isFalse();
+    fixture.setExpiry(Duration.ZERO, Duration.ofHours(1));
+
+    applyDeleteAndPurge(List.of(second));
+
+    assertDuplicateWithoutValues(second);
+    fixture.closeAndAssertNoLeak();
+  }
+
+  @Test
   void readsStoredRun() {
     List<byte[]> lines = RunFormatTest.readResource("run-v4-hashed-key.hex");
     fixture.simulation.await(RunFormatTest.open(fixture, lines.get(0), lines.get(1)));

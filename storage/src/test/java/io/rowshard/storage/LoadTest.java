@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads and memory of increments and appends whose cells are in runs. Nothing is cached. */
 class LoadTest {
@@ -78,6 +80,62 @@ class LoadTest {
 
   private RangeStore openCopy() {
     return fixture.simulation.await(fixture.open(1, "", "", fixture.store.getRuns()));
+  }
+
+  @Test
+  void readsAheadForMutationsThatExceedASharedRound() {
+    StoreFixture small = new StoreFixture(1, StorageConfig.builder(0).loadBytes(4_000).build());
+    List<TestMutation> appends =
+        IntStream.range(0, 64)
+            .mapToObj(
+                index -> TestMutation.append(getName(index), "c", "x").withIdempotencyKey("e"))
+            .toList();
+    appends.forEach(small::apply);
+    small.flush();
+
+    List<Result> results =
+        small.simulation.await(
+            small.applyBatch(small.store, createBatch(appends.stream()), new ArrayList<>()));
+
+    assertThat(results).hasSize(64).allMatch(result -> ((Result.Applied) result).isDuplicate());
+    assertThat(small.getCount("loads")).isOne();
+    small.closeAndAssertNoLeak();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced", "expired", "outranked"})
+  void obsoleteCellsDoNotDisplaceTheValuesOfAnAppend(String obsolescence) {
+    long nowMillis = fixture.process.getWallClockMillis();
+    String shortValue = "s".repeat(20);
+    fixture.apply(put("row", "c", nowMillis + 3_600_000, shortValue));
+    fixture.flush();
+    for (String column : List.of("a", "b")) {
+      TestMutation newerPut = put("row", column, nowMillis + 1, shortValue);
+      if (obsolescence.equals("outranked")) {
+        fixture.apply(newerPut);
+        fixture.flush();
+      }
+      fixture.apply(put("row", column, nowMillis, "l".repeat(9 << 20)));
+    }
+    fixture.flush();
+    if (obsolescence.equals("replaced")) {
+      Stream.of("a", "b")
+          .forEach(column -> fixture.apply(put("row", column, nowMillis + 1, shortValue)));
+    } else if (obsolescence.equals("expired")) {
+      fixture.setExpiry(Duration.ofMillis(1), Duration.ofDays(1));
+    }
+    TestMutation append = TestMutation.append("row", "c", "x");
+    append.cells().putAll(Map.of("a", "x", "b", "x"));
+
+    RangeStore.Load load = fixture.store.startLoad(createBatch(Stream.of(append)));
+    fixture.simulation.await(load.getCompletion());
+    Result result = fixture.tryApply(append.encode());
+    load.close();
+
+    assertThat(result).isInstanceOf(Result.Applied.class);
+    String expected = obsolescence.equals("expired") ? "x" : shortValue + "x";
+    assertThat(fixture.get("row"))
+        .isEqualTo(Map.of("a", expected, "b", expected, "c", shortValue + "x"));
   }
 
   @Test

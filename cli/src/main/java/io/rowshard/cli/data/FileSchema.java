@@ -78,7 +78,8 @@ final class FileSchema {
       added.counters.clear(); // As in CellFormat.applyMetadata.
     }
     countersByLayout.values().forEach(added.counters::addAll);
-    return added.mergeInto(text);
+    return added.mergeInto(
+        decoder.resetsTimestamps() ? RecordMetadata.removeTimestamps(text) : text);
   }
 
   private void addMetadata(RecordMetadata metadata) {

@@ -114,6 +114,11 @@ final class RecordMetadata {
         .collect(Collectors.joining("&"));
   }
 
+  /** Returns the metadata field {@code text}, which may be invalid, without its timestamps. */
+  static String removeTimestamps(String text) {
+    return text.replaceAll("(^|&)(cell-)?timestamp=[^&]*", "");
+  }
+
   static boolean hasProperty(String text, String name) {
     return ("&" + text).contains("&" + name + "=");
   }

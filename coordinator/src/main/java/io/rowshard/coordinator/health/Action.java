@@ -10,7 +10,9 @@ sealed interface Action {
     /** The server sends heartbeats, but another rack needs it for replicas and cannot use it. */
     UNUSABLE_RACK,
     /** The server is slow, and has not released the ranges that it was asked to shed. */
-    SHED_TIMEOUT
+    SHED_TIMEOUT,
+    /** The server sends heartbeats, but does not confirm the change of a table. */
+    UNCONFIRMED_TABLE_CHANGE
   }
 
   /** Closes the server's log and assigns its ranges to other servers. */

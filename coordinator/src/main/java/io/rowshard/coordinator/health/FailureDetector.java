@@ -32,7 +32,7 @@ public final class FailureDetector {
    * After this many stall timeouts a server has failed even if it answers pings: without the
    * coordinator it can neither truncate its log nor open a range.
    */
-  private static final int ISOLATION_TIMEOUT_COUNT = 10;
+  static final int ISOLATION_TIMEOUT_COUNT = 10;
 
   /** Under load, a nearly full disk is full for less than a second at a time, and writes fail. */
   private static final long RECENTLY_FULL_NANOS = MINUTES.toNanos(1);

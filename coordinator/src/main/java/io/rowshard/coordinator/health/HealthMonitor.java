@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
@@ -14,6 +15,7 @@ import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,16 @@ public final class HealthMonitor {
     applyActions(decision.actions());
   }
 
-  private static Observation observeServer(Server server, boolean failedOpen) {
+  private long measureUnconfirmedNanos(Log log) {
+    long nowNanos = loop.getMonotonicNanos();
+    log.unconfirmedSinceNanos =
+        metadata.enforcesTableChanges(log)
+            ? OptionalLong.empty()
+            : OptionalLong.of(log.unconfirmedSinceNanos.orElse(nowNanos));
+    return nowNanos - log.unconfirmedSinceNanos.orElse(nowNanos);
+  }
+
+  private Observation observeServer(Server server, boolean failedOpen) {
     ServerContact contact = server.contact;
     return new Observation(
         server.id,
@@ -80,7 +91,8 @@ public final class HealthMonitor {
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         server.isLeaving(),
-        failedOpen);
+        failedOpen,
+        measureUnconfirmedNanos(requireNonNull(server.log)));
   }
 
   private void publishHealth(List<Server> servers) {

@@ -122,6 +122,7 @@ final class HealthPolicy {
       if (config.evictionEnabled()) {
         policy.evictUnusableRacks();
         policy.evictStalledServers();
+        policy.evictServersWithOldTables();
         policy.relieveSlowServers();
       }
     }
@@ -325,6 +326,24 @@ final class HealthPolicy {
         .filter(member -> nowNanos - member.health.sinceNanos() >= timeoutNanos / 2)
         .limit(Math.max(0, (long) getMaxDisplacedServerCount() - recentCount))
         .forEach(member -> evictServer(member, Cause.LOG_STALL));
+  }
+
+  /** Every table command waits for such a server, so it has as long as one without heartbeats. */
+  private void evictServersWithOldTables() {
+    List<Member> others = new ArrayList<>(selectMembers(SERVING, STALLED));
+    List<Member> outdated =
+        others.stream()
+            .filter(member -> member.observed.unconfirmedNanos() >= timeoutNanos)
+            .toList();
+    others.removeAll(outdated);
+    if (!isWidespread(outdated) && canRecoverRanges(others)) {
+      outdated.stream()
+          .filter(
+              member ->
+                  member.observed.unconfirmedNanos()
+                      >= FailureDetector.ISOLATION_TIMEOUT_COUNT * timeoutNanos)
+          .forEach(member -> evictServer(member, Cause.UNCONFIRMED_TABLE_CHANGE));
+    }
   }
 
   /** A slow server sheds a quarter of a server's share at a time, until it is no longer slow. */

@@ -11,6 +11,7 @@ package io.rowshard.coordinator.health;
  * @param latencyMillis its highest recent write or heartbeat latency
  * @param leaving whether an operator has asked it to give up its ranges
  * @param failedOpen whether another server has just opened a range that this one could not open
+ * @param unconfirmedNanos for how long it has lacked a table's change without getting a newer map
  */
 record Observation(
     int serverId,
@@ -25,4 +26,5 @@ record Observation(
     double rowsPerSecond,
     int rangeCount,
     boolean leaving,
-    boolean failedOpen) {}
+    boolean failedOpen,
+    long unconfirmedNanos) {}

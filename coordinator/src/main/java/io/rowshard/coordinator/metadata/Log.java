@@ -3,6 +3,7 @@ package io.rowshard.coordinator.metadata;
 import io.rowshard.protocol.proto.LoadReport;
 import io.rowshard.protocol.proto.LogInfo;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** One period of a server's ownership, with indexes that {@link Metadata} maintains. */
@@ -21,6 +22,9 @@ public final class Log {
 
   /** The cluster map version that the server named in its latest watch. */
   public long appliedMapVersion;
+
+  /** Since when {@link #appliedMapVersion} has been unchanged and has lacked a table's change. */
+  public OptionalLong unconfirmedSinceNanos = OptionalLong.empty();
 
   /** Whether this term has fenced the log, so that its server can answer no more requests. */
   boolean isFenced;

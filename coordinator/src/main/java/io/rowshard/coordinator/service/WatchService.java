@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Serves the long polls for the cluster map and for each log's assignments. */
@@ -56,6 +57,10 @@ public final class WatchService {
     if (log == null) {
       respondClosed(watch);
       return;
+    }
+    // A server that receives the pages of a large map is making progress too.
+    if (request.getPendingMap() || request.getMapVersion() > log.appliedMapVersion) {
+      log.unconfirmedSinceNanos = OptionalLong.empty();
     }
     if (!request.getPendingMap()) {
       log.appliedMapVersion = request.getMapVersion();

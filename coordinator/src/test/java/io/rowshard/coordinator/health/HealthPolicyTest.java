@@ -225,7 +225,8 @@ final class HealthPolicyTest {
           symptom == Symptom.BUSY ? 50_000 : 1000,
           rangeCount,
           /* leaving= */ false,
-          /* failedOpen= */ false);
+          /* failedOpen= */ false,
+          /* unconfirmedNanos= */ 0);
     }
 
     private static Liveness getSilenceStage(int ageMillis, Liveness probeResult) {

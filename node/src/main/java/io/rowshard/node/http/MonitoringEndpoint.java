@@ -56,6 +56,7 @@ public final class MonitoringEndpoint {
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "10");
     System.setProperty("jdk.httpserver.maxConnections", "64");
+    System.setProperty("sun.net.httpserver.maxIdleConnections", "16");
     HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
     try {
       server.bind(new InetSocketAddress(address.host(), address.port()), 0);

@@ -120,7 +120,9 @@ final class CellExtractor {
     int length = cell.getValueLength();
     boolean isKept =
         length <= Long.BYTES
-            || (request.needsLongValue && budget.tryAcquire(Namespace.ROW, length));
+            || (request.needsLongValue
+                && cell.readTimestampMillis() >= request.minValueTimestampMillis
+                && budget.tryAcquire(Namespace.ROW, length));
     return new StoredCell(
         cell.readTimestampMillis(),
         cell.readExpiryTimestampMillis(),

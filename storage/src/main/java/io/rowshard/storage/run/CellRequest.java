@@ -18,6 +18,9 @@ public final class CellRequest {
   /** Whether a value that is longer than a counter is needed, and not only its length. */
   boolean needsLongValue;
 
+  /** The values of older cells are not needed. */
+  long minValueTimestampMillis = Long.MIN_VALUE;
+
   /** The runs of a {@link CombinedFilter} that may have the key, or null if it was not tested. */
   @Nullable BitSet candidateRuns;
 
@@ -50,6 +53,13 @@ public final class CellRequest {
 
   public void requestLongValue() {
     needsLongValue = true;
+  }
+
+  /** Prepares another lookup, which copies no long value of a cell before {@code minMillis}. */
+  public void restartLookup(long minMillis) {
+    minValueTimestampMillis = minMillis;
+    isFinished = false;
+    cell = StoredCell.ABSENT;
   }
 
   /** Returns the cell, or null if the request failed or was skipped. */

@@ -312,6 +312,14 @@ public final class RunBuilder {
     footer = finished.clearIntervalBounds().build();
   }
 
+  /** The index and footer count too if the file has nothing else. */
+  private long computeHashedKeyBytes() {
+    long offset = hashedKeysOffset.orElse(footer.getDirectoryOffset());
+    return hashedKeysOffset.isPresent() && offset == 0
+        ? fileBytes
+        : footer.getDirectoryOffset() - offset;
+  }
+
   /**
    * Opens the finished run, whose entries had been filtered by {@code cutoffs}. {@link RunSummary}
    * and {@link RunInfo} describe the other parameters.
@@ -330,7 +338,7 @@ public final class RunBuilder {
             cutoffs.rowMillis(),
             footerBuilder.getLeadMillis(Namespace.ROW),
             footerBuilder.getLeadMillis(Namespace.IDEMPOTENCY_KEY),
-            footer.getDirectoryOffset() - hashedKeysOffset.orElse(footer.getDirectoryOffset()),
+            computeHashedKeyBytes(),
             null);
     return new Run(
         context,
