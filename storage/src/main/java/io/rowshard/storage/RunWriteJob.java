@@ -108,6 +108,8 @@ final class RunWriteJob {
   /** Takes over the {@link #finishedWriters} after a success. */
   private Consumer<RunFiles.Writer> writerReleaser = RunFiles.Writer::close;
 
+  private boolean hasFailed;
+
   private byte[] checkpoint = {};
   private boolean isCancelled;
 
@@ -265,7 +267,7 @@ final class RunWriteJob {
             counters,
             written::complete,
             written::completeExceptionally);
-    job.writerReleaser = finishedWriters::add;
+    job.writerReleaser = this::retainWriter;
     job.submitStep();
     continueWith(
         written,
@@ -274,6 +276,15 @@ final class RunWriteJob {
           hashedKeys.clear();
           submitStep();
         });
+  }
+
+  /** A nested job passes on its writers after its result, which may have ended this job. */
+  private void retainWriter(RunFiles.Writer finishedWriter) {
+    if (hasFailed) {
+      finishedWriter.close();
+    } else {
+      finishedWriters.add(finishedWriter);
+    }
   }
 
   private void startLargeRow(List<FragmentSource> versions) {
@@ -456,6 +467,7 @@ final class RunWriteJob {
         return;
       }
     }
+    hasFailed = true;
     finishedWriters.forEach(RunFiles.Writer::close);
     outputs.forEach(Run::evictPartitions);
     hashedKeyRuns.forEach(Run::evictPartitions);
