@@ -152,6 +152,24 @@ final class CodedRunScenarioTest {
     verifyValueAndGarbage();
   }
 
+  /** The manual advises four machines in each of three racks. */
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void advisedClusterKeepsARunCodedAfterTheLossOfAHolder(long seed) {
+    start(seed, IntStream.range(0, 12).mapToObj(index -> "rack-" + index % 3).toList());
+    List<Node> holders = listHolders(getFile());
+    Node lostHolder = holders.get(simulation.getRandom().nextInt(holders.size()));
+
+    lostHolder.retire();
+    simulation.runFor(ofSeconds(5));
+    simulation.await(
+        scenario.getAdmin().declareReplicasLost(SimulatedCluster.getClientAddress(lostHolder)));
+    waitUntilReplicated();
+
+    assertThat(listHolders(getFile())).hasSize(9).doesNotContain(lostHolder);
+    verifyValueAndGarbage();
+  }
+
   @ParameterizedTest
   @MethodSource(SEEDS)
   void halvesOfASplitRepairTheirSharedFileIndependently(long seed) {
