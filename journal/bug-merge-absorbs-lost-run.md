@@ -1,0 +1,13 @@
+# A merge absorbs a lost run, and makes a healthy neighbor unreadable
+
+**Found by** a model-run review of [range-merges.md](range-merges.md). It was reproduced in the simulator only.
+
+**Symptom.** All replicas of one run were deleted while the cluster was down. After the restart its idle range merged, and a get of the neighbor's row failed
+with "no replica of run".
+
+**Cause.** An owner first checks replicas about 2 s after an open, and `RangeMerger.isMergeable` treats unchecked ones as intact. A manifest has no key bounds
+for a run, so every read of the merged range needs it.
+
+**Open.** No fix was attempted, for lack of time. A merge could wait until the replicas of both ranges have been checked.
+
+**Test,** expected to fail: `RangeIsolationScenarioTest.runThatIsLostDuringARestartDoesNotMakeTheNeighborUnreadable`.

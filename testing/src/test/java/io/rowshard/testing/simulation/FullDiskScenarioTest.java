@@ -1,0 +1,172 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.google.common.collect.Lists;
+import io.rowshard.client.TableOptions;
+import io.rowshard.runtime.Disk;
+import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.simulator.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Restarts, expiry and repairs on three servers with small disks. Durations are virtual. */
+@ForEachSeed
+final class FullDiskScenarioTest {
+  private static final int DISK_BYTES = 16 << 20;
+  private static final int RESERVE_BYTES = DISK_BYTES / 10;
+  private static final int RUN_BYTES = 200_000;
+
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final OpenBugSteps steps;
+  private final List<Node> servers;
+
+  FullDiskScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(3, ""));
+    simulation = scenario.simulation;
+    steps = new OpenBugSteps(scenario);
+    servers = scenario.cluster.getServers();
+    servers.forEach(server -> getDisk(server).setCapacityBytes(DISK_BYTES));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A range opens only after a flush, for which a full disk has no space",
+      withExceptions = MultipleFailuresError.class)
+  void rangeIsReadableAfterARestartOfAFullCluster() throws IOException {
+    // A flush must leave half of the reserve of 6.4 MiB free.
+    fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 1 << 20);
+    assertClusterIsFull();
+    assertThat(scenario.readText("value")).isEqualTo("first");
+
+    steps.stopServers(servers);
+    servers.forEach(Node::start);
+
+    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A full cluster rewrites no run, and drops none behind a live idempotency key",
+      withExceptions = MultipleFailuresError.class)
+  void shorterTimeToLiveFreesAFullCluster() throws IOException {
+    scenario.save(createIncrement(1).idempotencyKey(toBytes("event")));
+    writeRuns(9);
+    for (Node server : servers) {
+      fillDisk(server, DISK_BYTES, RESERVE_BYTES * 6 / 10);
+    }
+    assertClusterIsFull();
+
+    setTimeToLive(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A future timestamp defers the expiry of all later runs of its range",
+      withExceptions = MultipleFailuresError.class)
+  void expiredRunsAreDroppedAfterAPutWithAFutureTimestamp() {
+    setTimeToLive(Duration.ofSeconds(3));
+    long futureMillis =
+        scenario.observerProcess.getWallClockMillis() + Duration.ofHours(2).toMillis();
+    scenario.save(createPut("future").timestamp(futureMillis));
+    scenario.flushTable();
+
+    writeRuns(6);
+    simulation.runFor(Duration.ofMinutes(1));
+
+    // The newest run stays, because it has the session checkpoint.
+    assertSoftly(softly -> softly.assertThat(steps.sumRunBytes()).isLessThan(2L * RUN_BYTES));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each snapshot repairs its own copy of a shared run",
+      withExceptions = MultipleFailuresError.class)
+  void repairOfARunThatSnapshotsShareDoesNotFillTheCluster() {
+    writeRuns(6);
+    for (int index = 0; index < 14; index++) {
+      simulation.await(scenario.getAdmin().createSnapshot("snapshot-" + index, List.of(TABLE)));
+    }
+    Node holder = scenario.findOtherServer();
+    Node addedServer = scenario.cluster.addServer("");
+    getDisk(addedServer).setCapacityBytes(DISK_BYTES);
+    simulation.runUntil(() -> scenario.cluster.isReady(addedServer));
+    assertThat(servers).allMatch(server -> getDisk(server).getUsedBytes() < DISK_BYTES / 3);
+
+    steps.stopServers(List.of(holder));
+    simulation.runFor(Duration.ofMinutes(2));
+
+    steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The final records of a clean stop need a free block",
+      withExceptions = MultipleFailuresError.class)
+  void missingServerBlocksNoRecoveryAfterACleanStopWithoutFreeSpace() {
+    Node owner = scenario.getOwner();
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    servers.forEach(server -> getDisk(server).setCapacityBytes(getDisk(server).getUsedBytes()));
+    steps.stopServers(servers);
+
+    servers.forEach(server -> getDisk(server).setCapacityBytes(DISK_BYTES));
+    scenario.cluster.getNodes().stream().filter(node -> node != owner).forEach(Node::start);
+    scenario.cluster.addServer("");
+    simulation.runFor(Duration.ofSeconds(20));
+
+    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  private static SimulatedDisk getDisk(Node server) {
+    return server.getMachine().getDisk();
+  }
+
+  /** Writes another program's file, which leaves {@code freeBytes}. */
+  private static void fillDisk(Node server, int capacityBytes, int freeBytes) throws IOException {
+    getDisk(server).setCapacityBytes(capacityBytes);
+    int fileBytes = Math.toIntExact(capacityBytes - getDisk(server).getUsedBytes() - freeBytes);
+    try (Disk.File file =
+        server.getMachine().findProcess().getDisk().create("foreign", Disk.Mode.BUFFERED)) {
+      file.write(0, ByteBuffer.allocate(fileBytes));
+    }
+  }
+
+  private void assertClusterIsFull() {
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.awaitFailure(scenario.client.write(createPut("refused"))))
+        .hasMessageContaining("the cluster is full");
+  }
+
+  /** Writes {@code runCount} times {@link #RUN_BYTES} to distinct rows. */
+  private void writeRuns(int runCount) {
+    int rowsPerRun = 20;
+    for (List<byte[]> keys : Lists.partition(createKeys(runCount * rowsPerRun), rowsPerRun)) {
+      steps.saveRandomRows(TABLE, keys, RUN_BYTES / rowsPerRun);
+      scenario.flushTable();
+    }
+  }
+
+  private void setTimeToLive(Duration timeToLive) {
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, TableOptions.DEFAULT.withTimeToLive(timeToLive)));
+  }
+}

@@ -1,0 +1,91 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.OpenBugSteps.createKey;
+import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/**
+ * An owner that sends heartbeats and commits its log, but cannot serve a range that others could.
+ */
+@ForEachSeed
+final class ImpairedOwnerScenarioTest {
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final OpenBugSteps steps;
+
+  ImpairedOwnerScenarioTest(long seed) {
+    scenario =
+        new Scenario(seed, Collections.nCopies(7, ""), server -> {}, /* isBalancing= */ true);
+    simulation = scenario.simulation;
+    steps = new OpenBugSteps(scenario);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Failing run reads do not count against a server's health",
+      withExceptions = MultipleFailuresError.class)
+  void rangeIsReadableIfOnlyItsOwnerCannotReachItsRun() {
+    steps.saveRandomRows(TABLE, createKeys(100), 1_000);
+    scenario.flushTable();
+    List<Node> holders =
+        scenario.cluster.getMetadata().listRunReplicas().stream()
+            .map(replica -> scenario.cluster.findNode(replica.host()))
+            .toList();
+    assertThat(holders).hasSize(3);
+    Node owner =
+        scenario.cluster.getServers().stream()
+            .filter(server -> !holders.contains(server))
+            .findFirst()
+            .orElseThrow();
+    simulation.await(scenario.startMove(owner));
+
+    for (Node holder : holders) {
+      scenario.network.block(owner.getMachine(), holder.getMachine());
+    }
+    // The owner has 60 s of failing reads in which to give up the range.
+    for (int second = 0; second < 60; second++) {
+      CompletableFuture<?> unused = scenario.client.get(TABLE, createKey(second));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, createKey(0))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An open that hangs without failing is never reported",
+      withExceptions = MultipleFailuresError.class)
+  void rangeOpensIfOnlyItsOwnerCannotFinishTheRecoveryFlush() {
+    discardRunWrites(machine -> true);
+    Node owner = steps.killOwner();
+    discardRunWrites(machine -> machine == owner.getMachine());
+    simulation.runFor(Duration.ofMinutes(2));
+
+    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  private void discardRunWrites(Predicate<SimulatedMachine> sourceSelector) {
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            sourceSelector.test(source)
+                    && Scenario.getMethodId(content) == SegmentMethods.WRITE_RUN.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+  }
+}
