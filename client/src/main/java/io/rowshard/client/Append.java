@@ -36,7 +36,7 @@ public final class Append extends Mutation {
 
   /** See {@link Increment#idempotencyKey(byte[], long)}. */
   public Append idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
+    setIdempotencyKey(key, eventTimeMillis);
     return this;
   }
 

@@ -53,7 +53,7 @@ public final class Increment extends Mutation {
    * of the first use and {@code eventTimeMillis}, which must be the same in every replay.
    */
   public Increment idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
+    setIdempotencyKey(key, eventTimeMillis);
     return this;
   }
 

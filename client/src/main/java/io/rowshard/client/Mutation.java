@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class Mutation permits Put, Increment, Append, Delete, RowMutations {
   /**
-   * What a getter returns for a timestamp or event time that is not set. As an argument it is a
-   * negative time like any other, and fails the write.
+   * What a getter returns for a timestamp or event time that is not set. As the timestamp of a put
+   * or delete it is a negative time like any other, and fails the write.
    */
   public static final long NO_TIMESTAMP = MutationView.NO_TIMESTAMP;
 

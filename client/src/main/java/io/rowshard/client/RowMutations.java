@@ -60,7 +60,7 @@ public final class RowMutations extends Mutation {
 
   /** See {@link Increment#idempotencyKey(byte[], long)}. */
   public RowMutations idempotencyKey(byte[] key, long eventTimeMillis) {
-    setIdempotencyKey(key, toExplicitTimestamp(eventTimeMillis));
+    setIdempotencyKey(key, eventTimeMillis);
     return this;
   }
 

@@ -163,7 +163,8 @@ public final class WriteCommands {
       if (eventTimeMillis == null) {
         keySetter.accept(keyBytes);
       } else {
-        keyAndTimeSetter.accept(keyBytes, eventTimeMillis);
+        // A time that the user gave must not read as an absent one.
+        keyAndTimeSetter.accept(keyBytes, Math.max(eventTimeMillis, Mutation.NO_TIMESTAMP + 1));
       }
     }
   }

@@ -76,6 +76,7 @@ final class PartialFailureScenarioTest {
 
     scenario.simulation.await(scenario.getAdmin().createTable("other", List.of()));
 
-    assertThat(scenario.getCount("coordinator.evictions")).isOne();
+    scenario.simulation.runFor(Duration.ofSeconds(1)); // Its next heartbeat reports the eviction.
+    assertThat(scenario.cluster.isReady(server)).isFalse();
   }
 }

@@ -30,9 +30,6 @@ final class TimestampArgumentScenarioTest {
             new Delete(TABLE, KEY).add("value").exactTimestamp(Long.MIN_VALUE),
             createPut("second").timestamp(Long.MIN_VALUE),
             new Put(TABLE, KEY).add("value", Long.MIN_VALUE, KEY),
-            createIncrement(1).idempotencyKey(KEY, Long.MIN_VALUE),
-            createAppend("a").idempotencyKey(KEY, Long.MIN_VALUE),
-            new RowMutations(TABLE, KEY).add(createPut("a")).idempotencyKey(KEY, Long.MIN_VALUE),
             new RowMutations(TABLE, KEY)
                 .add(new Delete(TABLE, KEY).maxTimestamp(Long.MIN_VALUE)))) {
       WriteException failure = scenario.awaitFailure(scenario.client.write(mutation));
@@ -45,6 +42,20 @@ final class TimestampArgumentScenarioTest {
     }
     assertThat(scenario.readRow().getColumns()).containsExactly(toBytes("value"));
     assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @Test
+  void eventTimeMayBePassedAsNotSet() {
+    for (Mutation mutation :
+        List.of(
+            createIncrement(1).idempotencyKey(toBytes("a"), Mutation.NO_TIMESTAMP),
+            createAppend("a").idempotencyKey(toBytes("b"), Mutation.NO_TIMESTAMP),
+            new RowMutations(TABLE, KEY)
+                .add(createPut("a"))
+                .idempotencyKey(KEY, Mutation.NO_TIMESTAMP))) {
+      assertThat(scenario.save(mutation).isDuplicate()).isFalse();
+      assertThat(scenario.save(mutation).isDuplicate()).isTrue();
+    }
   }
 
   @Test
