@@ -304,6 +304,29 @@ final class SecuredClusterTest {
   }
 
   @Test
+  void deniedMutationsDoNotTakeOneAttemptEach() {
+    int pairCount = 500;
+    try (RowshardClient admin = connect("admin");
+        RowshardClient client =
+            RowshardClient.connect(
+                configureClient("client").linger(Duration.ofSeconds(10)).build())) {
+      admin.admin().createTable("mixed", List.of());
+      admin.admin().grant("mixed", "client", Set.of(Permission.WRITE));
+      Put conditional =
+          new Put("mixed", ROW_KEY).add("c", ROW_KEY).condition(Condition.isAbsent("c"));
+      for (int index = 0; index < pairCount; index++) {
+        var unused = client.write(conditional);
+        unused = client.write(new Increment("mixed", ROW_KEY).add("count", 1));
+      }
+
+      assertThatThrownBy(client::flush)
+          .hasMessageContainingAll("failure_count=" + pairCount + ";", "has no read grant");
+      assertThat(admin.get("mixed", ROW_KEY).orElseThrow().getLong("count")).isEqualTo(pairCount);
+      assertThat(client.getMetrics().getWriteRequestCount()).isLessThan(pairCount / 2);
+    }
+  }
+
+  @Test
   void keyOfAnotherCertificateIsRefused() {
     assertThatThrownBy(
             () ->
@@ -549,11 +572,13 @@ final class SecuredClusterTest {
   }
 
   private RowshardClient connect(String identity) {
-    return RowshardClient.connect(
-        ClientConfig.builder()
-            .bootstrapServers(cluster.getBootstrapServers())
-            .tls(TlsSettings.fromDirectory(tlsDirectory.resolve(identity)))
-            .build());
+    return RowshardClient.connect(configureClient(identity).build());
+  }
+
+  private ClientConfig.Builder configureClient(String identity) {
+    return ClientConfig.builder()
+        .bootstrapServers(cluster.getBootstrapServers())
+        .tls(TlsSettings.fromDirectory(tlsDirectory.resolve(identity)));
   }
 
   private void issueIdentity(

@@ -28,11 +28,6 @@ public record Refusal(
     return new Refusal(WriteOutcome.DENIED, reason, true, true);
   }
 
-  /** Like {@link #denyAccess}, for a grant that the later mutations may not need. */
-  static Refusal denyMutation(String reason) {
-    return new Refusal(WriteOutcome.DENIED, reason, false, true);
-  }
-
   static Refusal failBatch(String reason) {
     return new Refusal(WriteOutcome.DENIED, reason, true, false);
   }

@@ -23,6 +23,7 @@ import io.rowshard.server.load.RequestLoad;
 import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.session.SessionId;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,24 @@ public final class WriteCall implements GroupCommitter.Waiter {
         outcome = WriteOutcome.RETRY;
         payload = NO_PAYLOAD;
       }
+    }
+  }
+
+  /**
+   * Like {@link #refuseRemainder}, but denies every mutation for which {@code denialFinder} returns
+   * a reason. Otherwise each would delay the permitted ones by one attempt.
+   */
+  void denyMutations(WriteBatch batch, Function<MutationView, @Nullable String> denialFinder) {
+    MutationView view = new MutationView();
+    revealsState = true; // A former owner may lack a grant that has returned.
+    for (; batch.getRemainingBytes() > 0; batch.advance()) {
+      String denial = denialFinder.apply(batch.peek(view));
+      if (denial == null) {
+        WriteOutcome.RETRY.writeEntry(response, view.getSequence(), NO_PAYLOAD);
+      } else {
+        WriteOutcome.DENIED.writeEntry(response, view.getSequence(), denial.getBytes(UTF_8));
+      }
+      factory.metrics.refusedRows.increment();
     }
   }
 
