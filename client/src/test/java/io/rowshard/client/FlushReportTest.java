@@ -138,15 +138,25 @@ final class FlushReportTest {
   }
 
   @Test
-  void failureInTwoReportsIsListedOnce() {
-    var timedOut = flushBatch("a");
-    assertTimeout(timedOut);
-    FlushException first = test.awaitFailure(timedOut, FlushException.class);
-    FlushException second = test.awaitFailure(client.flush(), FlushException.class);
+  void pipelinedFlushesListFailuresBeyondTheByteLimitOfAWriter() {
+    var flushes = List.of(flushLargeBatch(), flushLargeBatch(), flushLargeBatch());
 
-    assertThat(second.getFailures()).hasSize(1).isEqualTo(second.getFailures());
-    assertThat(first.getFailures()).isEmpty();
-    assertThat(first.getFailureCount()).isOne();
+    assertThat(flushes).allSatisfy(flush -> assertThat(listFailedKeys(flush)).hasSize(4));
+  }
+
+  @Test
+  void flushAfterATimeoutListsFailuresBeyondTheByteLimitOfAWriter() {
+    assertTimeout(flushLargeBatch());
+    assertTimeout(flushLargeBatch());
+
+    assertThat(listFailedKeys(client.flush())).hasSize(8);
+  }
+
+  private CompletableFuture<Void> flushLargeBatch() {
+    for (int index = 0; index < 4; index++) {
+      var unused = client.write(new Put("t", new byte[0]).add("c", new byte[1 << 20]));
+    }
+    return client.flush();
   }
 
   static List<Mutation> createLargeMutations() {

@@ -3,8 +3,10 @@ package io.rowshard.client.internal;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.WriteException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -186,6 +188,7 @@ public final class FlushReports {
       if (earlier.unreportedCount > 0) {
         writer.unreportedBatches.add(batch);
         batch.unreportedCount += earlier.unreportedCount;
+        Collections.replaceAll(unreported.batches, earlier, batch);
       }
       removeBatch(earlier);
       batch.failures.addAll(earlier.failures);
@@ -237,14 +240,29 @@ public final class FlushReports {
         break;
       }
       if (other != batch) {
-        // Reported failures precede unreported ones.
-        var examples = other.failures.getExamples();
-        examples.stream()
-            .skip(Math.max(0, examples.size() - other.unreportedCount))
-            .forEach(failure -> remaining.add(failure, other));
+        listUnreportedFailures(other).forEach(failure -> remaining.add(failure, other));
       }
     }
     remaining.failures.count = batch.writer.unreportedCount - batch.unreportedCount;
     return remaining;
+  }
+
+  /** Uses the longer of the shared list and that of {@code batch}, since either may be full. */
+  private List<WriteException> listUnreportedFailures(Batch batch) {
+    List<WriteException> examples = batch.failures.getExamples();
+    if (examples.size() >= batch.unreportedCount) {
+      // Reported failures precede unreported ones.
+      examples = examples.subList(examples.size() - (int) batch.unreportedCount, examples.size());
+    }
+    if (batch.failures.count == batch.failures.listed.size()) {
+      return examples;
+    }
+    List<WriteException> shared = new ArrayList<>();
+    for (int i = 0; i < unreported.batches.size(); i++) {
+      if (unreported.batches.get(i) == batch) {
+        shared.add(unreported.failures.listed.get(i));
+      }
+    }
+    return shared.size() >= examples.size() ? shared : examples;
   }
 }
