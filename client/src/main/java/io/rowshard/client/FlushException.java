@@ -1,8 +1,6 @@
 package io.rowshard.client;
 
-import com.google.common.base.Suppliers;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Reports the failed writes that no {@code flush} has thrown, and those of the calling thread that
@@ -12,7 +10,7 @@ public final class FlushException extends RowshardException {
   private static final long serialVersionUID = 1;
 
   private final long failureCount;
-  private final transient Supplier<List<WriteException>> failures;
+  private final transient List<WriteException> failures;
 
   /** Creates the exception from the total count and the first failures, at least one. */
   public FlushException(long failureCount, List<WriteException> failures) {
@@ -20,10 +18,7 @@ public final class FlushException extends RowshardException {
         ErrorCode.WRITES_FAILED,
         "failure_count=" + failureCount + "; the first is " + failures.get(0).getMessage());
     this.failureCount = failureCount;
-    List<WriteException> candidates = List.copyOf(failures);
-    // Lazy, so that an exception that nobody reads takes no failure from another.
-    this.failures =
-        Suppliers.memoize(() -> candidates.stream().filter(WriteException::markListed).toList());
+    this.failures = List.copyOf(failures);
   }
 
   /** Returns the number of failed writes, which may exceed the size of {@link #getFailures}. */
@@ -33,11 +28,9 @@ public final class FlushException extends RowshardException {
 
   /**
    * Returns the first failures. The list is bounded; a {@code failureListener} gets every failure.
-   *
-   * <p>It omits the failures that this method has returned for another exception, so that nobody
-   * repeats a write twice. It can therefore be empty.
+   * Another exception may list the same failure; see {@link WriteException#getMutation}.
    */
   public List<WriteException> getFailures() {
-    return failures.get();
+    return failures;
   }
 }

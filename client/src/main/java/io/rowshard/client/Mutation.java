@@ -40,6 +40,7 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
   private @Nullable Condition condition;
   private boolean returnsCells;
   private Object identity = new Object();
+  private @Nullable Object repetitions;
 
   Mutation(String table, byte[] rowKey) {
     this.table = requireNonNull(table, "table");
@@ -81,6 +82,15 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
 
   final void setIdentity(Object identity) {
     this.identity = identity;
+  }
+
+  /** For the client's implementation: returns null unless this is the mutation of a failure. */
+  public final @Nullable Object getRepetitions() {
+    return repetitions;
+  }
+
+  final void setRepetitions(Object repetitions) {
+    this.repetitions = repetitions;
   }
 
   public final String getTable() {

@@ -1,6 +1,6 @@
 package io.rowshard.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.rowshard.client.internal.Repetitions;
 import org.jspecify.annotations.Nullable;
 
 /** The failure of one mutation. It has no stack trace, because it arises on an I/O thread. */
@@ -10,7 +10,6 @@ public final class WriteException extends RowshardException {
   private final WriteStatus status;
   private final transient Mutation mutation;
   private final transient @Nullable Object nonce;
-  private final AtomicBoolean isListed = new AtomicBoolean();
 
   /** For the client's implementation; {@code nonce} identifies the write to {@code resolve}. */
   public WriteException(
@@ -23,6 +22,7 @@ public final class WriteException extends RowshardException {
     this.status = status;
     this.mutation = mutation;
     this.nonce = nonce;
+    mutation.setRepetitions(new Repetitions());
   }
 
   /** For the client's implementation; gives a decoded mutation the identity of its original. */
@@ -45,14 +45,13 @@ public final class WriteException extends RowshardException {
   /**
    * Returns a copy with the effect that the mutation had when {@code write} was called; its columns
    * may be sorted and combined. The copy {@linkplain Mutation#equals equals} the original.
+   *
+   * <p>To repeat the write, pass this copy to {@code write}. If several {@link FlushException}s
+   * list this failure, one client applies the copy once for all of them: the repetitions share a
+   * future.
    */
   public Mutation getMutation() {
     return mutation;
-  }
-
-  /** Returns true for the first {@link FlushException} that lists this failure. */
-  boolean markListed() {
-    return isListed.compareAndSet(false, true);
   }
 
   /** Returns the opaque identity of a write whose status is unknown, otherwise null. */

@@ -268,10 +268,7 @@ class RowshardClientTest {
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get())
           .containsExactly(mutation);
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get()).isEmpty();
-      FlushException report = catchThrowableOfType(FlushException.class, barrier::run);
-      assertThat(report).hasMessageContaining(mutation.toString());
-      assertThat(report.getFailureCount()).isOne();
-      assertThat(report.getFailures()).as("failures that were listed twice").isEmpty();
+      assertThat(listFailedMutations(barrier)).containsExactly(mutation);
       assertThat(listFailedMutations(barrier)).isEmpty();
     }
   }

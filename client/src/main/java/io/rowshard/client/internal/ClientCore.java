@@ -312,24 +312,37 @@ public final class ClientCore {
     try {
       write = MutationEncoder.encode(requireNonNull(mutation, "mutation"));
     } catch (IllegalArgumentException e) {
-      return refuseWrite(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      return refuseWrite(
+          createRefusal(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
     }
     write.callerExpiryNanos = expiryNanos;
     write.batch = failureLog.getOpenBatch();
-    WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
-    if (admission == WriteBuffer.Admission.ACCEPTED) {
-      return write; // Nothing may throw now, as a switch could when it loads its class.
+    if (mutation.getRepetitions() instanceof Repetitions repetitions) {
+      return repetitions.submitWrite(
+          write, failureLog, () -> admitWrite(write, mutation, mayExceedCapacity));
     }
-    return admission == WriteBuffer.Admission.FULL
-        ? refuseWrite(
-            mutation, ErrorCode.BUFFER_FULL, "buffer_bytes=" + context.bufferBytes() + " is full")
-        : refuseWrite(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
+    WriteException refusal = admitWrite(write, mutation, mayExceedCapacity);
+    return refusal == null ? write : refuseWrite(refusal);
   }
 
-  private CompletableFuture<WriteResult> refuseWrite(
-      Mutation mutation, ErrorCode code, String reason) {
-    WriteException failure =
-        new WriteException(WriteStatus.NOT_APPLIED, code, mutation.createCopy(), reason, null);
+  /** Adds {@code write} to the buffer and returns null, or returns its refusal. */
+  private @Nullable WriteException admitWrite(
+      PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
+    WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
+    if (admission == WriteBuffer.Admission.ACCEPTED) {
+      return null; // Nothing may throw now, as a switch could when it loads its class.
+    }
+    return admission == WriteBuffer.Admission.FULL
+        ? createRefusal(
+            mutation, ErrorCode.BUFFER_FULL, "buffer_bytes=" + context.bufferBytes() + " is full")
+        : createRefusal(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
+  }
+
+  private static WriteException createRefusal(Mutation mutation, ErrorCode code, String reason) {
+    return new WriteException(WriteStatus.NOT_APPLIED, code, mutation.createCopy(), reason, null);
+  }
+
+  private CompletableFuture<WriteResult> refuseWrite(WriteException failure) {
     failureLog.addOnCallingThread(failure);
     return CompletableFuture.failedFuture(failure);
   }

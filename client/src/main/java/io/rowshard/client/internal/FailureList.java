@@ -83,7 +83,14 @@ final class FailureList {
   }
 
   @Nullable FlushException createException() {
-    return count == 0 ? null : new FlushException(count, getExamples());
+    if (count == 0) {
+      return null;
+    }
+    FlushException exception = new FlushException(count, getExamples());
+    for (WriteException failure : exception.getFailures()) {
+      Repetitions.countListing(failure);
+    }
+    return exception;
   }
 
   private static long computeBytes(Mutation mutation) {

@@ -6,6 +6,7 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
 import io.rowshard.client.internal.FlushReports.Batch;
+import io.rowshard.client.internal.Repetitions.Repetition;
 import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.client.MutationType;
@@ -35,6 +36,9 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   /** Determines the flush that reports a failure. Null for a resolve, and once that is recorded. */
   public @Nullable Batch batch;
+
+  /** Set if other writes may join this one. Null once finished. */
+  public @Nullable Repetition repetition;
 
   long sequence;
   long enqueueNanos;
@@ -137,6 +141,7 @@ public final class PendingWrite extends Completion<WriteResult> {
     mutationIdentity = null;
     compoundMutation = null;
     batch = null;
+    repetition = null;
     encoding = RELEASED;
   }
 }

@@ -241,6 +241,9 @@ final class WriteLedger {
   /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
     if (write.getDecidedFailure() instanceof WriteException failure && write.batch != null) {
+      if (write.repetition != null) {
+        write.repetition.recordFailure(failure, failureLog);
+      }
       failureLog.add(failure, write.batch);
       write.batch = null;
     }

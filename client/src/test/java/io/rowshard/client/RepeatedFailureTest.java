@@ -1,0 +1,147 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createIncrement;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.client.WriteOutcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The effect of repeating a failed increment that one or two flushes have listed. */
+final class RepeatedFailureTest {
+  private final ClientSimulation test = new ClientSimulation(1);
+  private final ClientCore client = test.connect(test.configure().bufferBytes(1 << 20));
+  private final Increment original = createIncrement("a");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repetitionForEachListingAppliesOnce(boolean isFirstFinished) {
+    Mutation copy = listFailureTwice();
+    var first = client.write(copy);
+    if (isFirstFinished) {
+      test.await(first);
+    }
+
+    assertThat(writeAndGetCount(copy)).isOne();
+    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isEqualTo(2);
+  }
+
+  @Test
+  void copyThatWasListedOnceAppliesEachTime() {
+    writeDeniedIncrement();
+    Mutation copy = getListedMutation(client.flush());
+    test.getServer(0).refusal = null;
+
+    assertThat(writeAndGetCount(copy)).isOne();
+    assertThat(writeAndGetCount(copy)).isEqualTo(2);
+  }
+
+  @Test
+  void reusedOriginalAndModifiedCopyAreIndependentWrites() {
+    Increment copy = (Increment) listFailureTwice();
+
+    assertThat(writeAndGetCount(copy)).isOne();
+    assertThat(writeAndGetCount(original)).isEqualTo(2);
+    assertThat(writeAndGetCount(copy.add("other", 1))).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedRepetitionFailsBothFlushesAndIsRepeatedOnce(boolean isFirstFinished) {
+    Mutation copy = listFailureTwice();
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    var otherFlush = writeAndFlushOnOtherThread(copy);
+    if (isFirstFinished) {
+      test.simulation.runFor(ofSeconds(1));
+    }
+    var joined = client.write(copy);
+    Mutation ownCopy = getListedMutation(client.flush());
+    test.getServer(0).refusal = null;
+
+    assertThat(joined).isCompletedExceptionally();
+    assertThat(writeAndGetCount(ownCopy)).isOne();
+    assertThat(writeAndGetCount(getListedMutation(otherFlush))).isOne();
+    test.await(client.close(ofSeconds(1)));
+  }
+
+  @Test
+  void lateRepetitionJoinsTheLatestOne() {
+    Mutation copy = listFailureTwice();
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    Mutation secondCopy = getListedMutation(writeAndFlushOnOtherThread(copy));
+    test.getServer(0).refusal = null;
+
+    assertThat(writeAndGetCount(secondCopy)).isOne();
+    assertThat(writeAndGetCount(copy)).isOne();
+  }
+
+  @Test
+  void repetitionThatAFullBufferRefusedIsRepeatedOnce() {
+    Mutation copy = listFailureTwice();
+    var large = client.write(new Put("t", new byte[] {'b'}).add("c", new byte[1 << 20]));
+    WriteException first = test.awaitFailure(client.tryWrite(copy));
+    WriteException second = test.awaitFailure(client.tryWrite(copy));
+    test.await(large);
+
+    assertThat(second.getCode()).isEqualTo(ErrorCode.BUFFER_FULL);
+    assertThat(writeAndGetCount(first.getMutation())).isOne();
+    assertThat(writeAndGetCount(second.getMutation())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rebuilt mutation is indistinguishable from a new write",
+      withExceptions = AssertionError.class)
+  void rebuiltMutationForEachListingAppliesOnce() {
+    Mutation copy = listFailureTwice();
+    test.await(client.write(new Increment("t", copy.getRowKey()).add("n", 1)));
+
+    assertThat(writeAndGetCount(new Increment("t", copy.getRowKey()).add("n", 1))).isOne();
+  }
+
+  private void writeDeniedIncrement() {
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    var unused = client.write(original);
+  }
+
+  private Mutation listFailureTwice() {
+    writeDeniedIncrement();
+    var timedOut = client.flush();
+    assertThatThrownBy(() -> timedOut.get(1, NANOSECONDS)).isInstanceOf(TimeoutException.class);
+    Mutation copy = getListedMutation(timedOut);
+    assertThat(getListedMutation(client.flush())).isSameAs(copy);
+    test.getServer(0).refusal = null;
+    return copy;
+  }
+
+  private CompletableFuture<Void> writeAndFlushOnOtherThread(Mutation mutation) {
+    CompletableFuture<CompletableFuture<Void>> flush = new CompletableFuture<>();
+    new Thread(
+            () -> {
+              var unused = client.write(mutation);
+              flush.complete(client.flush());
+            })
+        .start();
+    return flush.join();
+  }
+
+  private Mutation getListedMutation(CompletableFuture<Void> flush) {
+    FlushException report = test.awaitFailure(flush, FlushException.class);
+    return Iterables.getOnlyElement(report.getFailures()).getMutation();
+  }
+
+  private long writeAndGetCount(Mutation mutation) {
+    long count = test.await(client.write(mutation)).getLong("n");
+    assertThat(test.getCounter("a")).isEqualTo(count);
+    return count;
+  }
+}
