@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.RunParts;
-import io.rowshard.backup.TransferJob;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.DownloadRunsRequest;
@@ -41,12 +40,13 @@ public final class BackupService {
   private final RunFiles files;
   private final Admission admission;
   private final Map<Long, RunDownload> downloadsByToken = new LinkedHashMap<>();
-  private int transferCount;
+  private final TransferLimiter limiter;
 
   public BackupService(EventLoop loop, RunFiles files, Admission admission) {
     this.admission = admission;
     this.loop = loop;
     this.files = files;
+    limiter = new TransferLimiter(admission.getBudget().responses());
   }
 
   public void handleUpload(UploadPartRequest request, Responder<Empty> responder) {
@@ -57,7 +57,7 @@ public final class BackupService {
     }
     try {
       validatePart(run, partIndex);
-      beginTransfer();
+      limiter.beginTransfer(run.partBytes());
     } catch (RpcException e) {
       responder.fail(e);
       return;
@@ -76,7 +76,7 @@ public final class BackupService {
                             return Empty.getDefaultInstance();
                           }
                         }));
-    endTransferAfter(upload);
+    endTransferAfter(upload, run.partBytes());
     loop.observe(upload, responder::respond, responder::fail);
   }
 
@@ -155,25 +155,21 @@ public final class BackupService {
       if (request.getFilesList().stream().anyMatch(file -> file.getLength() <= 0)) {
         throw new RpcException(Code.INVALID_ARGUMENT, "a run must have a positive length");
       }
-      beginTransfer();
+      long heapBytes = RunDownload.computeHeapBytes(request.getPartBytes());
+      limiter.beginTransfer(heapBytes);
       download = new RunDownload(loop, files, request);
       downloadsByToken.put(request.getToken(), download);
-      endTransferAfter(download.getResult());
+      endTransferAfter(download.getResult(), heapBytes);
       download.start();
     }
     return download;
   }
 
-  private void beginTransfer() throws RpcException {
-    if (transferCount == TransferJob.MAX_TRANSFERS_PER_SERVER) {
-      throw new RpcException(
-          Code.UNAVAILABLE, transferCount + " transfers of backups and restores are running");
-    }
-    transferCount++;
-  }
-
-  private void endTransferAfter(CompletableFuture<?> transfer) {
-    loop.observe(transfer, unused -> transferCount--, failure -> transferCount--);
+  private void endTransferAfter(CompletableFuture<?> transfer, long heapBytes) {
+    loop.observe(
+        transfer,
+        unused -> limiter.endTransfer(heapBytes),
+        failure -> limiter.endTransfer(heapBytes));
   }
 
   public void close() {

@@ -46,6 +46,11 @@ final class RunDownload {
     this.request = request;
   }
 
+  /** Returns the memory of a download, which reads the next part while it writes one. */
+  static long computeHeapBytes(int partBytes) {
+    return 2L * partBytes;
+  }
+
   void start() {
     copyNextRun();
   }
