@@ -80,8 +80,9 @@ public final class CompactionPolicy {
     Action action = policy.findExpiredRun();
     if (action == null) {
       LevelMerge merge = policy.findLevelMerge(policy.getBusyFlags());
-      action = merge != null ? merge.action : policy.findClosedWindow(0);
+      action = merge != null ? merge.action : policy.findDeferredExpiryMerge();
     }
+    action = action != null ? action : policy.findClosedWindow(0);
     action = action != null ? action : policy.findGarbageMerge();
     return action != null ? action : policy.findPartlyExpiredRun();
   }
@@ -204,6 +205,30 @@ public final class CompactionPolicy {
   private int computeFanIn(double meanOverlap) {
     double fanIn = MIN_GROWTH_PER_FAN_IN * minFanIn / meanOverlap;
     return Math.max(minFanIn, (int) Math.min(fanIn, maxFanIn));
+  }
+
+  /**
+   * Finds the runs that were written over a time to live ago, and that a cell with a later
+   * timestamp keeps. Only a merge from the oldest run with a live row on removes their expired
+   * cells. It waits until they are worth rewriting that run, or too many for reads.
+   */
+  private @Nullable Action findDeferredExpiryMerge() {
+    int start = 0;
+    while (start < runs.size() && !runs.get(start).rows().hasLiveEntries(range.rowCutoffMillis())) {
+      start++;
+    }
+    int end = start;
+    long totalBytes = 0;
+    while (end < runs.size()
+        && !runs.get(end).isBusy()
+        && runs.get(end).getNewestMillis() < range.rowCutoffMillis()) {
+      totalBytes += runs.get(end++).getRawBytes();
+    }
+    boolean isDue =
+        end - start >= maxFanIn
+            || (end > start
+                && totalBytes - runs.get(start).getRawBytes() > MAX_GARBAGE_SHARE * totalBytes);
+    return isDue ? new Action(Kind.GARBAGE, start, end) : null;
   }
 
   /** Finds the oldest closed window from {@code minIndex} on that has yet to be merged. */
