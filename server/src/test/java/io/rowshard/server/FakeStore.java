@@ -23,6 +23,8 @@ public final class FakeStore implements RangeStore {
   public final CompletableFuture<Void> load = new CompletableFuture<>();
   public final CompletableFuture<Void> replay = new CompletableFuture<>();
   public final CompletableFuture<Void> flush = new CompletableFuture<>();
+  public final List<CompletableFuture<ByteBuf>> scans = new ArrayList<>();
+  public long scanBufferBytes;
   public Runnable onApply = () -> {};
   public double compactionPressure;
   public int copiedBytes;
@@ -99,9 +101,7 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
-  public void cancelRead(long readId, PeerIdentity caller) {
-    throw new UnsupportedOperationException();
-  }
+  public void cancelRead(long readId, PeerIdentity caller) {}
 
   @Override
   public byte[] takeCheckpoint() {
@@ -141,7 +141,14 @@ public final class FakeStore implements RangeStore {
 
   @Override
   public CompletableFuture<ByteBuf> scan(ScanRequest request, PeerIdentity caller) {
-    throw new UnsupportedOperationException();
+    CompletableFuture<ByteBuf> page = new CompletableFuture<>();
+    scans.add(page);
+    return page;
+  }
+
+  @Override
+  public long estimateScanBufferBytes(ScanRequest request) {
+    return scanBufferBytes;
   }
 
   @Override

@@ -14,7 +14,8 @@ import io.rowshard.storage.run.ReadQueue;
  * @param singlePageReads the memory for reads of large rows that fit in one response
  * @param multiPageReads the memory for reads of larger rows
  * @param flushedRows the memory for the large rows that flushes are writing
- * @param mergedRows likewise for merges and repairs, which are paced and must not delay a flush
+ * @param mergedRows likewise for merges and repairs, which are paced and must not delay a flush. It
+ *     also covers the index partitions that splits sample.
  * @param pageCompletions completes the pages of large rows, which copies each into its response
  */
 record EngineContext(

@@ -7,6 +7,7 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.Futures;
+import io.rowshard.storage.run.KeySampler;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.Run.KeySample;
 import java.util.ArrayList;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class KeyDistribution {
   private static final int MEMTABLE_SAMPLE_COUNT = 256;
 
+  /** The runs of a range share this many samples, which take 4 MiB with the longest keys. */
+  private static final int RANGE_SAMPLE_COUNT = 1024;
+
+  private static final int MIN_RUN_SAMPLE_COUNT = 8;
+
   /** Makes a memtable's bytes comparable with those of runs. */
   private static final int ASSUMED_COMPRESSION_RATIO = 2;
 
@@ -25,17 +31,26 @@ final class KeyDistribution {
 
   /** Returns the bytes of {@code run} that lie within the range's bounds. */
   static CompletableFuture<Long> measureBytes(RangeState state, Run run) {
-    return Futures.collectAll(sampleRun(state, run))
+    return Futures.collectAll(sampleRun(state, run, /* sampleCount= */ 1))
         .thenApply(
             parts -> parts.stream().flatMap(List::stream).mapToLong(KeySample::byteCount).sum());
   }
 
-  private static List<CompletableFuture<List<KeySample>>> sampleRun(RangeState state, Run run) {
+  private static List<CompletableFuture<List<KeySample>>> sampleRun(
+      RangeState state, Run run, int sampleCount) {
+    KeySampler sampler =
+        new KeySampler(
+            state.engine.mergedRows(),
+            state.rangeId,
+            state.engine.config().partitionBytes(),
+            sampleCount);
     List<CompletableFuture<List<KeySample>>> parts = new ArrayList<>();
     for (Namespace namespace : Namespace.values()) {
       parts.add(
           run.sampleKeys(
-              namespace.getLowerBound(state.startKey), namespace.getUpperBound(state.endKey)));
+              namespace.getLowerBound(state.startKey),
+              namespace.getUpperBound(state.endKey),
+              sampler));
     }
     return parts;
   }
@@ -44,7 +59,9 @@ final class KeyDistribution {
   static CompletableFuture<byte @Nullable []> findSplitKey(RangeState state) {
     List<CompletableFuture<List<KeySample>>> parts = new ArrayList<>();
     state.getMemtables().forEach(memtable -> parts.add(completedFuture(sampleMemtable(memtable))));
-    state.getRuns().forEach(run -> parts.addAll(sampleRun(state, run)));
+    int sampleCount =
+        Math.max(MIN_RUN_SAMPLE_COUNT, RANGE_SAMPLE_COUNT / Math.max(1, state.getRuns().size()));
+    state.getRuns().forEach(run -> parts.addAll(sampleRun(state, run, sampleCount)));
     return Futures.collectAll(parts)
         .thenApply(
             samples ->

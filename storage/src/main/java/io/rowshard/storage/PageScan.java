@@ -29,6 +29,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.MemtableSnapshot;
 import io.rowshard.storage.memtable.MemtableSource;
+import io.rowshard.storage.run.FetchBudget;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.KeyIntervals;
 import io.rowshard.storage.run.Run;
@@ -79,6 +80,7 @@ final class PageScan {
   private final List<MemtableSnapshot> memtables;
   private final List<Run> runs;
   private final MergingCursor cursor;
+  private final FetchBudget fetchBudget;
   private final ByteBuf page;
   private final Direction direction;
   private final Projection projection;
@@ -106,12 +108,9 @@ final class PageScan {
     this.caller = caller;
     rowLimit = Math.max(1, request.getRowLimit());
     byteLimit = Ints.constrainToRange(request.getByteLimit(), 1, MAX_PAGE_BYTES);
-    byte[] startKey = request.getStartKey().toByteArray();
-    start =
-        Namespace.ROW.getLowerBound(isLess(startKey, state.startKey) ? state.startKey : startKey);
-    byte[] requestEnd = Namespace.ROW.getUpperBound(request.getEndKey().toByteArray());
-    byte[] rangeEnd = Namespace.ROW.getUpperBound(state.endKey);
-    end = isLess(requestEnd, rangeEnd) ? requestEnd : rangeEnd;
+    start = computeStartKey(state, request);
+    end = computeEndKey(state, request);
+    fetchBudget = new FetchBudget(computeFetchBudgetBytes(state, request));
     direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
     projection = Projection.parse(request.getSelection());
     projector = new RowProjector(projection);
@@ -132,6 +131,53 @@ final class PageScan {
     }
     cursor = new MergingCursor(sources, direction);
     page = state.engine.allocator().buffer((int) inputBytes + config.blockBytes());
+  }
+
+  /** See {@link RangeStore#estimateScanBufferBytes}. */
+  static long estimateBufferBytes(RangeState state, ScanRequest request) {
+    StorageConfig config = state.engine.config();
+    Slice start = Slice.of(computeStartKey(state, request));
+    byte[] end = computeEndKey(state, request);
+    long blockBytes =
+        config.getMergedBlockBytes()
+            + Math.min(config.getLargeEntryBytes(), estimateRowBytes(state.getRuns()));
+    long bufferBytes = 0;
+    long fileBytes = 0;
+    for (Run run : state.getRuns()) {
+      KeyIntervals intervals = run.peekIntervals();
+      Slice bound = intervals == null ? start : intervals.findLowerBound(start);
+      if (run.getSummary().hasRows() && bound != null && bound.compare(end) < 0) {
+        // A source holds a partition, a decoded block, and a block beyond its granted fetch size.
+        long rawBytes = run.peekFooter() == null ? blockBytes : getRowStatistics(run).getRawBytes();
+        bufferBytes +=
+            Math.min(rawBytes, config.partitionBytes()) + 2 * Math.min(rawBytes, blockBytes);
+        fileBytes += run.getInfo().getFile().getLength();
+      }
+    }
+    return bufferBytes + Math.min(fileBytes, computeFetchBudgetBytes(state, request));
+  }
+
+  /** Returns how many bytes the runs of a page may together read ahead. */
+  private static long computeFetchBudgetBytes(RangeState state, ScanRequest request) {
+    long ioBytes = state.engine.config().ioBytes();
+    if (request.getSelection().getSerializedSize() > 0 || request.getExclusionsCount() > 0) {
+      return SELECTION_FETCH_FACTOR * ioBytes;
+    }
+    long inputBytes =
+        Math.min(request.getByteLimit(), request.getRowLimit() * estimateRowBytes(state.getRuns()));
+    return Math.max(ioBytes, Math.min(state.getRuns().size() * ioBytes, 2 * inputBytes));
+  }
+
+  private static byte[] computeStartKey(RangeState state, ScanRequest request) {
+    byte[] startKey = request.getStartKey().toByteArray();
+    return Namespace.ROW.getLowerBound(
+        isLess(startKey, state.startKey) ? state.startKey : startKey);
+  }
+
+  private static byte[] computeEndKey(RangeState state, ScanRequest request) {
+    byte[] requestEnd = Namespace.ROW.getUpperBound(request.getEndKey().toByteArray());
+    byte[] rangeEnd = Namespace.ROW.getUpperBound(state.endKey);
+    return isLess(requestEnd, rangeEnd) ? requestEnd : rangeEnd;
   }
 
   private static boolean isLess(byte[] left, byte[] right) {
@@ -203,9 +249,7 @@ final class PageScan {
                   fraction * state.getStoredBytes(run),
                   estimateIntervalBytes(run, intervals, overlapCount));
       EntrySource source =
-          direction == Direction.ASCENDING
-              ? run.openSource(start, end, shareBytes, maxFetchBytes, RunFiles.Priority.FOREGROUND)
-              : run.openReverseSource(start, end, shareBytes, maxFetchBytes);
+          run.openScanSource(start, end, direction, shareBytes, maxFetchBytes, fetchBudget);
       if (bound.compare(origin) == 0) {
         cursor.addSource(source);
       } else {

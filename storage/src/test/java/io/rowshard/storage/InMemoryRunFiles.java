@@ -26,6 +26,7 @@ final class InMemoryRunFiles implements RunFiles {
   final Set<Long> damagedFileIds = new HashSet<>();
   final Map<Long, Integer> redundancyByFileId = new HashMap<>();
   final Set<Long> misplacedFileIds = new HashSet<>();
+  final Map<Long, Integer> maxReadBytesByFileId = new HashMap<>();
   final List<WriteClass> writeClasses = new ArrayList<>();
   double failureProbability;
 
@@ -111,6 +112,7 @@ final class InMemoryRunFiles implements RunFiles {
       FileInfo file, long offset, int length, Priority priority) {
     readCount++;
     readBytes += length;
+    maxReadBytesByFileId.merge(file.getFileId(), length, Math::max);
     pendingReadBytes += length;
     int weight = length >= largeReadBytes ? 1 : 0;
     largeReadCount += weight;

@@ -85,7 +85,10 @@ final class PagePrefetcher {
       ClientAccount client,
       ByteBuf previousPage) {
     long scanId = previous.getScanId();
-    if (!memory.isSpare(previous.getByteLimit()) || prefetchesByScanId.containsKey(scanId)) {
+    // The next page covers a part of the same keys, so it needs no more.
+    long bufferBytes = store.estimateScanBufferBytes(previous);
+    if (!memory.isSpare(previous.getByteLimit() + bufferBytes)
+        || prefetchesByScanId.containsKey(scanId)) {
       return;
     }
     ScanPage.Summary summary = ScanPage.readSummary(previousPage);
@@ -107,9 +110,12 @@ final class PagePrefetcher {
               ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS,
               () -> discardPrefetch(scanId));
       if (hold != null) {
-        client.reserveResponse(next.getByteLimit());
-        prefetchesByScanId.put(
-            scanId, new Prefetch(store, next, caller, store.scan(next, caller), hold, client));
+        client.reserveResponse(next.getByteLimit() + bufferBytes);
+        CompletableFuture<ByteBuf> page =
+            store
+                .scan(next, caller)
+                .whenComplete((body, failure) -> client.releaseResponse(bufferBytes));
+        prefetchesByScanId.put(scanId, new Prefetch(store, next, caller, page, hold, client));
       }
     }
   }

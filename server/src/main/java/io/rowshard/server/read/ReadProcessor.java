@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class ReadProcessor {
    * @param key its row, or the lower bound of its page
    * @param readId the paged read that it continues
    * @param waitMillis how long its client waits. An earlier refusal would only cause a retry.
+   * @param bufferEstimator returns the memory in which a store would read its runs
    */
   @SuppressWarnings("ArrayRecordComponent") // Targets are not compared.
   private record Target(
@@ -67,7 +69,8 @@ public final class ReadProcessor {
       CellSelection selection,
       long operationId,
       long readId,
-      int waitMillis) {}
+      int waitMillis,
+      ToLongFunction<RangeStore> bufferEstimator) {}
 
   private final EventLoop loop;
   private final Admission admission;
@@ -145,7 +148,8 @@ public final class ReadProcessor {
             request.getSelection(),
             request.getOperationId(),
             request.getReadId(),
-            request.getWaitMillis());
+            request.getWaitMillis(),
+            store -> 0);
     int pageHash =
         Objects.hash(
             request.getRangeId(),
@@ -199,7 +203,8 @@ public final class ReadProcessor {
             request.getSelection(),
             request.getOperationId(),
             ColumnPage.NO_READ_ID,
-            request.getWaitMillis());
+            request.getWaitMillis(),
+            store -> store.estimateScanBufferBytes(limitedRequest));
     submitRead(
         range,
         target,
@@ -304,7 +309,7 @@ public final class ReadProcessor {
         failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (tracked.isAbandoned()) {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");
-      } else if (!admitsResponse(estimatedBytes)) {
+      } else if (!admitsResponse(estimateEvaluationBytes())) {
         return Status.THROTTLED;
       } else if (parseSelection(target.selection, responder) == null) {
         tracked.finish();
@@ -351,12 +356,17 @@ public final class ReadProcessor {
       return Status.DONE;
     }
 
+    private long estimateEvaluationBytes() {
+      return estimatedBytes + target.bufferEstimator.applyAsLong(range.getStore());
+    }
+
     private void startEvaluation() {
+      long evaluationBytes = estimateEvaluationBytes();
       long previousSnapshotBytes = context.snapshotBytes().getAsLong();
-      resizeReservation(estimatedBytes);
+      resizeReservation(evaluationBytes);
       CompletableFuture<ByteBuf> evaluation = evaluator.evaluate(range.getStore(), client, tracked);
       resizeReservation(
-          estimatedBytes
+          evaluationBytes
               + Math.max(0, context.snapshotBytes().getAsLong() - previousSnapshotBytes));
       admission.occupyReadSlot(evaluation);
       result =

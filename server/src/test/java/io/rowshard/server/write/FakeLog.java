@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A log whose groups and barriers complete when a test says so. */
-final class FakeLog implements ReplicatedLog {
+public final class FakeLog implements ReplicatedLog {
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
   private long groupCount;
   long requiredFlushLsn;
@@ -19,7 +19,7 @@ final class FakeLog implements ReplicatedLog {
     callbacks.remove().run();
   }
 
-  void completeAll() {
+  public void completeAll() {
     while (!callbacks.isEmpty()) {
       completeOldest();
     }

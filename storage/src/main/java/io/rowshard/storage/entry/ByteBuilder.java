@@ -39,7 +39,9 @@ public final class ByteBuilder {
     length = Math.addExact(offset, byteCount);
     if (length > array.length) {
       int growthBytes = array.length > MAX_DOUBLED_BYTES ? array.length / 4 : array.length;
-      array = Arrays.copyOf(array, Math.max(length, Math.max(64, array.length + growthBytes)));
+      // A buffer that one read fills must not exceed the memory that was reserved for that read.
+      int minCapacity = offset == 0 ? 0 : array.length + growthBytes;
+      array = Arrays.copyOf(array, Math.max(length, Math.max(64, minCapacity)));
     }
     return offset;
   }

@@ -24,6 +24,7 @@ final class ReverseRunSource implements EntrySource {
   private final Slice startKey;
   private final Slice endKey;
   private final int maxFetchBytes;
+  private final FetchBudget budget;
   private final ByteBuilder fetched = new ByteBuilder();
   private final ByteBuilder decoded = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
@@ -33,6 +34,10 @@ final class ReverseRunSource implements EntrySource {
 
   private Slice block = new Slice();
   private int fetchBytes;
+
+  /** The part of {@link #fetchBytes} that {@link #budget} has granted. */
+  private int grantedBytes;
+
   private @Nullable SectionIndex directory;
   private @Nullable SectionIndex partition;
   private int partitionIndex;
@@ -43,11 +48,17 @@ final class ReverseRunSource implements EntrySource {
   private int fetchedStartIndex;
 
   ReverseRunSource(
-      RunReader reader, byte[] startKey, byte[] endKey, int firstFetchBytes, int maxFetchBytes) {
+      RunReader reader,
+      byte[] startKey,
+      byte[] endKey,
+      int firstFetchBytes,
+      int maxFetchBytes,
+      FetchBudget budget) {
     this.reader = reader;
     this.startKey = Slice.of(startKey);
     this.endKey = Slice.of(endKey);
     this.maxFetchBytes = maxFetchBytes;
+    this.budget = budget;
     fetchBytes = Math.min(firstFetchBytes, maxFetchBytes);
   }
 
@@ -165,10 +176,11 @@ final class ReverseRunSource implements EntrySource {
   }
 
   private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
+    grantedBytes += budget.acquireBytes(fetchBytes - grantedBytes);
     long length = 0;
     while (hasKeysBefore(blocks, fetchedStartIndex)
         && !blocks.isLarge(fetchedStartIndex - 1)
-        && length <= fetchBytes) {
+        && length <= grantedBytes) {
       length += Integer.toUnsignedLong(blocks.getLength(--fetchedStartIndex));
     }
     if (fetchedStartIndex == blockIndex) {

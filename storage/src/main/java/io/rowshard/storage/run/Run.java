@@ -12,6 +12,7 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.Direction;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,11 @@ public final class Run {
 
   public CompletableFuture<RunFooter> loadFooter(Priority priority) {
     return reader.loadFooter(priority);
+  }
+
+  /** Returns the key intervals, or null if they are not in memory. */
+  public @Nullable KeyIntervals peekIntervals() {
+    return reader.peekIntervals();
   }
 
   public CompletableFuture<KeyIntervals> loadIntervals(Priority priority) {
@@ -319,17 +326,39 @@ public final class Run {
    */
   public EntrySource openSource(
       byte[] startKey, byte[] endKey, int firstFetchBytes, int maxFetchBytes, Priority priority) {
-    return new RunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes, priority);
+    return new RunSource(
+        reader,
+        startKey,
+        endKey,
+        firstFetchBytes,
+        maxFetchBytes,
+        new FetchBudget(maxFetchBytes),
+        priority);
   }
 
-  /** As {@link #openSource}, descending and in the foreground. */
-  public EntrySource openReverseSource(
-      byte[] startKey, byte[] endKey, int firstFetchBytes, int maxFetchBytes) {
-    return new ReverseRunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes);
+  /** As {@link #openSource}, in the foreground, with reads that grow only within {@code budget}. */
+  public EntrySource openScanSource(
+      byte[] startKey,
+      byte[] endKey,
+      Direction direction,
+      int firstFetchBytes,
+      int maxFetchBytes,
+      FetchBudget budget) {
+    return direction == Direction.ASCENDING
+        ? new RunSource(
+            reader, startKey, endKey, firstFetchBytes, maxFetchBytes, budget, Priority.FOREGROUND)
+        : new ReverseRunSource(reader, startKey, endKey, firstFetchBytes, maxFetchBytes, budget);
   }
 
   /** Returns ascending samples of the keys in {@code [startKey, endKey)}, from the index alone. */
-  public CompletableFuture<List<KeySample>> sampleKeys(byte[] startKey, byte[] endKey) {
+  public CompletableFuture<List<KeySample>> sampleKeys(
+      byte[] startKey, byte[] endKey, KeySampler sampler) {
+    Predicate<KeySample> isSelected =
+        sample ->
+            EntryKey.isValid(sample.key)
+                && !EntryKey.isHashed(sample.key)
+                && sample.key.compare(startKey) >= 0
+                && sample.key.compare(endKey) < 0;
     return reader
         .loadDirectory(Priority.BACKGROUND)
         .thenCompose(
@@ -341,23 +370,22 @@ public final class Run {
               for (int index = first; index <= last; index++) {
                 boolean isCoarse =
                     last - first >= MIN_SAMPLED_PARTITIONS && index > first && index < last;
+                int partitionIndex = index;
+                int sampleCount = Math.max(1, sampler.sampleCount() / (last - first + 1));
                 parts.add(
                     isCoarse
                         ? completedFuture(samplePartition(directory, index))
-                        : sampleBlocks(directory, index));
+                        : sampler.loadSamples(
+                            () ->
+                                sampleBlocks(directory, partitionIndex, isSelected, sampleCount)));
               }
               return Futures.collectAll(parts);
             })
         .thenApply(
             parts ->
-                parts.stream()
-                    .flatMap(List::stream)
-                    .filter(
-                        sample -> EntryKey.isValid(sample.key) && !EntryKey.isHashed(sample.key))
-                    .filter(
-                        sample ->
-                            sample.key.compare(startKey) >= 0 && sample.key.compare(endKey) < 0)
-                    .toList());
+                KeySampler.reduceSamples(
+                    parts.stream().flatMap(List::stream).filter(isSelected).toList(),
+                    sampler.sampleCount()));
   }
 
   private static List<KeySample> samplePartition(SectionIndex directory, int index) {
@@ -367,7 +395,10 @@ public final class Run {
 
   /** A sample extends from the end of the previous section, so that it includes fragments. */
   private CompletableFuture<List<KeySample>> sampleBlocks(
-      SectionIndex directory, int partitionIndex) {
+      SectionIndex directory,
+      int partitionIndex,
+      Predicate<KeySample> isSelected,
+      int sampleCount) {
     return reader
         .loadPartition(directory, partitionIndex, Priority.BACKGROUND)
         .thenApply(
@@ -379,7 +410,8 @@ public final class Run {
                 samples.add(new KeySample(partition.getLastKey(index), endOffset - offset));
                 offset = endOffset;
               }
-              return samples;
+              return KeySampler.reduceSamples(
+                  samples.stream().filter(isSelected).toList(), sampleCount);
             });
   }
 

@@ -26,12 +26,17 @@ final class RunSource implements EntrySource {
   private final Slice startKey;
   private final Slice endKey;
   private final int maxFetchBytes;
+  private final FetchBudget budget;
   private final Priority priority;
   private final ByteBuilder fetched = new ByteBuilder();
   private final ByteBuilder block = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
 
   private int fetchBytes;
+
+  /** The part of {@link #fetchBytes} that {@link #budget} has granted. */
+  private int grantedBytes;
+
   private @Nullable SectionIndex directory;
   private @Nullable SectionIndex partition;
   private int partitionIndex;
@@ -59,12 +64,14 @@ final class RunSource implements EntrySource {
       byte[] endKey,
       int firstFetchBytes,
       int maxFetchBytes,
+      FetchBudget budget,
       Priority priority) {
     this.reader = reader;
     this.startKey = Slice.of(startKey);
     this.endKey = Slice.of(endKey);
     this.fetchBytes = Math.min(firstFetchBytes, maxFetchBytes);
     this.maxFetchBytes = maxFetchBytes;
+    this.budget = budget;
     this.priority = priority;
   }
 
@@ -72,7 +79,15 @@ final class RunSource implements EntrySource {
   static RunSource openBlocks(
       RunReader reader, SectionIndex blocks, int fetchBytes, Priority priority) {
     byte[] endKey = EntryKey.Namespace.ROW.getUpperBound(Bytes.EMPTY);
-    RunSource source = new RunSource(reader, Bytes.EMPTY, endKey, fetchBytes, fetchBytes, priority);
+    RunSource source =
+        new RunSource(
+            reader,
+            Bytes.EMPTY,
+            endKey,
+            fetchBytes,
+            fetchBytes,
+            new FetchBudget(fetchBytes),
+            priority);
     source.partition = blocks;
     source.isLastPartition = true;
     source.isFullyFetched = blocks.getCount() == 0;
@@ -215,11 +230,12 @@ final class RunSource implements EntrySource {
   }
 
   private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
+    grantedBytes += budget.acquireBytes(fetchBytes - grantedBytes);
     long length = 0;
     while (!isFullyFetched
         && fetchedEndIndex < blocks.getCount()
         && !blocks.isLarge(fetchedEndIndex)
-        && length <= fetchBytes) {
+        && length <= grantedBytes) {
       length += Integer.toUnsignedLong(blocks.getLength(fetchedEndIndex));
       claimBlock(blocks);
     }
