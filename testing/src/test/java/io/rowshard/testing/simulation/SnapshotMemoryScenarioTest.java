@@ -1,0 +1,54 @@
+package io.rowshard.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.RowshardException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A server keeps objects on its heap for each range of each snapshot. */
+class SnapshotMemoryScenarioTest {
+  private static final int SERVER_COUNT = 3;
+  private static final long MEMORY_BYTES = 1 << 20;
+
+  /** A lower bound. A class histogram shows about 10 KB for a range with eight runs. */
+  private static final long MIN_RANGE_HEAP_BYTES = 2 << 10;
+
+  private final Scenario scenario =
+      new Scenario(1, Collections.nCopies(SERVER_COUNT, ""), MEMORY_BYTES);
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the coordinator's heap limits the number of snapshots",
+      withExceptions = MultipleFailuresError.class)
+  void snapshotsAreRefusedBeforeTheirRangesExceedTheServersMemory() {
+    List<byte[]> splitKeys =
+        IntStream.range(1, 100).mapToObj(index -> new byte[] {(byte) index}).toList();
+    scenario.simulation.await(scenario.getAdmin().createTable("source", splitKeys));
+
+    for (int index = 0; index < 16; index++) {
+      String name = "snapshot-" + index;
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  scenario.simulation.await(
+                      scenario.getAdmin().createSnapshot(name, List.of("source"))));
+      if (failure != null) {
+        assertThat(failure.getCause())
+            .isInstanceOfSatisfying(
+                RowshardException.class,
+                cause -> assertThat(cause.getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED));
+      }
+    }
+
+    long rangeBytes = MIN_RANGE_HEAP_BYTES * scenario.cluster.getMetadata().getRanges().size();
+    assertSoftly(softly -> softly.assertThat(rangeBytes).isLessThan(SERVER_COUNT * MEMORY_BYTES));
+  }
+}
