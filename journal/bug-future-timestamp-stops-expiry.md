@@ -1,4 +1,4 @@
-# One put with a future timestamp keeps the expired runs of its range
+# One put with a future timestamp kept the expired runs of its range
 
 **Found by** a model-run test of the reports area, which put one cell 2 h ahead into a table with a time to live of 3 s.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `CompactionPolicy` drops only a prefix of the runs, and a run's expiry is deferred to the highest timestamp of any older run, whatever its keys.
 
-**Open.** No fix was attempted, for lack of time. Runs that only the deferral keeps could be merged with all older runs.
+**Fix.** Such runs are [merged with the older ones](bug-unmerged-runs-exhaust-heap.md), which removes their expired cells. That costs one read of each.
 
-**Test,** expected to fail: `FullDiskScenarioTest.expiredRunsAreDroppedAfterAPutWithAFutureTimestamp`.
+**Tests.** `DeferredExpiryTest` and `FullDiskScenarioTest.expiredRunsAreDroppedAfterAPutWithAFutureTimestamp`.

@@ -9,7 +9,8 @@ package io.rowshard.server.admission;
  * engine, leave an eighth of it free for such parts and for the garbage collector.
  *
  * @param requests requests that wait for their turn, a load, log capacity or a newer map
- * @param responses reads in progress, and responses that are held or that clients have not read
+ * @param responses reads and backup transfers in progress, and responses that are held or that
+ *     clients have not read
  * @param log groups that are appended but not committed
  * @param sessions duplicate detection and retained outcomes
  * @param replay the log records of recovering ranges. A replay of the smallest records takes 2.5

@@ -79,9 +79,6 @@ final class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A future timestamp defers the expiry of all later runs of its range",
-      withExceptions = MultipleFailuresError.class)
   void expiredRunsAreDroppedAfterAPutWithAFutureTimestamp() {
     setTimeToLive(Duration.ofSeconds(3));
     long futureMillis =
