@@ -7,10 +7,11 @@
 **Cause:** JanusGraph orders writes by timestamp. The consumer's delete could arrive before the producer's older put, and left nothing that hid it.
 
 **Fix:** In a table with JanusGraph's families, `JanusGraphWrites` sends puts and deletes as compounds that use delete markers. A marker is a
-tombstone whose value is the delete's timestamp. Only the evaluation of such a compound reads it, so merges, expiry and all other writes are
-unchanged, and a hidden put is never stored. As with HBase's major compaction, a merge that includes the oldest run drops the marker, and a put that
-arrives after that is applied.
+tombstone whose value is the delete's timestamp. Only the evaluation of such a compound reads it, so all other writes are unchanged, and a hidden put
+is never stored. While compactions dropped markers like other tombstones, 29 to 76 edges still remained. They now keep them for the longest delivery
+timeout, one hour. A purge drops them at once.
 
-**Cost:** JanusGraph's puts now read their columns and retain an outcome. The compound's first byte has a new flag.
+**Cost:** JanusGraph's puts now read their columns and retain an outcome. Markers do not count as garbage, so the space of a graph's deleted cells is
+reclaimed later. The compound's first byte has a new flag.
 
 **Test:** `DeleteMarkerTest` and `TableCallTest.graphDeleteHidesAnOlderPutThatArrivesLater`.

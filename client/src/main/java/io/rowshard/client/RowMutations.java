@@ -72,8 +72,8 @@ public final class RowMutations extends Mutation {
 
   /**
    * For the HBase adapter: among the mutations with this option, a delete of named columns with a
-   * {@link Delete#maxTimestamp} also hides later puts up to that timestamp, until a compaction of
-   * the range's oldest run.
+   * {@link Delete#maxTimestamp} also hides later puts up to that timestamp, for an hour or more,
+   * unless a purge comes first.
    */
   public RowMutations useDeleteMarkers() {
     usesDeleteMarkers = true;

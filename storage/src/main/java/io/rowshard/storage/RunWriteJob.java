@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
@@ -84,6 +85,7 @@ final class RunWriteJob {
   private final RunFiles.WriteClass writeClass;
   private final boolean isFlush;
   private final VersionMerger.Mode mode;
+  private final long markerCutoffMillis;
   private final StorageMetrics.JobCounters counters;
   private final Cutoffs rangeCutoffs;
 
@@ -94,7 +96,7 @@ final class RunWriteJob {
   private final Consumer<IOException> onFailure;
 
   private final Slice rowKeyView = new Slice();
-  private VersionMerger merger = new VersionMerger();
+  private VersionMerger merger;
   private final List<Run> outputs = new ArrayList<>();
 
   /** What a purge has hashed since the last of {@link #hashedKeyRuns}. */
@@ -158,6 +160,12 @@ final class RunWriteJob {
     isFlush = writeClass.isFlush();
     hashedKeys = new HashedKeyBatch(config.getHashedKeyBatchBytes());
     rangeCutoffs = state.clock.readRetentionCutoffs();
+    // A put that a delete marker must hide may still be in delivery.
+    markerCutoffMillis =
+        plan.isPurge()
+            ? Long.MAX_VALUE
+            : rangeCutoffs.nowMillis() - Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
+    merger = new VersionMerger(markerCutoffMillis);
     cutoffs =
         RangeState.countExpiredRuns(olderRuns, rangeCutoffs) == olderRuns.size()
             ? rangeCutoffs
@@ -297,7 +305,9 @@ final class RunWriteJob {
     continueWith(
         rowMemory.awaitGrant(),
         granted -> {
-          largeRow = new FragmentMerger(versions, mode, cutoffs.getCutoffMillis(namespace));
+          largeRow =
+              new FragmentMerger(
+                  versions, mode, cutoffs.getCutoffMillis(namespace), markerCutoffMillis);
           submitStep();
         });
   }
@@ -403,7 +413,9 @@ final class RunWriteJob {
         builder.endLargeEntry(key);
       } else {
         addEntry(key, List.of(row.takeFragment())); // The row may now be small, or empty.
-        merger = new VersionMerger(); // The old one may refer to a copy of a large cell.
+        merger =
+            new VersionMerger(
+                markerCutoffMillis); // The old one may refer to a copy of a large cell.
       }
     }
     return status;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Kind;
 import io.rowshard.protocol.client.CompoundMutation.Step;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -42,6 +43,25 @@ class DeleteMarkerTest {
     applyStep(Kind.DELETE, 12, true);
     applyStep(Kind.PUT, 11, true);
     assertThat(fixture.scanAll()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 59, 61})
+  void compactionKeepsMarkersForAnHour(int ageMinutes) {
+    applyStep(Kind.DELETE, 10, true);
+    fixture.flush();
+    fixture.simulation.runFor(Duration.ofMinutes(ageMinutes));
+    var markerRun = fixture.store.getRuns().get(0);
+    for (int index = 0; index < 64; index++) {
+      fixture.apply(TestMutation.put("other", "c", "value"));
+      fixture.flush();
+      fixture.compact();
+    }
+    assertThat(fixture.store.getRuns()).doesNotContain(markerRun);
+
+    applyStep(Kind.PUT, 9, true);
+
+    assertThat(fixture.scanAll().containsKey("row")).isEqualTo(ageMinutes > 60);
   }
 
   @Test

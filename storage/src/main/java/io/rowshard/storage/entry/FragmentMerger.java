@@ -41,6 +41,7 @@ public final class FragmentMerger {
 
   private final Mode mode;
   private final long cutoffMillis;
+  private final long markerCutoffMillis;
   private final long inputBytes;
   private final PriorityQueue<Input> ready = new PriorityQueue<>();
 
@@ -61,6 +62,13 @@ public final class FragmentMerger {
 
   /** Merges {@code sources}, which are newest first, and drops cells older than the cutoff. */
   public FragmentMerger(List<FragmentSource> sources, Mode mode, long cutoffMillis) {
+    this(sources, mode, cutoffMillis, Long.MAX_VALUE);
+  }
+
+  /** Also keeps, in any mode, the delete markers written from {@code markerCutoffMillis} on. */
+  public FragmentMerger(
+      List<FragmentSource> sources, Mode mode, long cutoffMillis, long markerCutoffMillis) {
+    this.markerCutoffMillis = markerCutoffMillis;
     this.mode = mode;
     this.cutoffMillis = cutoffMillis;
     inputBytes = FragmentSource.Footprint.sum(sources).versionBytes();
@@ -185,7 +193,7 @@ public final class FragmentMerger {
   }
 
   private void appendCell(VersionCursor cell, boolean isGuarded) {
-    if (mode.keepsCell(cell, cutoffMillis)) {
+    if (mode.keepsCell(cell, cutoffMillis, markerCutoffMillis)) {
       int cellFlags = mode.getCellFlags(cell, timestampMillis, isGuarded);
       hasCellFlags |= cellFlags != 0;
       cell.appendPrefix(output, cellFlags, cell.getValueLength()).append(cell.getValue());

@@ -90,6 +90,10 @@ public final class VersionCursor {
     return timestampMillis > guarded.timestampMillis && !hasFlag(Version.CELL_TOMBSTONE);
   }
 
+  public boolean isDeleteMarker() {
+    return hasFlag(Version.CELL_TOMBSTONE) && valueLength == Long.BYTES;
+  }
+
   public boolean hasFlag(int cellFlag) {
     return (flagsAndNameLength & cellFlag) != 0;
   }

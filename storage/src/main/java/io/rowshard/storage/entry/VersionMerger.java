@@ -14,9 +14,11 @@ public final class VersionMerger {
     COMPLETE;
 
     /** Returns whether the result includes {@code cell}, which is the current one of its column. */
-    boolean keepsCell(VersionCursor cell, long cutoffMillis) {
+    boolean keepsCell(VersionCursor cell, long cutoffMillis, long markerCutoffMillis) {
       return cell.getExpiryTimestampMillis() >= cutoffMillis
-          && (this == PARTIAL || !cell.hasFlag(Version.CELL_TOMBSTONE));
+          && (this == PARTIAL
+              || !cell.hasFlag(Version.CELL_TOMBSTONE)
+              || (cell.isDeleteMarker() && cell.getTimestampMillis() >= markerCutoffMillis));
     }
 
     /**
@@ -47,6 +49,18 @@ public final class VersionMerger {
 
   private final ByteBuilder output = new ByteBuilder();
   private final Slice result = new Slice();
+  private final long markerCutoffMillis;
+
+  public VersionMerger() {
+    this(Long.MAX_VALUE);
+  }
+
+  /**
+   * In any mode, this merger keeps the delete markers written from {@code markerCutoffMillis} on.
+   */
+  public VersionMerger(long markerCutoffMillis) {
+    this.markerCutoffMillis = markerCutoffMillis;
+  }
 
   /**
    * Returns the merged version, which is valid until the next call and may be one of the inputs, or
@@ -87,7 +101,7 @@ public final class VersionMerger {
     for (int cellCount = 0; !cursors.isEmpty() && cellCount < cellLimit; skipColumn()) {
       findLeastColumn();
       int index = findCurrentIndex();
-      if (mode.keepsCell(column.get(index), cutoffMillis)) {
+      if (mode.keepsCell(column.get(index), cutoffMillis, markerCutoffMillis)) {
         flags |= appendColumn(index, mode, timestampMillis) == 0 ? 0 : Version.HAS_CELL_FLAGS;
         cellCount++;
       }

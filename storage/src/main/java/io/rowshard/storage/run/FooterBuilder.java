@@ -80,9 +80,11 @@ final class FooterBuilder {
         if (sampledRow.getCellCount() == 0) {
           sampledRow.setFirstColumnHash((int) cell.getName().computeHash());
         }
+        // A merge may keep a delete marker, and would be repeated if that counted as garbage.
+        boolean isTombstone = cell.hasFlag(Version.CELL_TOMBSTONE) && !cell.isDeleteMarker();
         sampledRow
             .setCellCount(sampledRow.getCellCount() + 1)
-            .setTombstone(sampledRow.getTombstone() || cell.hasFlag(Version.CELL_TOMBSTONE));
+            .setTombstone(sampledRow.getTombstone() || isTombstone);
       }
     }
     cell.clear();
