@@ -106,7 +106,7 @@ final class LauncherCacheTest {
     environment.put("JAVA_TOOL_OPTIONS", "-verbose:gc");
     writeConfigWithInvalidDataDirectory("256MiB");
 
-    assertThat(startServer()).contains("Using G1", "error: ", configFile.toString());
+    assertThat(startServer()).contains("Using Serial", "error: ", configFile.toString());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.rowshard.segment.peer;
 
 import static io.rowshard.protocol.cluster.LogLeases.DURATION_NANOS;
 
+import com.google.common.collect.Iterables;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * evicted owner at once, but a recovery omits it if all holders of a segment are declared lost.
  *
  * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
- * do: a majority of them must know of no eviction. So only a minority partition stops.
+ * do: with the local one, they must be a majority of the machines, and know of no eviction.
  */
 public final class LogLease {
   private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
@@ -88,8 +90,8 @@ public final class LogLease {
     if (!isEnforced || expiryNanos > minExpiryNanos || local == null) {
       return;
     }
-    List<Integer> witnessIds = chooseWitnessIds(local);
-    for (int serverId : witnessIds) {
+    List<List<Integer>> witnessIds = chooseWitnessIds(local);
+    for (int serverId : Iterables.concat(witnessIds)) {
       Witness witness = getWitness(serverId);
       if (!witness.isCallPending && witness.expiryNanos <= minExpiryNanos) {
         witness.isCallPending = true;
@@ -124,31 +126,41 @@ public final class LogLease {
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
-  /** Each rack has about the same share of the sample as of the machines. */
-  private List<Integer> chooseWitnessIds(ServerInfo local) {
-    Map<String, ServerInfo> serversByMachine = new LinkedHashMap<>();
-    for (ServerInfo server : map.getServers()) {
-      if (server.getLive() && !server.getMachine().equals(local.getMachine())) {
-        serversByMachine.putIfAbsent(server.getMachine(), server);
-      }
-    }
-    List<Integer> serverIds =
-        serversByMachine.values().stream()
+  /**
+   * Returns the servers of each sampled machine. Each rack has about the same share of the sample
+   * as of the machines. An evicted server counts, because it may return beyond a partition.
+   */
+  private List<List<Integer>> chooseWitnessIds(ServerInfo local) {
+    Map<String, List<Integer>> serverIdsByMachine =
+        map.getServers().stream()
+            .filter(LogLease::isMember)
+            .filter(server -> !server.getMachine().equals(local.getMachine()))
             .sorted(
                 Comparator.comparing(ServerInfo::getRack).thenComparingInt(ServerInfo::getServerId))
-            .map(ServerInfo::getServerId)
-            .toList();
-    int witnessCount = Math.min(MAX_WITNESS_COUNT, serverIds.size());
+            .collect(
+                Collectors.groupingBy(
+                    ServerInfo::getMachine,
+                    LinkedHashMap::new,
+                    Collectors.mapping(ServerInfo::getServerId, Collectors.toList())));
+    List<List<Integer>> machines = List.copyOf(serverIdsByMachine.values());
+    int witnessCount = Math.min(MAX_WITNESS_COUNT, machines.size());
     return IntStream.range(0, witnessCount)
-        .map(index -> local.getServerId() + index * serverIds.size() / witnessCount)
-        .mapToObj(index -> serverIds.get(index % serverIds.size()))
+        .map(index -> local.getServerId() + index * machines.size() / witnessCount)
+        .mapToObj(index -> machines.get(index % machines.size()))
         .toList();
   }
 
-  private long computeQuorumExpiryNanos(List<Integer> witnessIds) {
-    int maxSilentCount = (witnessIds.size() - 1) / 2;
+  private static boolean isMember(ServerInfo server) {
+    return server.getLive()
+        || !(server.getDeclaredLost() || server.getState() == ServerInfo.State.DECOMMISSIONED);
+  }
+
+  private long computeQuorumExpiryNanos(List<List<Integer>> witnessIds) {
+    int maxSilentCount = witnessIds.size() / 2;
     return witnessIds.stream()
-        .mapToLong(serverId -> getWitness(serverId).expiryNanos)
+        .mapToLong(
+            serverIds ->
+                serverIds.stream().mapToLong(id -> getWitness(id).expiryNanos).max().orElseThrow())
         .sorted()
         .toArray()[maxSilentCount];
   }

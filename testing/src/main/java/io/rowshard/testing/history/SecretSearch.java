@@ -29,8 +29,8 @@ public final class SecretSearch {
   private static final int RUN_CONTENT_BYTES = 4088;
   private static final int SECTION_HEADER_BYTES = 10;
   private static final int MAX_RAW_BYTES = 48 << 20;
-  private static final short LZ4_SECTION = 0x0301;
-  private static final short ZSTD_SECTION = 0x0302;
+  private static final short LZ4_SECTION = 0x0401;
+  private static final short ZSTD_SECTION = 0x0402;
 
   private SecretSearch() {}
 

@@ -4,6 +4,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.rowshard.backup.BackupJob;
@@ -49,6 +50,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
 @ForEachSeed
@@ -272,6 +275,23 @@ class BackupScenarioTest {
     purgeTable(TABLE);
     createSnapshot("clean");
     scenario.simulation.await(admin.finishPurge("copy", progress -> {}));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A dropped table keeps no origin, so later snapshots of its source are not named",
+      withExceptions = MultipleFailuresError.class)
+  void purgeOfADroppedTableNamesLaterSnapshotsOfItsSource() {
+    createSource(3, 1);
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.restoreSnapshot("first", TABLE, "copy"));
+    scenario.simulation.await(admin.deleteSnapshot("first"));
+    scenario.simulation.await(admin.dropTable("copy"));
+    createSnapshot("later");
+
+    assertAll(
+        () ->
+            assertThatThrownBy(() -> purgeTable("copy")).hasMessageContaining("snapshots [later]"));
   }
 
   @Test

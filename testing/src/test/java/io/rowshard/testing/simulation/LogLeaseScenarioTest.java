@@ -84,6 +84,38 @@ class LogLeaseScenarioTest {
   }
 
   @Test
+  void ownerCountsTowardsItsMajorityAndAnyServerConfirmsForItsMachine() {
+    Node coordinator = scenario.cluster.getCoordinators().get(0);
+    Node first = scenario.cluster.addServerBeside(coordinator, "", /* sharesName= */ true);
+    simulation.runUntil(() -> scenario.cluster.isReady(first));
+    Node second = scenario.cluster.addServerBeside(coordinator, "", /* sharesName= */ true);
+    simulation.runFor(Duration.ofSeconds(2));
+    scenario.cluster.getNodes().stream()
+        .filter(node -> !holders.contains(node) && !node.equals(second))
+        .forEach(Node::kill);
+
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(scenario.readText("value")).isEqualTo("<marker>");
+  }
+
+  @Test
+  void evictedServersCountAgainstTheMajority() {
+    List<Node> evicted =
+        scenario.cluster.getServers().stream().filter(node -> !holders.contains(node)).toList();
+    for (Node server : evicted.subList(0, 2)) {
+      server.kill();
+      simulation.runFor(Duration.ofSeconds(15));
+    }
+    scenario.save(Scenario.createPut("early"));
+    partitionServers(holders);
+
+    simulation.runFor(Duration.ofSeconds(11));
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
   @ExpectedToFail(
       withExceptions = AssertionError.class,
       value = "Servers that are partitioned together cannot tell that from a coordinator outage")
