@@ -117,6 +117,7 @@ public final class ClientResources implements AutoCloseable {
         .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
         .forEach(CompletableFuture::join);
+    clients.forEach(client -> client.whenFailuresRecorded().join());
     ioThreads.forEach(thread -> thread.runtime.close());
     callbackThreads.shutdown();
   }

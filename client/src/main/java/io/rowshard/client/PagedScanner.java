@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.client.internal.ClientCore;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A scanner that fetches the next page while its user reads the current one. */
 final class PagedScanner implements RowScanner {
-  /** Pages start small, so that a scan that is closed early wastes little, and then double. */
-  private static final int FIRST_PAGE_BYTES = 128 << 10;
-
   /** From this page size on, the server builds the next page while it sends the current one. */
   private static final int LONG_SCAN_PAGE_BYTES = 4 << 20;
 
@@ -24,13 +22,20 @@ final class PagedScanner implements RowScanner {
   private final byte[] startKey;
   private final byte[] endKey;
   private final ReadOptions options;
+  private final PageSizer pageSizer;
   private long remainingRowCount;
-  private int pageBytes = FIRST_PAGE_BYTES;
   private @Nullable CompletableFuture<RowPage> nextPage;
   private Iterator<Row> rows = Collections.emptyIterator();
   private boolean isIterated;
 
-  PagedScanner(ClientCore core, String table, byte[] startKey, byte[] endKey, ReadOptions options) {
+  PagedScanner(
+      ClientCore core,
+      String table,
+      byte[] startKey,
+      byte[] endKey,
+      ReadOptions options,
+      Duration deliveryTimeout) {
+    pageSizer = new PageSizer(deliveryTimeout);
     this.core = core;
     this.table = table;
     this.startKey = startKey.clone();
@@ -75,15 +80,18 @@ final class PagedScanner implements RowScanner {
   private void requestPage(byte @Nullable [] nextKey) {
     nextPage = null;
     if (nextKey != null && remainingRowCount > 0) {
+      int pageBytes = pageSizer.getPageBytes();
+      long startNanos = System.nanoTime();
       nextPage =
           core.scanPageOnLoop(
-              table,
-              options.isReversed() ? startKey : nextKey,
-              options.isReversed() ? nextKey : endKey,
-              options.withRowLimit(remainingRowCount),
-              pageBytes,
-              pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId);
-      pageBytes = (int) Math.min(2L * pageBytes, Integer.MAX_VALUE);
+                  table,
+                  options.isReversed() ? startKey : nextKey,
+                  options.isReversed() ? nextKey : endKey,
+                  options.withRowLimit(remainingRowCount),
+                  pageBytes,
+                  pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId)
+              .whenComplete(
+                  (page, failure) -> pageSizer.recordPage(System.nanoTime() - startNanos));
     }
   }
 }

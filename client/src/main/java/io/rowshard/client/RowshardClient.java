@@ -240,7 +240,7 @@ public final class RowshardClient implements AutoCloseable {
 
   /** Scans the rows of {@code [startKey, endKey)} that have a selected cell. */
   public RowScanner scan(String table, byte[] startKey, byte[] endKey, ReadOptions options) {
-    return new PagedScanner(core, table, startKey, endKey, options);
+    return new PagedScanner(core, table, startKey, endKey, options, config.getDeliveryTimeout());
   }
 
   /**

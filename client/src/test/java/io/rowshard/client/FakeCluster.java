@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -55,6 +57,7 @@ final class FakeCluster {
   private final Map<Long, Range> ranges = new TreeMap<>();
   private final Map<Integer, NavigableMap<byte[], SortedMap<byte[], byte[]>>> rowsByTableId =
       new HashMap<>();
+  final Set<String> deniedTables = new HashSet<>();
   private long version;
   private int lastId;
 

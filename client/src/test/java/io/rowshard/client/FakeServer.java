@@ -135,6 +135,10 @@ final class FakeServer {
               responder.respond(
                   GetMapResponse.newBuilder()
                       .setClusterTimeMillis(loop.getWallClockMillis())
+                      .addAllDeniedTableNames(
+                          request.getTableNamesList().stream()
+                              .filter(cluster.deniedTables::contains)
+                              .toList())
                       .setMap(
                           cluster.map.getUpdate(
                               request.getVersion(),

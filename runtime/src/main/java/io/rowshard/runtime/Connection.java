@@ -27,6 +27,9 @@ public interface Connection {
      */
     void onFrame(ByteBuf frame);
 
+    /** Reports that more bytes of a frame have arrived, and that it is still incomplete. */
+    default void onPartialFrame() {}
+
     /**
      * Reports the end of the connection, once, unless {@link Connection#close} was called first.
      *

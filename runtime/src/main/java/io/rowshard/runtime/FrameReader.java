@@ -87,6 +87,10 @@ final class FrameReader {
     }
   }
 
+  boolean hasPartialFrame() {
+    return partialFrame != null;
+  }
+
   private boolean readPrefix(ByteBuf input) {
     while (prefixByteCount < Connection.LENGTH_BYTES && input.isReadable()) {
       frameBytes = frameBytes << 8 | input.readUnsignedByte(); // Shifts out the previous length.

@@ -11,7 +11,7 @@ import java.util.Map;
  * them. Clients can then tell a busy server from a silent one. Confined to the relay's thread.
  */
 final class KeepAliveSender {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long SUBSCRIPTION_NANOS = SECONDS.toNanos(10);
 
   private final EventLoop loop;

@@ -292,11 +292,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         return false;
       }
       recordInput(buffer.setIndex(0, byteCount));
-      reader.read(buffer);
+      readFrames(buffer);
     } catch (Throwable failure) {
       handleFailure(failure);
     }
     return !wasInputLarge || state != State.OPEN;
+  }
+
+  private void readFrames(ByteBuf input) {
+    reader.read(input);
+    if (reader.hasPartialFrame()) {
+      requireNonNull(handler).onPartialFrame();
+    }
   }
 
   private void recordInput(ByteBuf input) {
@@ -313,7 +320,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         open(); // The peer sent a frame before the deferred opening ran.
       }
       if (state == State.OPEN) {
-        reader.read(input);
+        readFrames(input);
       } else {
         fail(new IOException("data arrived before the peer was authenticated"));
       }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  /** If the TLS files' file system hangs, connections proceed with the previous files. */
+  private static final long RELOAD_TIMEOUT_NANOS = TlsCredentials.RELOAD_INTERVAL.toNanos();
 
   /** Netty's default of two arenas per core would reserve a 4 MiB chunk for nearly every thread. */
   private static final int ARENA_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -50,6 +54,12 @@ final class NettyNetwork implements Network {
   private final ReceiveBuffers receiveBuffers;
   private final HostRecords hostRecords;
 
+  /** The latest reload of the TLS files that this network has started. */
+  private CompletableFuture<?> reload = CompletableFuture.completedFuture(null);
+
+  /** Completes with {@link #reload} or its timeout. New connections wait for it. */
+  private CompletableFuture<Void> reloadWait = CompletableFuture.completedFuture(null);
+
   NettyNetwork(
       NettyEventLoop eventLoop, @Nullable TlsCredentials credentials, HostRecords hostRecords) {
     this(eventLoop, credentials, hostRecords, new ReceiveBuffers(() -> false));
@@ -68,22 +78,39 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(Address address, Connection.Handler handler) {
-    if (credentials != null && credentials.tryClaimReload()) {
-      // A client has no thread that polls the files. If this attempt fails, the next has the new
-      // ones.
-      eventLoop.observe(
-          eventLoop.submitLookup(
-              () -> {
-                credentials.reloadFiles();
-                return credentials;
-              }),
-          unused -> {},
-          failure -> LOG.warn("Cannot reload the TLS files", failure));
-    }
     // Responses are bounded by the requests in flight, so each connection has its own budget.
     FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
     NettyConnection connection =
         new NettyConnection(eventLoop, MAX_FRAME_BYTES, budget, ALLOCATOR, handler);
+    if (credentials != null && reload.isDone() && credentials.tryClaimReload()) {
+      startReload(credentials); // A client has no thread that polls the files.
+    }
+    if (reloadWait.isDone()) {
+      resolveAndConnect(connection, address);
+    } else {
+      eventLoop.observe(
+          reloadWait, unused -> resolveAndConnect(connection, address), connection::fail);
+    }
+    return connection;
+  }
+
+  private void startReload(TlsCredentials reloaded) {
+    CompletableFuture<Void> wait = new CompletableFuture<>();
+    eventLoop.schedule(RELOAD_TIMEOUT_NANOS, () -> wait.complete(null));
+    reloadWait = wait;
+    reload =
+        eventLoop.submitLookup(
+            () -> {
+              reloaded.reloadFiles();
+              return reloaded;
+            });
+    eventLoop.observe(
+        reload,
+        unused -> wait.complete(null),
+        failure -> LOG.warn("Cannot reload the TLS files", failure));
+  }
+
+  private void resolveAndConnect(NettyConnection connection, Address address) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
       new Connector(connection, address, List.of(literal)).openNextSocket();
@@ -93,7 +120,6 @@ final class NettyNetwork implements Network {
           records -> new Connector(connection, address, records).openNextSocket(),
           connection::fail);
     }
-    return connection;
   }
 
   /** Tries the DNS records of an address in turn, until one accepts the connection. */

@@ -80,9 +80,25 @@ final class SocketRelay {
     toOwner.add(() -> connection.open(acceptor));
     DeliveryBatcher.Source source = deliveries.createSource();
     return new Connection.Handler() {
+      private boolean isFrameIncomplete;
+      private long lastKeepAliveNanos;
+
+      /** On a slow link, the client's keep-alive waits behind the frame that is arriving. */
+      @Override
+      public void onPartialFrame() {
+        long nowNanos = relayLoop.getMonotonicNanos();
+        if (!isFrameIncomplete) {
+          isFrameIncomplete = true;
+          lastKeepAliveNanos = nowNanos;
+        } else if (nowNanos - lastKeepAliveNanos >= KeepAliveSender.INTERVAL_NANOS) {
+          lastKeepAliveNanos = nowNanos;
+          socket.sendKeepAlive();
+        }
+      }
 
       @Override
       public void onFrame(ByteBuf frame) {
+        isFrameIncomplete = false;
         if (Connection.isKeepAlive(frame)) {
           keepAlives.addReceiver(socket);
           socket.sendKeepAlive();

@@ -69,6 +69,7 @@ public final class TlsCredentials {
    * lesser role are logged and ignored.
    */
   public synchronized void reloadFiles() {
+    lastReloadNanos.set(System.nanoTime());
     try {
       TlsMaterial loaded = loader.loadMaterial();
       if (!loaded.hasSameCertificates(material)) {

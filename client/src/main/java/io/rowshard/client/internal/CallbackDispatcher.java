@@ -1,5 +1,6 @@
 package io.rowshard.client.internal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.client.ErrorCode;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Futures become done in dispatch order, which lets a flush promise that earlier writes' futures
  * are done. One worker at a time owns the queue. If a callback blocks it, a new worker takes over,
- * so a callback may wait for another write, a flush or a close.
+ * so a callback may wait for another write, a flush or a close. A future for which a callback waits
+ * may become done earlier; see {@link Completion}.
  */
 public final class CallbackDispatcher {
   private static final long STALL_CHECK_NANOS = MILLISECONDS.toNanos(10);
@@ -26,6 +28,12 @@ public final class CallbackDispatcher {
   private static final int MAX_BACKLOG = 1 << 18;
 
   private static final Consumer<Completion<?>> DELIVERY = Completion::deliverOutcome;
+
+  private static final ThreadLocal<Boolean> IS_CALLBACK_THREAD =
+      ThreadLocal.withInitial(() -> false);
+
+  /** The separate queue of failure listener calls. Null in that queue itself. */
+  private final @Nullable CallbackDispatcher listenerDispatcher;
 
   private final EventLoop loop;
   private final Executor workers;
@@ -54,8 +62,24 @@ public final class CallbackDispatcher {
 
   /** Creates a dispatcher; {@code workers} must start each task without waiting for another. */
   public CallbackDispatcher(EventLoop loop, Executor workers) {
+    this(loop, workers, new CallbackDispatcher(loop, workers, null));
+  }
+
+  private CallbackDispatcher(
+      EventLoop loop, Executor workers, @Nullable CallbackDispatcher listenerDispatcher) {
     this.loop = loop;
     this.workers = workers;
+    this.listenerDispatcher = listenerDispatcher;
+  }
+
+  /** Returns whether the calling thread belongs to the workers of any dispatcher. */
+  static boolean isCallbackThread() {
+    return IS_CALLBACK_THREAD.get();
+  }
+
+  /** Queues a call of a failure listener, which delays no outcome. Must be called on the loop. */
+  void dispatchNotification(Completion<Void> notification) {
+    requireNonNull(listenerDispatcher).dispatch(notification, null, null);
   }
 
   /** Queues the outcome of {@code completion}. Must be called on the loop. */
@@ -67,7 +91,7 @@ public final class CallbackDispatcher {
 
   /** Queues a completion that has its outcome, at most once. If this throws, it is not queued. */
   public void dispatch(Completion<?> completion) {
-    if (completion.isDispatched) {
+    if (completion.isDispatched()) {
       return;
     }
     if (batchTail == null) {
@@ -77,15 +101,18 @@ public final class CallbackDispatcher {
     } else {
       batchTail.nextCompletion = completion;
     }
-    completion.isDispatched = true;
     batchTail = completion;
     batchCount++;
+    completion.markDispatched();
   }
 
   /** Resumes the delivery after an exception on the loop, which may have lost a timer. */
   public void resumeDelivery() {
     isStallCheckScheduled = false;
     ensureWorker(false);
+    if (listenerDispatcher != null) {
+      listenerDispatcher.resumeDelivery();
+    }
   }
 
   private void publishBatch() {
@@ -112,12 +139,14 @@ public final class CallbackDispatcher {
 
   /** Returns whether the calling thread should wait for callbacks before it writes more. */
   public boolean isBacklogged() {
-    if (!isBacklogged) {
-      return false;
-    }
-    synchronized (this) {
-      return !workerThreads.contains(Thread.currentThread());
-    }
+    CallbackDispatcher listeners = requireNonNull(listenerDispatcher);
+    return (isBacklogged || listeners.isBacklogged)
+        && !isWorkerThread()
+        && !listeners.isWorkerThread();
+  }
+
+  private synchronized boolean isWorkerThread() {
+    return workerThreads.contains(Thread.currentThread());
   }
 
   /**
@@ -202,6 +231,7 @@ public final class CallbackDispatcher {
   }
 
   private synchronized void registerWorker(Thread thread) {
+    IS_CALLBACK_THREAD.set(true);
     workerThreads.add(thread);
   }
 

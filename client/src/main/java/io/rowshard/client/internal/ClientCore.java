@@ -56,7 +56,7 @@ public final class ClientCore {
   private final WritePipeline pipeline;
   private final Operations operations;
   private final AsyncAdmin admin;
-  private final Completion<Void> closed = new Completion<>();
+  private final Completion<Void> closed = new Completion<>(/* isBarrier= */ true);
 
   // Replaced by each restart.
   private Cluster cluster;
@@ -64,8 +64,9 @@ public final class ClientCore {
   private RowReader reader;
 
   private boolean isStopped;
+  private EventLoop.@Nullable Timer closeTimer;
 
-  /** Guarded by {@link #operations}. */
+  /** The request with the earliest deadline. Guarded by {@link #operations}. */
   private @Nullable CloseRequest closeRequest;
 
   private record CloseRequest(Duration timeout, long deadlineNanos) {}
@@ -108,6 +109,7 @@ public final class ClientCore {
     reader = new RowReader(context, cluster, monitor, operations);
     context.counters().unhealthyServers = List.of();
     isStopped = false;
+    closeTimer = null;
     pipeline.restart(cluster, monitor);
     operations.restart(cluster, cause);
     synchronized (operations) {
@@ -268,7 +270,7 @@ public final class ClientCore {
     CloseRequest request = new CloseRequest(timeout, context.getNowNanos() + timeoutNanos);
     pipeline.getBuffer().close();
     synchronized (operations) {
-      if (closeRequest == null) {
+      if (closeRequest == null || request.deadlineNanos() < closeRequest.deadlineNanos()) {
         operations.close();
         context.loop().execute(() -> startClose(request));
         closeRequest = request; // Last, so that a call that has thrown can be repeated.
@@ -278,11 +280,18 @@ public final class ClientCore {
   }
 
   private void startClose(CloseRequest request) {
+    if (isStopped) {
+      return;
+    }
+    if (closeTimer != null) {
+      closeTimer.cancel();
+    }
     EventLoop loop = context.loop();
     EventLoop.Timer timer =
         loop.schedule(
             Math.max(0, request.deadlineNanos() - context.getNowNanos()),
             () -> stop(request.timeout()));
+    closeTimer = timer;
     pipeline.flush(
         () -> {
           if (!isStopped) {
@@ -293,6 +302,9 @@ public final class ClientCore {
   }
 
   private void stop(Duration timeout) {
+    if (isStopped) {
+      return;
+    }
     isStopped = true;
     pipeline.close("the client was closed with timeout=" + timeout);
     operations.stop();

@@ -85,7 +85,7 @@ public final class FailureLog {
       CompletableFuture<Void> recorded =
           CompletableFuture.allOf(
               allRecorded, notification.thenRun(prepareNotification(failure, batch)));
-      dispatcher.dispatch(notification, null, null);
+      dispatcher.dispatchNotification(notification);
       allRecorded = recorded;
       // Before the listener runs, because a flush in a listener does not wait for it.
       reports.addToBatch(failure, batch);
@@ -114,7 +114,7 @@ public final class FailureLog {
   CompletableFuture<Void> reportAfter(CompletableFuture<Void> outcomes, boolean isClose) {
     Batch batch = endBatch();
     try {
-      return new FlushFuture(this, batch, isClose).completeAfter(outcomes);
+      return new FlushFuture(this, dispatcher, batch, isClose).completeAfter(outcomes);
     } catch (OutOfMemoryError e) {
       reports.abandonReport(batch);
       throw e;

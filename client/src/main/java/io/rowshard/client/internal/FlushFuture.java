@@ -20,8 +20,8 @@ final class FlushFuture extends FlushStage<Void> {
   private boolean isReportTaken;
   private @Nullable FlushException takenReport;
 
-  FlushFuture(FailureLog failureLog, Batch batch, boolean isClose) {
-    super(failureLog.reports, batch);
+  FlushFuture(FailureLog failureLog, CallbackDispatcher dispatcher, Batch batch, boolean isClose) {
+    super(failureLog.reports, dispatcher, batch);
     this.isClose = isClose;
     listenerWait = failureLog.prepareListenerWait();
   }

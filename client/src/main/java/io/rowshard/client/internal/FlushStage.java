@@ -1,6 +1,7 @@
 package io.rowshard.client.internal;
 
 import io.rowshard.client.FlushException;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.FlushReports.Batch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 class FlushStage<T> extends CompletableFuture<T> {
   final FlushReports reports;
   final Batch batch;
+  private final CallbackDispatcher dispatcher;
 
-  FlushStage(FlushReports reports, Batch batch) {
+  FlushStage(FlushReports reports, CallbackDispatcher dispatcher, Batch batch) {
+    this.dispatcher = dispatcher;
     this.reports = reports;
     this.batch = batch;
   }
@@ -40,7 +43,7 @@ class FlushStage<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new FlushStage<>(reports, batch);
+    return new FlushStage<>(reports, dispatcher, batch);
   }
 
   @Override
@@ -68,9 +71,22 @@ class FlushStage<T> extends CompletableFuture<T> {
     }
   }
 
+  /** Throws where a blocking flush would, and then leaves the failures to the next flush. */
+  private void checkCanWait() {
+    if (!isDone()) {
+      try {
+        dispatcher.checkCanAwaitCompletion();
+      } catch (RowshardException e) {
+        reports.abandonReport(batch);
+        throw e;
+      }
+    }
+  }
+
   @Override
   public T get() throws InterruptedException, ExecutionException {
     reports.markRetrieved(batch);
+    checkCanWait();
     try {
       return super.get();
     } catch (InterruptedException e) {
@@ -94,6 +110,7 @@ class FlushStage<T> extends CompletableFuture<T> {
   @Override
   public T join() {
     reports.markRetrieved(batch);
+    checkCanWait();
     return super.join();
   }
 

@@ -22,7 +22,7 @@ public final class Operations {
   /** A task from its admission to its outcome. */
   private final class Call<T> implements Runnable {
     final Supplier<CompletableFuture<T>> task;
-    final Completion<T> result = new Completion<>();
+    final Completion<T> result;
 
     /** Null if the result completes on the loop. */
     final @Nullable CallbackDispatcher dispatcher;
@@ -36,6 +36,7 @@ public final class Operations {
       this.task = task;
       this.dispatcher = dispatcher;
       this.survivesRestart = survivesRestart;
+      result = new Completion<>(/* isBarrier= */ survivesRestart); // Only a flush survives.
     }
 
     @Override

@@ -95,6 +95,13 @@ public final class SupervisedNetwork implements Network {
     }
 
     @Override
+    public void onPartialFrame() {
+      if (loop.isRunning(generation)) {
+        handler.onPartialFrame();
+      }
+    }
+
+    @Override
     public void onClose(IOException cause) {
       loop.getConnectionClosers().remove(closer);
       if (loop.isRunning(generation)) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * order and never repeated. Confined to the event loop.
  *
  * <p>If a call times out and no response has arrived since it was sent, the connection is closed
- * and its other calls fail, so that a dead connection is never reused.
+ * and its other calls fail, so that a dead connection is never reused. A part of a response counts
+ * as one. So does a keep-alive for {@link #call}, whose request may wait behind a large one.
  */
 public final class RpcChannel {
   private static final long LOCAL_STALL_NANOS = MILLISECONDS.toNanos(100);
@@ -35,7 +36,10 @@ public final class RpcChannel {
   private boolean open;
   private boolean isPeerIncompatible;
   private int nextCallId;
+
+  /** Includes each part of a response that arrives in several. */
   private long responseCount;
+
   private long keepAliveCount;
   private long lastExtensionNanos;
 
@@ -48,16 +52,23 @@ public final class RpcChannel {
     final int callId;
     final Method<?, R> method;
     final long responseCountAtSend;
+    final long keepAliveCountAtSend;
     long deadlineNanos;
 
     /** Set if the deadline is extended while the peer shows progress. */
     @Nullable Extension extension;
 
-    Call(int callId, Method<?, R> method, long deadlineNanos, long responseCountAtSend) {
+    Call(
+        int callId,
+        Method<?, R> method,
+        long deadlineNanos,
+        long responseCountAtSend,
+        long keepAliveCountAtSend) {
       this.callId = callId;
       this.method = method;
       this.deadlineNanos = deadlineNanos;
       this.responseCountAtSend = responseCountAtSend;
+      this.keepAliveCountAtSend = keepAliveCountAtSend;
     }
   }
 
@@ -94,7 +105,10 @@ public final class RpcChannel {
     return isPeerIncompatible;
   }
 
-  /** Returns the number of responses and keep-alives received so far, over all connections. */
+  /**
+   * Returns the number of responses, parts of responses and keep-alives received so far, over all
+   * connections.
+   */
   public long getReceivedFrameCount() {
     return responseCount + keepAliveCount;
   }
@@ -136,7 +150,7 @@ public final class RpcChannel {
       connection = network.connect(address, new ResponseHandler());
     }
     long deadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
-    Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, responseCount);
+    Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, responseCount, keepAliveCount);
     calls.put(call.callId, call);
     connection.send(
         Frames.encode(
@@ -212,7 +226,8 @@ public final class RpcChannel {
       }
       calls.remove(call.callId);
       Code code = open ? Code.TIMEOUT : Code.UNREACHABLE;
-      if (call.responseCountAtSend == responseCount) {
+      if (call.responseCountAtSend == responseCount
+          && (call.extension != null || call.keepAliveCountAtSend == keepAliveCount)) {
         disconnect(new IOException("the peer is silent"));
       }
       call.completeExceptionally(new RpcException(code, describeCall(call) + " timed out"));
@@ -264,6 +279,11 @@ public final class RpcChannel {
       } catch (IOException | IndexOutOfBoundsException e) {
         disconnect(new IOException("malformed response: " + e.getMessage(), e));
       }
+    }
+
+    @Override
+    public void onPartialFrame() {
+      responseCount++;
     }
 
     private <R> void completeCall(Call<R> call, int tag, ByteBuf body) throws IOException {

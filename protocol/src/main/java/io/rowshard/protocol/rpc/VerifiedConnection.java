@@ -92,6 +92,13 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     }
   }
 
+  @Override
+  public void onPartialFrame() {
+    if (verified) {
+      handler.onPartialFrame();
+    }
+  }
+
   private static Handshake decodeHandshake(ByteBuf body) throws IOException {
     if (body.readableBytes() > MAX_HANDSHAKE_BYTES) {
       throw new IOException(

@@ -10,10 +10,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -78,8 +78,12 @@ public final class LocationCache {
     return routesByTable.get(table);
   }
 
-  Set<String> getCachedTableNames() {
-    return routesByTable.keySet();
+  /** Returns the tables that have routes, in ascending order of their routes' version. */
+  List<String> getCachedTableNames() {
+    return routesByTable.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().version))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**

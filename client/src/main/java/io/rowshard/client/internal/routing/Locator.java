@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.CodedOutputStream;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.GetMapResponse;
@@ -18,6 +20,7 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.runtime.StepTimer;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,9 @@ public final class Locator {
 
   /** Bounds the handshakes with which a client learns that a large cluster refuses it. */
   private static final int MAX_REFUSAL_COUNT = 16;
+
+  /** Bounds the encoding of a map request without its table names. */
+  private static final int MAX_SCALAR_FIELD_BYTES = 64;
 
   private final ClientContext context;
   private final LocationCache cache;
@@ -67,10 +73,19 @@ public final class Locator {
   /** Whether a caller since the last fetch needs every change, and not only an eviction. */
   private boolean needsAnyChange;
 
+  /**
+   * Whether a caller has watched the map since all cached routes were last up to date. It outlasts
+   * the fetches of missing tables, which refresh no cached route.
+   */
+  private boolean hasUnservedWatch;
+
   private long lastResponseNanos = Long.MIN_VALUE;
   private long lastStartNanos;
   private long lastChangeNanos;
   private boolean wasLastPollEmpty;
+
+  /** Makes cached and missing tables alternate while both need a fetch. */
+  private boolean wasLastFetchRefresh;
 
   /** The consecutive long polls whose server went silent, as when a whole rack fails. */
   private int silentPollCount;
@@ -134,6 +149,7 @@ public final class Locator {
    * waitStartNanos}. Callers repeat this while they wait.
    */
   public void watchMap(long waitStartNanos) {
+    hasUnservedWatch = true;
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
       replacedPollChannel = fetch.channel;
       endFetch(fetch);
@@ -159,6 +175,7 @@ public final class Locator {
    * knows every owner until a server is evicted, so a single poll serves a long overload.
    */
   public void watchEviction(long waitStartNanos) {
+    hasUnservedWatch = true;
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
       fetch.renewSilenceCheck();
     } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()) {
@@ -312,10 +329,15 @@ public final class Locator {
     GetMapRequest.Builder request =
         GetMapRequest.newBuilder().setRequireCurrent(waiters.needsCurrentMap());
     Set<String> missingTables = waiters.findMissingTables();
-    if (missingTables.isEmpty()) {
-      request.setVersion(cache.getOldestVersion()).addAllTableNames(cache.getCachedTableNames());
+    if (missingTables.isEmpty()
+        || (hasUnservedWatch && hasOutdatedRoutes() && !wasLastFetchRefresh)) {
+      Set<String> cachedTables = new LinkedHashSet<>(waiters.findCachedTables());
+      cachedTables.addAll(cache.getCachedTableNames());
+      addTableNames(request.setVersion(cache.getOldestVersion()), cachedTables);
+      wasLastFetchRefresh = true;
     } else {
-      request.addAllTableNames(missingTables);
+      addTableNames(request, missingTables);
+      wasLastFetchRefresh = false;
     }
     if (waiters.isEmpty()) {
       request
@@ -341,6 +363,23 @@ public final class Locator {
             failure -> handleFailure(started, failure));
   }
 
+  private boolean hasOutdatedRoutes() {
+    return cache.getOldestVersion() < cache.getVersion();
+  }
+
+  /** Adds the first {@code tableNames} that fit one request. Later fetches request the others. */
+  private static void addTableNames(GetMapRequest.Builder request, Set<String> tableNames) {
+    int remainingBytes = Methods.GET_MAP.maxRequestBytes() - MAX_SCALAR_FIELD_BYTES;
+    for (String name : tableNames) {
+      int sizeBytes =
+          CodedOutputStream.computeStringSize(GetMapRequest.TABLE_NAMES_FIELD_NUMBER, name);
+      if (sizeBytes <= remainingBytes) {
+        request.addTableNames(name);
+        remainingBytes -= sizeBytes;
+      }
+    }
+  }
+
   /**
    * A server that fails during a poll is noticed only when that is overdue, so the first poll is
    * short. After a silent one the map has probably changed already.
@@ -360,6 +399,7 @@ public final class Locator {
     endFetch(finished);
     long nowNanos = context.getNowNanos();
     failureRetries.recordProgress();
+    channels.clearFetchFailures();
     lastResponseNanos = nowNanos;
     isClusterDown = false;
     refusalCount = 0;
@@ -375,6 +415,7 @@ public final class Locator {
     }
     if (isChanged) {
       lastChangeNanos = nowNanos;
+      hasUnservedWatch &= hasOutdatedRoutes();
     }
     wasLastPollEmpty = finished.isLongPoll() && !isChanged;
     clock.addSample(response.getClusterTimeMillis(), nowNanos - finished.startNanos);
@@ -402,13 +443,17 @@ public final class Locator {
     endFetch(failed);
     long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
-    channels.avoidServer(failed.channel.getAddress());
+    channels.recordFetchFailure(failed.channel.getAddress());
     isClusterDown =
         RpcException.getCode(failure) == Code.CONNECTION_REFUSED && !channels.hasResponsiveServer();
-    nextFetchNanos =
-        isClusterDown && cache.getVersion() > 0 && !channels.mayReachAnyServer()
-            ? nowNanos + chooseRestartPollNanos()
-            : failureRetries.recordFailure(failure, nowNanos);
+    if (isClusterDown && cache.getVersion() > 0 && !channels.mayReachAnyServer()) {
+      nextFetchNanos = nowNanos + chooseRestartPollNanos();
+    } else if (isSilentBootstrapServer(failed.channel, failure)
+        && channels.hasUntriedBootstrapServer()) {
+      nextFetchNanos = nowNanos; // Its silence is no reason to wait longer for the next server.
+    } else {
+      nextFetchNanos = failureRetries.recordFailure(failure, nowNanos);
+    }
     // With TLS 1.3, a server refuses a certificate only after the client's handshake has finished.
     boolean isRefused =
         RpcException.getCode(failure) == Code.PERMISSION_DENIED
@@ -426,6 +471,13 @@ public final class Locator {
       waiters.failThrough(Long.MAX_VALUE, new RpcException(Code.PERMISSION_DENIED, lastFailure));
     }
     timer.runBy(getFetchDueNanos());
+  }
+
+  private boolean isSilentBootstrapServer(RpcChannel channel, IOException failure) {
+    Code code = RpcException.getCode(failure);
+    return cache.getVersion() == 0
+        && channel.getReceivedFrameCount() == 0
+        && (code == Code.TIMEOUT || code == Code.UNREACHABLE);
   }
 
   /**

@@ -80,6 +80,18 @@ final class MapWaiters {
     return missingTables;
   }
 
+  /** Returns the tables whose cached routes a waiter needs to be refreshed. */
+  List<String> findCachedTables() {
+    List<String> cachedTables = new ArrayList<>();
+    for (Waiter waiter : waiters) {
+      String table = waiter.table();
+      if (table != null && cache.getRoutes(table) != null) {
+        cachedTables.add(table);
+      }
+    }
+    return cachedTables;
+  }
+
   /** Completes the waiters that {@code fetch} has answered. The cache must reflect its response. */
   void completeAnswered(MapFetch fetch, List<String> deniedTables) {
     needsCurrentMap = false;
@@ -124,6 +136,9 @@ final class MapWaiters {
     } else if (cache.getTable(table) == null) {
       failIfMapIsCurrent(
           waiter, fetch, new RpcException(Code.NOT_FOUND, "table '" + table + "' does not exist"));
+    } else if (fetch.request.getVersion() > 0) {
+      // A refresh of the cached tables may have preceded the request that confirms a denial.
+      needsCurrentMap |= fetch.request.getRequireCurrent();
     }
   }
 

@@ -8,8 +8,10 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,10 @@ public final class ServerChannels {
   private final LocationCache cache;
   private final Map<Address, RpcChannel> channels = new LinkedHashMap<>();
   private final Map<Address, Long> avoidedUntilNanos = new HashMap<>();
+
+  /** The servers whose map request has failed since the last map arrived. */
+  private final Set<Address> failedSources = new LinkedHashSet<>();
+
   private @Nullable RpcChannel lastResponder;
 
   ServerChannels(
@@ -51,13 +57,37 @@ public final class ServerChannels {
     avoidedUntilNanos.put(address, loop.getMonotonicNanos() + AVOID_NANOS);
   }
 
+  /** Like {@link #avoidServer}, and makes {@link #chooseChannel} try all other servers first. */
+  void recordFetchFailure(Address address) {
+    avoidServer(address);
+    failedSources.add(address);
+  }
+
+  void clearFetchFailures() {
+    failedSources.clear();
+  }
+
+  boolean hasUntriedBootstrapServer() {
+    return !failedSources.containsAll(bootstrapServers);
+  }
+
+  private List<Address> listUntried(List<Address> servers) {
+    return servers.stream().filter(address -> !failedSources.contains(address)).toList();
+  }
+
   /**
    * Returns the channel of a random live server, other than {@code excluded} if possible. Bootstrap
    * servers are the fallback, so the client recovers even if all the servers it knows are gone.
    */
   public RpcChannel chooseChannel(@Nullable Address excluded) {
     List<Address> liveServers = cache.getLiveServers();
-    Address address = chooseResponsive(liveServers, excluded);
+    Address address = chooseResponsive(listUntried(liveServers), excluded);
+    if (address == null) {
+      address = chooseResponsive(listUntried(bootstrapServers), excluded);
+    }
+    if (address == null) {
+      address = chooseResponsive(liveServers, excluded);
+    }
     if (address == null) {
       address = chooseResponsive(bootstrapServers, excluded);
     }
@@ -71,6 +101,7 @@ public final class ServerChannels {
   public void recordReply(RpcChannel channel) {
     lastResponder = channel;
     avoidedUntilNanos.remove(channel.getAddress());
+    failedSources.remove(channel.getAddress());
   }
 
   /**

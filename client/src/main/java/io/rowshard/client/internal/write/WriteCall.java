@@ -43,6 +43,9 @@ final class WriteCall {
 
   int sizeBytes = WriteRequest.HEADER_BYTES;
 
+  /** The part of {@link #sizeBytes} that lists the sequences of unknown writes. */
+  private int unknownListBytes;
+
   /** How long the server may delay this request; 0 if a caller waits for it. */
   int maxDelayMicros;
 
@@ -54,15 +57,22 @@ final class WriteCall {
     this.sendNanos = sendNanos;
   }
 
+  /** Returns the size that limits apply to. Lists of unknown writes must not displace the rows. */
+  int getChargedBytes() {
+    return sizeBytes - unknownListBytes;
+  }
+
   boolean hasCapacity(long limitBytes) {
-    return sizeBytes < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
+    return getChargedBytes() < limitBytes && writes.size() < Limits.MAX_REQUEST_MUTATION_COUNT;
   }
 
   /** Adds the oldest writes of {@code queue}: at least one, and more up to {@code limitBytes}. */
   void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
     ranges.add(queue);
     queue.sentCount = 0;
-    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + queue.getUnknownWrites().size() * Long.BYTES;
+    int listBytes = queue.getUnknownWrites().size() * Long.BYTES;
+    unknownListBytes += listBytes;
+    sizeBytes += WriteRequest.BATCH_HEADER_BYTES + listBytes;
     // A range that refused everything may do so again, so one row probes it.
     long rangeLimitBytes = queue.isRefusing ? 0 : limitBytes;
     long predecessorMillis = 0;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.CreditResponse;
 import io.rowshard.protocol.rpc.Method;
@@ -198,11 +199,17 @@ final class WriteSender {
 
   /**
    * A request on a working connection is neither lost nor left unanswered, so to repeat it only
-   * adds to a slow server's work.
+   * adds to the work of a slow server or link.
    */
   private <Q, R> CompletableFuture<R> callServer(
       ServerQueue server, Method<Q, R> method, Q request, long waitNanos, long nowNanos) {
     long timeoutNanos = server.retries.getRequestTimeoutNanos();
+    // A backlog may still be in transit on a slow link, and a retry would start it from the
+    // beginning.
+    long finalTimeoutNanos =
+        server.sizeBytes > Limits.MIN_CREDIT_BYTES
+            ? context.deliveryTimeoutNanos()
+            : Math.max(timeoutNanos, context.deliveryTimeoutNanos() / 3);
     return server
         .health
         .getChannel()
@@ -211,7 +218,7 @@ final class WriteSender {
             request,
             context.alignTimeout(nowNanos + waitNanos + timeoutNanos / 2) - nowNanos,
             timeoutNanos / 2,
-            waitNanos + Math.max(timeoutNanos, context.deliveryTimeoutNanos() / 3));
+            waitNanos + finalTimeoutNanos);
   }
 
   private void requestCredit(ServerQueue server, boolean waitsForRange, long nowNanos) {

@@ -1,0 +1,174 @@
+package io.rowshard.client;
+
+import static io.rowshard.client.ClientSimulation.createIncrement;
+import static io.rowshard.client.ClientSimulation.encode;
+import static java.time.Duration.ofMillis;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.NettyRuntime;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Callbacks and failure listeners that block, on real threads. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BlockingCallbackTest {
+  /** Exceeds the limit of 256 callback threads. */
+  private static final int CALLBACK_COUNT = 300;
+
+  private static final int SHORT_CALLBACK_COUNT = 1_000;
+
+  private final NettyRuntime runtime = NettyRuntime.create("fake-server", NettyRuntime::halt);
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private ClientConfig.Builder config;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Address address;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", probe.getLocalPort());
+    }
+    runtime.call(
+        () -> {
+          FakeCluster cluster = new FakeCluster();
+          cluster.addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
+          cluster.createTable("t");
+          return address;
+        });
+    config = ClientConfig.builder().bootstrapServers(address.toString()).linger(ofMillis(1));
+  }
+
+  @AfterEach
+  void stopServer() {
+    release.complete(null);
+    runtime.close();
+  }
+
+  @Test
+  void moreCallbacksThanThreadsMayWaitForWritesAndReads() throws Exception {
+    RowshardClient client = RowshardClient.connect(config.build());
+
+    writeWithCallbacks(
+            client,
+            CALLBACK_COUNT,
+            () -> {
+              client.write(createIncrement("b")).join();
+              Blocking.await(client.write(createIncrement("b")).thenApply(result -> 1).copy());
+              client.getAsync("t", encode("b")).join();
+            })
+        .get(60, SECONDS);
+
+    assertThat(client.get("t", encode("b")).orElseThrow().getLong("n"))
+        .isEqualTo(2 * CALLBACK_COUNT);
+    client.close();
+  }
+
+  @Test
+  void lastCallbackThreadCannotWaitForAnAsynchronousFlush() {
+    RowshardClient client = RowshardClient.connect(config.build());
+
+    var callbacks = writeWithCallbacks(client, CALLBACK_COUNT, () -> client.flushAsync().join());
+
+    assertThatThrownBy(() -> callbacks.get(60, SECONDS))
+        .hasMessageContaining("all 256 callback threads");
+    client.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The client cannot detect a wait for a future that it has not created",
+      withExceptions = TimeoutException.class)
+  void moreCallbacksThanThreadsMayWaitForCombinedFutures() throws Exception {
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      try {
+        writeWithCallbacks(
+                client,
+                CALLBACK_COUNT,
+                () -> CompletableFuture.anyOf(client.write(createIncrement("b")), release).join())
+            .get(10, SECONDS);
+      } finally {
+        release.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void blockedListenersDelayNoOutcome() throws Exception {
+    AtomicInteger notifiedCount = new AtomicInteger();
+    config.failureListener(
+        failure -> {
+          release.join();
+          notifiedCount.incrementAndGet();
+        });
+    ClientResources resources = ClientResources.create(1);
+    RowshardClient client = RowshardClient.connect(config.resources(resources).build());
+    var failedWrites =
+        IntStream.range(0, CALLBACK_COUNT)
+            .mapToObj(i -> client.write(new Increment("absent", encode("a")).add("n", 1)))
+            .toArray(CompletableFuture<?>[]::new);
+
+    assertThatThrownBy(() -> CompletableFuture.allOf(failedWrites).get(60, SECONDS))
+        .hasCauseInstanceOf(WriteException.class);
+    assertThat(client.write(createIncrement("a")).get().getLong("n")).isOne();
+
+    release.complete(null);
+    resources.close();
+    assertThat(notifiedCount).hasValue(CALLBACK_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One thread runs the callbacks of all futures in order",
+      withExceptions = AssertionError.class)
+  void shortCallbacksOfFuturesDelayNoLaterOutcome() throws Exception {
+    AtomicInteger finishedCount = new AtomicInteger();
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      var unused =
+          writeWithCallbacks(
+              client,
+              SHORT_CALLBACK_COUNT,
+              () -> {
+                Uninterruptibles.sleepUninterruptibly(ofMillis(2));
+                finishedCount.incrementAndGet();
+              });
+
+      client.write(createIncrement("a")).get();
+
+      assertThat(finishedCount).hasValueLessThan(SHORT_CALLBACK_COUNT / 2);
+    }
+  }
+
+  /** Blocks the server meanwhile, so that no callback runs on the calling thread. */
+  private CompletableFuture<Void> writeWithCallbacks(
+      RowshardClient client, int writeCount, Runnable callback) {
+    CompletableFuture<Void> serverBlocked = new CompletableFuture<>();
+    CompletableFuture<Void> registered = new CompletableFuture<>();
+    runtime
+        .getEventLoop()
+        .execute(
+            () -> {
+              serverBlocked.complete(null);
+              registered.join();
+            });
+    serverBlocked.join();
+    var callbacks =
+        IntStream.range(0, writeCount)
+            .mapToObj(i -> client.write(createIncrement("a")).thenRun(callback))
+            .toArray(CompletableFuture<?>[]::new);
+    registered.complete(null);
+    return CompletableFuture.allOf(callbacks);
+  }
+}
