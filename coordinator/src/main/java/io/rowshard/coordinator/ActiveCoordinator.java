@@ -148,7 +148,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void runTick() {
     clocks.pollClocks();
-    expiryTime.advanceTo(clocks.getTime(), clocks.findExpiryLimitMillis());
+    expiryTime.advanceTo(
+        clocks.getTime(), clocks.findExpiryLimitMillis(), clocks.getRejectedStepMillis());
     evaluateHealth();
     assigner.cancelStaleMoves();
     drainer.drainServers();

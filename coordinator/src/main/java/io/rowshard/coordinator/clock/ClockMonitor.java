@@ -239,13 +239,17 @@ public final class ClockMonitor {
 
   /**
    * Returns the upper bound of the time, which slow clocks cannot lower, or 0 if there is none or
-   * it may come from a fast clock.
+   * it may come from a fast clock. During a rejected step, the measured time is that bound.
    */
   public long findPreciseLatestMillis() {
     ClusterTime time = getTime();
-    return time.getLatestMillis() - time.getInitialMillis() <= ClockVote.TOLERANCE_MILLIS
-        ? time.getLatestMillis()
-        : 0;
+    long latestMillis = rejectedStepMillis == 0 ? time.getLatestMillis() : time.getMeasuredMillis();
+    return latestMillis - time.getInitialMillis() <= ClockVote.TOLERANCE_MILLIS ? latestMillis : 0;
+  }
+
+  /** Returns how far the last vote was ahead of the measured time, or 0 if it was not rejected. */
+  public long getRejectedStepMillis() {
+    return rejectedStepMillis;
   }
 
   public ClockStatus getStatus() {

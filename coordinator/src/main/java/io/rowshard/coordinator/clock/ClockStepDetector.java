@@ -9,7 +9,7 @@ import io.rowshard.runtime.EventLoop;
  */
 final class ClockStepDetector {
   /** The error of the measured time: the vote's tolerance and three calls of up to 1 s. */
-  private static final long MAX_ERROR_MILLIS = ClockVote.TOLERANCE_MILLIS + 3_000;
+  static final long MAX_ERROR_MILLIS = ClockVote.TOLERANCE_MILLIS + 3_000;
 
   private final ExtrapolatedTime measuredTime;
 

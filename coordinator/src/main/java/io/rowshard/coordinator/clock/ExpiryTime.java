@@ -72,8 +72,10 @@ public final class ExpiryTime {
    * Advances to the time that a majority of the machines say has passed.
    *
    * @param serverLimitMillis the highest limit that a running server holds, or 0
+   * @param rejectedStepMillis the step of the clocks that {@code time} ignores, or 0
    */
-  public void advanceTo(ClusterTime time, long serverLimitMillis) {
+  public void advanceTo(ClusterTime time, long serverLimitMillis, long rejectedStepMillis) {
+    boolean mayAdvance = ClockStepPauses.applyVote(metadata, time, rejectedStepMillis);
     if (time.getLatestMillis() != 0) {
       // Until a new cluster has a table, most of its machines may not have registered.
       boolean hasTables = metadata.streamStoredTables().findAny().isPresent();
@@ -83,7 +85,7 @@ public final class ExpiryTime {
               ? Math.min(time.getLatestMillis(), computeReachableMillis(time, serverLimitMillis))
               : time.getEarliestMillis();
       limitNanos = loop.getMonotonicNanos();
-      if (hasTables) {
+      if (hasTables && mayAdvance) {
         commitStep(Math.min(time.getEarliestMillis(), limitMillis));
       }
     }

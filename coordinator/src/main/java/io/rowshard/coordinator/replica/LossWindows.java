@@ -3,6 +3,7 @@ package io.rowshard.coordinator.replica;
 import com.google.common.collect.ImmutableList;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.CommitMark;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
@@ -75,7 +76,8 @@ final class LossWindows {
    */
   static Stream<TimeWindow> findInRuns(
       TableInfo table, RangeRecord range, Predicate<FileInfo> isLost) {
-    boolean isOrderedByTime = !range.getCoversRemovedBounds() && table.getExpiryPausesCount() == 0;
+    boolean isOrderedByTime =
+        !range.getCoversRemovedBounds() && !TableExpiry.hasSnapshotPause(table);
     Stream.Builder<TimeWindow> windows = Stream.builder();
     long startMillis = NO_BOUND;
     long newestMillis = NO_BOUND;

@@ -56,6 +56,11 @@ public final class TableExpiry {
     return resultMillis;
   }
 
+  /** Returns whether {@code table} belongs to a snapshot or was restored from one. */
+  public static boolean hasSnapshotPause(TableInfo table) {
+    return table.getExpiryPausesList().stream().anyMatch(pause -> !pause.getClockStep());
+  }
+
   private static boolean isLoweredBy(ExpiryPause pause, long timestampMillis) {
     return pause.hasExpiredBeforeMillis()
         && timestampMillis > pause.getExpiredBeforeMillis()
@@ -73,6 +78,10 @@ public final class TableExpiry {
       ExpiryPause pause = table.getExpiryPauses(index);
       long endMillis =
           pause.hasEndMillis() ? Math.min(pause.getEndMillis(), timeMillis) : timeMillis;
+      if (pause.getClockStep() && index + 1 < table.getExpiryPausesCount()) {
+        // A snapshot can start before the expiry time has passed the step.
+        endMillis = Math.min(endMillis, table.getExpiryPauses(index + 1).getStartMillis());
+      }
       if (cutoffMillis < endMillis + pause.getLeadMillis()) {
         cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
       }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time between a snapshot and its restore prolongs the snapshot's cells, and no later put. */
 @ForEachSeed
@@ -185,5 +186,18 @@ final class RestoredExpiryScenarioTest {
     assertThat(readRow()).isPresent();
     runForSeconds(6);
     assertThat(readRow()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a cell with an explicit timestamp is exempt from the restore's expiry pause",
+      withExceptions = AssertionError.class)
+  void putWithoutATimestampExpiresOnTimeAfterRestoringAFutureTimestamp() {
+    scenario.save(createCounterPut(SOURCE, 3600));
+    restoreAfterPause(SOURCE, RESTORED);
+    scenario.save(new Put(RESTORED, KEY).add("plain", toBytes("a")));
+
+    runForSeconds(17);
+    assertThat(readRow().orElseThrow().getValue("plain")).isNull();
   }
 }

@@ -29,6 +29,7 @@ import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -205,7 +206,7 @@ public final class AsyncAdmin {
                     describeTable(info),
                     info.getMapVersion(),
                     info.getSchema().toByteArray(),
-                    info.getExpiryPausesCount() > 0));
+                    TableExpiry.hasSnapshotPause(info)));
   }
 
   public CompletableFuture<Void> grant(String table, String identity, Set<Permission> permissions) {
