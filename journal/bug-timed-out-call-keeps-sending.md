@@ -7,11 +7,12 @@
 **Cause:** The call's deadline only ended the wait. The client started a full delivery timeout after the wait for the schema, and did not know a
 table's shorter timeout.
 
-**Fix:** `RowshardClient.writeWithDeadline` gives the client the call's deadline, at which the ledger fails the write, and which servers enforce.
-Deadlines must not decrease within a range, so a write with an earlier deadline than its predecessor's goes into a later request. One exception
-remains: after an earlier write has failed as `UNKNOWN` before its own timeout, an attempt that is already in the network can apply until that write's
-deadline.
+**Fix:** `RowshardClient.writeWithDeadline` gives the client the call's deadline, at which it fails the write and stops sending it. Servers get that
+deadline too, with one open exception: deadlines must not decrease within a range, so an earlier write that is pending or `UNKNOWN` can raise it. An
+attempt that the network delays can then apply until 2 s after the connection's own timeout, counted from when the write was buffered. See also
+bug-concurrent-batches-time-out.md.
 
-**Cost:** A write with a shorter timeout waits for the reply to its range's earlier writes. The ledger keeps such writes in a sorted set.
+**Cost:** The ledger keeps such writes in a sorted set.
 
-**Test:** `TableCallTest.clientGivesUpAWriteAtTheDeadlineOfItsCall`, `RetryTest.writeIsNotSentAfterTheCallersDeadline` and `WriteDeadlineTest`.
+**Test:** `TableCallTest.clientGivesUpAWriteAtTheDeadlineOfItsCall`, `RetryTest.writeIsNotSentAfterTheCallersDeadline` and `WriteDeadlineTest`, in
+which `predecessorDoesNotExtendTheCallersDeadline` is expected to fail.

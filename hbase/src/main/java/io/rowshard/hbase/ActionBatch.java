@@ -66,7 +66,7 @@ final class ActionBatch {
   /**
    * Returns a future for each action. An unsupported or illegal action throws before any has
    * started, unless only its row shows that. Blocks while the schema is loaded, and while the
-   * client's buffer is full.
+   * client's buffer or the {@link ActionBacklog} is full.
    */
   static List<CompletableFuture<Outcome>> startActions(
       List<? extends Row> actions, ClientSession session, TableCall call) {
@@ -77,7 +77,12 @@ final class ActionBatch {
           .forEach(write -> batch.writtenRows.add(new Bytes(write.getRow())));
     }
     var prepared = actions.stream().map(batch::prepareOrFail).toList();
-    return prepared.stream().map(call::startAction).toList();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(prepared.size());
+    for (Supplier<CompletableFuture<Outcome>> action : prepared) {
+      session.backlog().awaitCapacity(call.getRemainingNanos());
+      outcomes.add(call.startAction(action));
+    }
+    return outcomes;
   }
 
   /** Executes one action. A get waits on this thread, which saves a handoff and a timer. */

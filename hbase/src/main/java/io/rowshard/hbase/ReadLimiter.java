@@ -13,13 +13,20 @@ final class ReadLimiter {
 
   private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
   private final Executor executor = MoreExecutors.newSequentialExecutor(AsyncCalls.EXECUTOR);
+  private final ActionBacklog backlog;
+
+  ReadLimiter(ActionBacklog backlog) {
+    this.backlog = backlog;
+  }
 
   /** Runs {@code read}, which must not throw, now or after other reads end. Never blocks. */
   <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
     if (!permits.hasQueuedThreads() && permits.tryAcquire()) {
       return startPermittedRead(read);
     }
+    backlog.addBytes(ActionBacklog.ACTION_OVERHEAD_BYTES);
     return CompletableFuture.runAsync(permits::acquireUninterruptibly, executor)
+        .thenRun(() -> backlog.releaseBytes(ActionBacklog.ACTION_OVERHEAD_BYTES))
         .thenCompose(unused -> startPermittedRead(read))
         .copy();
   }

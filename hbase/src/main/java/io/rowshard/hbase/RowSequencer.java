@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.allOf;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.rowshard.client.Mutation;
+import io.rowshard.client.RowMutations;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ final class RowSequencer {
   }
 
   static final CompletableFuture<Void> NO_PREREQUISITE = CompletableFuture.completedFuture(null);
+  private static final long CELL_OVERHEAD_BYTES = 48;
   private static final Tail IDLE = new Tail(NO_PREREQUISITE, NO_PREREQUISITE);
 
   /** Starts the delayed writes. Like any other writer, it blocks while the buffer is full. */
@@ -48,6 +50,12 @@ final class RowSequencer {
 
   // Guarded by this.
   private final Map<RowId, Tail> tailsByRow = new HashMap<>();
+
+  private final ActionBacklog backlog;
+
+  RowSequencer(ActionBacklog backlog) {
+    this.backlog = backlog;
+  }
 
   /**
    * Runs {@code sender}, which writes {@code mutation}, in its row's order and after {@code
@@ -73,6 +81,11 @@ final class RowSequencer {
         tail.submitted.complete(null);
       }
       tailsByRow.put(row, tail);
+    }
+    if (!tail.submitted.isDone()) {
+      long byteCount = ActionBacklog.ACTION_OVERHEAD_BYTES + estimateBytes(mutation);
+      backlog.addBytes(byteCount);
+      tail.submitted.thenRun(() -> backlog.releaseBytes(byteCount));
     }
     CompletableFuture<CompletableFuture<T>> started =
         ready.handleAsync((unused, failure) -> sender.get(), isDelayed ? executor : Runnable::run);
@@ -102,6 +115,18 @@ final class RowSequencer {
   synchronized CompletableFuture<Void> whenWritesFinished() {
     return allOf(
         tailsByRow.values().stream().map(Tail::finished).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static long estimateBytes(Mutation mutation) {
+    if (mutation instanceof RowMutations row) {
+      return row.getMutations().stream().mapToLong(RowSequencer::estimateBytes).sum();
+    }
+    long byteCount = mutation.getRowKey().length;
+    for (int index = 0; index < mutation.getColumnCount(); index++) {
+      byteCount +=
+          CELL_OVERHEAD_BYTES + mutation.getColumn(index).length + mutation.getValue(index).length;
+    }
+    return byteCount;
   }
 
   private void finishWrite(RowId row, Tail tail) {

@@ -119,7 +119,7 @@ final class TableCall {
                         : Failures.convertFailure(failure)));
   }
 
-  private long getRemainingNanos() {
+  long getRemainingNanos() {
     return deadlineNanos - System.nanoTime();
   }
 

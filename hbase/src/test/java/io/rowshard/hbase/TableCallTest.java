@@ -119,6 +119,35 @@ final class TableCallTest {
   }
 
   @Test
+  void delayedWritesAboveTheLimitBlockLaterCalls() throws IOException {
+    TableName name = createTable(family -> family).getName();
+    TableContext context = ((RowshardConnection) connection).createDirectContext(name);
+    var table = new RowshardAsyncTable(context, Runnable::run);
+    var shortTable = new RowshardAsyncTable(context.withTimeout(100), Runnable::run);
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    var first =
+        context
+            .session()
+            .sequencer()
+            .startWrite(
+                new io.rowshard.client.Put(name.getNameAsString(), KEY),
+                RowSequencer.Mode.READING,
+                RowSequencer.NO_PREREQUISITE,
+                () -> read);
+    Put put =
+        new Put(KEY).addColumn(FAMILY, QUALIFIER, new byte[(int) ActionBacklog.MAX_BYTES / 2]);
+    var delayed = List.of(first, table.put(put), table.put(put));
+
+    var blocked = shortTable.put(createPut(1));
+    read.complete(null);
+
+    assertThatThrownBy(blocked::join).hasMessageContaining("was not sent");
+    delayed.forEach(CompletableFuture::join);
+    table.put(createPut(2)).join();
+    assertThat(readValue(connection.getTable(name))).isEqualTo(2);
+  }
+
+  @Test
   void getsOfABatchSeeNoneOfItsWrites() throws Exception {
     Table table = createTable(family -> family);
     List<byte[]> keys = IntStream.range(0, 200).mapToObj(Bytes::toBytes).toList();
@@ -322,7 +351,7 @@ final class TableCallTest {
 
   @Test
   void getsBeyondTheClientsLimitOfCallsWait() {
-    ReadLimiter limiter = new ReadLimiter();
+    ReadLimiter limiter = new ReadLimiter(new ActionBacklog());
     CompletableFuture<Integer> reply = new CompletableFuture<>();
     AtomicInteger startedCount = new AtomicInteger();
     var reads =

@@ -1,7 +1,5 @@
 package io.rowshard.client.internal.write;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.routing.ClusterClock;
@@ -27,12 +25,6 @@ final class WriteCall {
           Methods.WRITE.requiredRole(),
           new Encoder(),
           Methods.WRITE.responseCodec());
-
-  /**
-   * How far a predecessor in its request may extend the deadline of a write. Concurrent callers
-   * reach the buffer slightly out of deadline order, and must still share requests.
-   */
-  private static final long MAX_DEADLINE_EXTENSION_NANOS = MILLISECONDS.toNanos(50);
 
   final ServerQueue server;
   final long sendNanos;
@@ -76,17 +68,11 @@ final class WriteCall {
     // A range that refused everything may do so again, so one row probes it.
     long rangeLimitBytes = queue.isRefusing ? 0 : limitBytes;
     long predecessorMillis = 0;
-    long latestExpiryNanos = Long.MIN_VALUE;
     long queueTimeNanos = 0;
     int retriedCount = 0;
     PendingWrite write = queue.getHead();
     while (write != null && (queue.sentCount == 0 || hasCapacity(rangeLimitBytes))) {
       long expiryNanos = write.getExpiryNanos(context.deliveryTimeoutNanos());
-      if (write.unansweredCount == 0
-          && expiryNanos + MAX_DEADLINE_EXTENSION_NANOS < latestExpiryNanos) {
-        break; // It keeps its own deadline in a later request.
-      }
-      latestExpiryNanos = Math.max(latestExpiryNanos, expiryNanos);
       long ageNanos = sendNanos - write.enqueueNanos;
       if (write.attemptCount == 0) {
         queueTimeNanos += ageNanos;

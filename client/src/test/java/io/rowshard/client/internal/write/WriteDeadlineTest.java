@@ -7,6 +7,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteDeadlineTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.BLOCK);
@@ -41,12 +42,20 @@ class WriteDeadlineTest {
   }
 
   @Test
-  void predecessorDoesNotExtendTheCallersDeadline() {
-    fixture.addRows(range, 1);
-    PendingWrite predecessor = range.getHead();
-    predecessor.nextInRange.callerExpiryNanos = predecessor.enqueueNanos + ofSeconds(1).toNanos();
+  void writesWithDescendingDeadlinesShareARequest() {
+    PendingWrite successor = addWriteWithOneSecondDeadline();
 
-    assertThat(fixture.startCall(range.server).writes).containsExactly(predecessor);
+    assertThat(fixture.startCall(range.server).writes).containsExactly(range.getHead(), successor);
+  }
+
+  @Test
+  @ExpectedToFail("The deadlines that a server gets must not decrease within a range")
+  void predecessorDoesNotExtendTheCallersDeadline() {
+    PendingWrite successor = addWriteWithOneSecondDeadline();
+
+    fixture.startCall(range.server);
+
+    assertThat(successor.deadlineMillis).isEqualTo(expectedDeadlineMillis - 29_000);
   }
 
   @Test
@@ -63,6 +72,13 @@ class WriteDeadlineTest {
     later.getHead().callerExpiryNanos = later.getHead().enqueueNanos + ofSeconds(1).toNanos();
 
     assertThat(sendHead(later).deadlineMillis).isEqualTo(expectedDeadlineMillis);
+  }
+
+  private PendingWrite addWriteWithOneSecondDeadline() {
+    fixture.addRows(range, 1);
+    PendingWrite write = range.getHead().nextInRange;
+    write.callerExpiryNanos = write.enqueueNanos + ofSeconds(1).toNanos();
+    return write;
   }
 
   private RangeQueue createRange() {
