@@ -5,6 +5,6 @@
 - **Cause:** only the active coordinator logged, and these commands ended at a server or, after a lookup, in the client. `log-level=warn` also disabled the log.
 - **Fix:** every node logs role refusals, servers log flushes and backup transfers, and coordinators log changes to an election. The client reports a failed command
   with the new `AdminRequest.report_failure`. The audit logger's level is always `info`.
-- **Cost:** such a failure takes one more round trip, and up to 3 s more without a coordinator; a failed backup job waits for one more call. An older node
-  answers the report with `UNSUPPORTED`, which the client ignores. After 128 refusals on a connection, only a sample is logged.
+- **Cost:** such a failure takes one more round trip, and up to 3 s more without a coordinator; a failed backup job waits for one more call.
+  After 128 refusals on a connection, only a sample is logged.
 - **Test:** `SecuredClusterTest.logNamesTheCallerOfCommandsThatTheCoordinatorDoesNotRun`.

@@ -6,10 +6,10 @@
 
 **Cause.** Only a fence stopped a log, and no holder was reachable.
 
-**Fix.** `LogLease`: a log completes nothing later than 10 s after the last confirmation that it is open. Heartbeat responses confirm it. Without them, a majority of the witnesses on up to 16 other machines does, so servers still outlive a coordinator outage. If a declaration leaves a segment without a holder to fence, the coordinator waits until the owner has been silent or evicted for 15 s, and only then builds the report.
+**Fix.** `LogLease`: a log completes nothing later than 10 s after the last confirmation that it is open. Heartbeat responses confirm it. Without them, half of the witnesses on up to 16 other machines do, which [with the owner's machine](bug-lease-stops-majority.md) is a majority, so servers still outlive a coordinator outage. [A machine that is down counts too](bug-stale-witnesses-renew-lease.md). If a declaration leaves a segment without a holder to fence, the coordinator waits until the owner has been silent or evicted for 15 s, and only then builds the report.
 
 One case remains: a partition that contains enough witnesses, which means most machines, while an operator declares it lost and continues on the rest or on new servers. From inside, that is indistinguishable from a coordinator outage, so closing it would stop every server 10 s into each such outage. Requiring all witnesses but two narrowed the case, but stopped two racks that had lost the third and the coordinators, which `RackLossScenarioTest` forbids.
 
-**Cost.** Without an active coordinator, a server stops replying after 10 s if half of its witnesses are unreachable too. A new peer call, `ConfirmMembership`. `declare-lost` can wait 15 s, and again if an eviction intervenes.
+**Cost.** Without an active coordinator, a server stops replying after 10 s if more than half of its witnesses are unreachable too. A new peer call, `ConfirmMembership`. `declare-lost` can wait 15 s, and again if an eviction intervenes.
 
 **Test.** `LogLeaseScenarioTest`.

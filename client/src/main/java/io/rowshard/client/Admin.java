@@ -56,7 +56,12 @@ public interface Admin {
   /**
    * Returns when no file of any server holds data of {@code table} that was deleted, overwritten or
    * expired before this call. The table may have been dropped. This rewrites all its rows. Rows
-   * without a cell lose their idempotency keys, so a replay to such a row takes effect again.
+   * without a cell keep their idempotency keys as hashes, so a replay to such a row is still a
+   * duplicate, but its result has no values.
+   *
+   * <p>Earlier results in the idempotency keys of existing rows remain until a purge after their
+   * retention. Row keys remain in range bounds and text logs. {@code docs/backup.md} lists all that
+   * remains.
    *
    * <p>It is {@link #startPurge} followed by {@link #finishPurge}.
    */
@@ -132,7 +137,8 @@ public interface Admin {
 
   /**
    * Returns once one machine can be taken away: checks that began after this call have verified
-   * three replicas of every log segment and run, and all coordinators replicate the metadata.
+   * three replicas of every log segment and replicated run and nine shards of every erasure-coded
+   * run, and all coordinators replicate the metadata.
    */
   void waitUntilReplicated();
 

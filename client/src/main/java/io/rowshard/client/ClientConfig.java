@@ -97,7 +97,10 @@ public final class ClientConfig {
       return this;
     }
 
-    /** Sets the longest wait of a row in the buffer for a healthy server. Default: 5 ms. */
+    /**
+     * Sets how long a row may wait for others to share its request. A backlog also waits for its
+     * server's credits, at most for {@code deliveryTimeout}. Default: 5 ms.
+     */
     public Builder linger(Duration linger) {
       this.linger = requireNonNull(linger, "linger");
       return this;

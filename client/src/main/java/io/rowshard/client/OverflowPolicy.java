@@ -6,6 +6,9 @@ public enum OverflowPolicy {
    * Stalled ranges together keep at most half of the buffer. Their further rows fail at once as
    * {@link WriteStatus#NOT_APPLIED}, so that the calling thread and the other ranges continue. For
    * services that must not stop.
+   *
+   * <p>Known issue: with a full buffer, {@link RowshardClient#write} blocks until a range counts as
+   * stalled, and for up to {@code deliveryTimeout} if servers fail one after another.
    */
   FAIL_STALLED,
   /**

@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Callbacks of the returned futures never run on an I/O thread. They may block, and may call any
  * method of this client. Cancelling a future does not cancel its operation.
+ *
+ * <p>Known issue: while 255 callbacks are blocked, {@code flush}, {@code resolve}, {@code close}
+ * and a wait for {@code flushAsync} in another callback throw {@code RESOURCE_EXHAUSTED}, and an
+ * indirect wait, as for {@code allOf}, deadlocks.
  */
 public final class RowshardClient implements AutoCloseable {
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
