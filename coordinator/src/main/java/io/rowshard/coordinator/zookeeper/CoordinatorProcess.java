@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.protocol.rpc.ClusterNetwork;
-import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.Network;
@@ -47,10 +46,15 @@ public final class CoordinatorProcess implements AutoCloseable {
     isolationMonitors =
         config.coordinators().stream()
             .filter(address -> !address.equals(config.getAddress()))
-            .map(address -> new RpcChannel(loop, nodeNetwork, address))
             .map(
-                standby ->
-                    new IsolationMonitor(loop, coordinator, standby, store::resignAsIsolated))
+                address ->
+                    new IsolationMonitor(
+                        loop,
+                        coordinator,
+                        nodeNetwork,
+                        address,
+                        store.getReports(),
+                        store::resignAsIsolated))
             .toList();
     isolationMonitors.forEach(IsolationMonitor::pollStandby);
   }

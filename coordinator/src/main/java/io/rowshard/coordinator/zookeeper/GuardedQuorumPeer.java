@@ -65,6 +65,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private final Consumer<IOException> failureHandler;
   private final Map<Long, MemberSummary> peerSummaries = new ConcurrentHashMap<>();
   private final ReportedVersions reportedVersions;
+  private final CoordinatorReports reports;
   private final long maxQueuedBytes;
   private volatile long isolatedEpoch;
   private volatile MemberSummary summary = MemberSummary.getDefaultInstance();
@@ -83,6 +84,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   GuardedQuorumPeer(
       VerifiedDatabase database,
       ReportedVersions reportedVersions,
+      CoordinatorReports reports,
       long maxQueuedBytes,
       EventLoop loop,
       Network network,
@@ -91,6 +93,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       throws SaslException {
     this.database = database;
     this.reportedVersions = reportedVersions;
+    this.reports = reports;
     this.maxQueuedBytes = maxQueuedBytes;
     this.loop = loop;
     this.network = network;
@@ -328,7 +331,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
           "Resigning: the leader's thread has sent no ping for {} ms",
           LEADER_SILENCE_TICKS * getTickTime());
       resignLeadership();
-    } else if (guarded.countLogLagTicks() >= getSyncLimit()) {
+    } else if (guarded.countLogLagTicks() >= getSyncLimit() && reports.canOthersElectLeader()) {
       LOG.warn(
           "Resigning: the log in {} is {} ms behind those of the standbys",
           getTxnFactory().getDataLogDir(),

@@ -8,17 +8,18 @@ import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Reachability;
 import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.Network;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the active coordinator resign if one standby can serve more servers than it. Servers that
- * are down reach neither, so they cause no election. Confined to the event loop.
+ * are down reach neither, so they cause no election. Standbys also poll, for {@link
+ * CoordinatorReports}. Confined to the event loop.
  */
 final class IsolationMonitor {
-  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   /** A timeout closes the connection, and an expired certificate could not open another. */
   private static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -27,7 +28,9 @@ final class IsolationMonitor {
 
   private final EventLoop loop;
   private final Coordinator coordinator;
+  private final Address standbyAddress;
   private final RpcChannel standby;
+  private final CoordinatorReports reports;
   private final Consumer<String> resignationHandler;
   private int adversePollCount;
   private boolean closed;
@@ -36,16 +39,24 @@ final class IsolationMonitor {
   IsolationMonitor(
       EventLoop loop,
       Coordinator coordinator,
-      RpcChannel standby,
+      Network network,
+      Address standbyAddress,
+      CoordinatorReports reports,
       Consumer<String> resignationHandler) {
     this.loop = loop;
     this.coordinator = coordinator;
-    this.standby = standby;
+    this.standbyAddress = standbyAddress;
+    this.standby = new RpcChannel(loop, network, standbyAddress);
+    this.reports = reports;
     this.resignationHandler = resignationHandler;
   }
 
   /** Returns why the standby should replace the active coordinator, or null if it should not. */
-  static @Nullable String findResignationReason(Reachability active, ElectionStatus standby) {
+  static @Nullable String findResignationReason(
+      Reachability active, ElectionStatus standby, boolean canOthersElectLeader) {
+    if (active.getCertificateExpired() && !canOthersElectLeader) {
+      return null; // The next quorum would need a new connection to this coordinator.
+    }
     if (!standby.hasReachability() || !standby.getDelayReason().isEmpty()) {
       return null;
     }
@@ -66,14 +77,14 @@ final class IsolationMonitor {
     if (closed) {
       return;
     }
-    if (!coordinator.isActive()) {
-      standby.disconnect();
-      finishPoll(null);
-      return;
-    }
     loop.observe(
         standby.call(Methods.ELECTION, ElectionRequest.getDefaultInstance(), POLL_TIMEOUT_NANOS),
-        status -> finishPoll(findResignationReason(coordinator.describeReachability(), status)),
+        status -> {
+          reports.addReport(standbyAddress, status);
+          finishPoll(
+              findResignationReason(
+                  coordinator.describeReachability(), status, reports.canOthersElectLeader()));
+        },
         failure -> finishPoll(null));
   }
 
@@ -84,7 +95,7 @@ final class IsolationMonitor {
       adversePollCount = 0;
       resignationHandler.accept(resignationReason);
     }
-    loop.schedule(POLL_INTERVAL_NANOS, this::pollStandby);
+    loop.schedule(CoordinatorReports.POLL_INTERVAL_NANOS, this::pollStandby);
   }
 
   void close() {

@@ -41,6 +41,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   private final EmbeddedZooKeeper zooKeeper;
   private final GuardedQuorumPeer peer;
   private final ReportedVersions reportedVersions;
+  private final CoordinatorReports reports;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setNameFormat("metadata-store").setDaemon(true).build());
@@ -59,6 +60,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     this.loop = loop;
     this.transactionBytes = config.getTransactionBytes();
     this.reportedVersions = new ReportedVersions(config.serverRetryCycleNanos());
+    this.reports = new CoordinatorReports(config.coordinators().size(), loop::getMonotonicNanos);
     VerifiedDatabase database =
         new VerifiedDatabase(
             new DurableSnapLog(directory, this::onFatalFailure),
@@ -68,6 +70,7 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         new GuardedQuorumPeer(
             database,
             reportedVersions,
+            reports,
             (long) MAX_QUEUED_TRANSACTION_COUNT * transactionBytes,
             loop,
             network,
@@ -97,6 +100,10 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
   @VisibleForTesting
   EmbeddedZooKeeper getZooKeeper() {
     return zooKeeper;
+  }
+
+  CoordinatorReports getReports() {
+    return reports;
   }
 
   /** Returns whether this member belongs to a quorum that has a leader. Thread-safe. */
@@ -186,7 +193,9 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
   @Override
   public ElectionStatus updateElection(List<String> lostServers) {
-    return peer.updateElection(lostServers);
+    return peer.updateElection(lostServers).toBuilder()
+        .addAllReachableVoters(reports.listReachableVoters())
+        .build();
   }
 
   /** Resigning lets a member that has the version win, and {@link ElectionRules} bars this one. */

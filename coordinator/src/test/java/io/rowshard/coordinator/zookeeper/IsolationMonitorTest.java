@@ -32,7 +32,23 @@ class IsolationMonitorTest {
 
     String reason =
         IsolationMonitor.findResignationReason(
-            createReachability(activeServerCount, isActiveExpired), standby);
+            createReachability(activeServerCount, isActiveExpired), standby, true);
+
+    assertThat(reason != null).as("reason=%s", reason).isEqualTo(expectsResignation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, false", "true, true, false", "false, false, true"})
+  void leaderThatTheNextQuorumNeedsResignsOnlyWithAValidCertificate(
+      boolean isActiveExpired, boolean isStandbyExpired, boolean expectsResignation) {
+    ElectionStatus standby =
+        ElectionStatus.newBuilder()
+            .setReachability(createReachability(5, isStandbyExpired))
+            .build();
+
+    String reason =
+        IsolationMonitor.findResignationReason(
+            createReachability(0, isActiveExpired), standby, false);
 
     assertThat(reason != null).as("reason=%s", reason).isEqualTo(expectsResignation);
   }
@@ -46,8 +62,10 @@ class IsolationMonitorTest {
             .setReachability(createReachability(5, false))
             .build();
 
-    assertThat(IsolationMonitor.findResignationReason(active, outsideQuorum)).isNull();
-    assertThat(IsolationMonitor.findResignationReason(active, ElectionStatus.getDefaultInstance()))
+    assertThat(IsolationMonitor.findResignationReason(active, outsideQuorum, true)).isNull();
+    assertThat(
+            IsolationMonitor.findResignationReason(
+                active, ElectionStatus.getDefaultInstance(), true))
         .isNull();
   }
 
@@ -58,7 +76,7 @@ class IsolationMonitorTest {
     ElectionStatus standby =
         ElectionStatus.newBuilder().setReachability(createReachability(2, false)).build();
 
-    assertThat(IsolationMonitor.findResignationReason(createReachability(2, false), standby))
+    assertThat(IsolationMonitor.findResignationReason(createReachability(2, false), standby, true))
         .isNotNull();
   }
 

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.runtime.Address;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -126,13 +128,36 @@ class StalledMemberTest {
     synchronized (leaderLog) {
       ensemble.commit(activation, BATCH);
 
-      Ensemble.waitUntil(() -> activation.term().getEndFuture().isDone());
+      Ensemble.waitUntil(
+          () -> {
+            reportStandbys(true);
+            return activation.term().getEndFuture().isDone();
+          });
       successor = ensemble.acquireTerm();
       assertThat(successor.entries()).containsKey("key");
       assertThat(successor.term().listMissingMembers()).containsExactly(leaderIndex);
     }
 
     Ensemble.waitUntil(() -> successor.term().listMissingMembers().isEmpty());
+  }
+
+  @Test
+  void leaderWithAHungLogContinuesIfItsStandbysCannotReachEachOther() throws Exception {
+    GuardedQuorumPeer leader = ensemble.getPeer(leaderIndex);
+    Object leaderLog = getTransactionLog(leaderIndex);
+    synchronized (leaderLog) {
+      ensemble.commit(activation, BATCH);
+
+      int endTick = leader.getTick() + 2 * leader.getSyncLimit();
+      Ensemble.waitUntil(
+          () -> {
+            reportStandbys(false);
+            return leader.getTick() > endTick || activation.term().getEndFuture().isDone();
+          });
+
+      assertThat(activation.term().getEndFuture()).isNotDone();
+      ensemble.commit(activation, BATCH);
+    }
   }
 
   @Test
@@ -183,6 +208,23 @@ class StalledMemberTest {
 
     ensemble.waitUntilJoined(followerIndex);
     ensemble.waitForReplicas(ensemble.readReplica(leaderIndex), followerIndex);
+  }
+
+  /** Replaces the polls of {@link IsolationMonitor}, which an {@link Ensemble} does not run. */
+  private void reportStandbys(boolean areConnected) {
+    List<Address> addresses = ensemble.listMemberAddresses();
+    CoordinatorReports reports = ensemble.getStore(leaderIndex).getReports();
+    for (int index : List.of(followerIndex, 3 - leaderIndex - followerIndex)) {
+      ElectionStatus.Builder status =
+          ElectionStatus.newBuilder().addReachableVoters(addresses.get(leaderIndex).toString());
+      if (areConnected) {
+        status.addReachableVoters(addresses.get(3 - leaderIndex - index).toString());
+      }
+      ensemble
+          .runtime
+          .getEventLoop()
+          .execute(() -> reports.addReport(addresses.get(index), status.build()));
+    }
   }
 
   private LearnerHandler restartFollowerOnEmptyDirectory() throws Exception {
