@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class NodeConfigTest {
   private static final Map<String, String> REQUIRED =
@@ -63,6 +64,21 @@ final class NodeConfigTest {
         .doesNotContain("-XX:+UseG1GC");
     assertThat(resolve(SERVER, Map.of(), Map.of()).getJavaOptions())
         .contains("-Xmx1024m", "-XX:+UseG1GC");
+  }
+
+  /** Checks the limits, not the use: the manual allows 150 MiB beyond {@code memory}. */
+  @Test
+  @ExpectedToFail(
+      value = "The limit on direct memory is at least 1,024 MiB",
+      withExceptions = AssertionError.class)
+  void heapAndDirectMemoryLimitsFitInTheDocumentedMemory() {
+    long limitMebibytes =
+        resolve(SERVER, Map.of(), Map.of("memory", "256MiB")).getJavaOptions().stream()
+            .filter(option -> option.matches("(-Xmx|-XX:MaxDirectMemorySize=)\\d+m"))
+            .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
+            .sum();
+
+    assertThat(limitMebibytes).isLessThanOrEqualTo(256 + 150);
   }
 
   @Test
