@@ -24,3 +24,6 @@ afterwards without risking a second application. `rangeAcceptsWritesAfterARestar
 
 **Tests.** `ClockStepScenarioTest`. Tests that moved the cluster time with a forward step now use a setback and its end. The two scenarios that detect a faulty vote
 now use fast clocks, whose small steps only the vote can reject.
+
+Three tests required immediate expiry after a long outage, which this fix gives up. The one with 8 days is now expected to fail, in `LateExpiryScenarioTest`; `WrongClockScenarioTest` and
+`ClusterTimeTest` keep an outage of 8 minutes. `UpgradeTest` checks that such rows and their timestamps are intact, and then expires them with a shorter time to live.

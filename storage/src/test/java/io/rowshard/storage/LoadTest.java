@@ -105,24 +105,24 @@ class LoadTest {
   @ParameterizedTest
   @ValueSource(strings = {"replaced", "expired", "outranked"})
   void obsoleteCellsDoNotDisplaceTheValuesOfAnAppend(String obsolescence) {
-    long nowMillis = fixture.process.getWallClockMillis();
+    long pastMillis = fixture.process.getWallClockMillis() - 120_000;
     String shortValue = "s".repeat(20);
-    fixture.apply(put("row", "c", nowMillis + 3_600_000, shortValue));
+    fixture.apply(put("row", "c", pastMillis + 3_600_000, shortValue));
     fixture.flush();
     for (String column : List.of("a", "b")) {
-      TestMutation newerPut = put("row", column, nowMillis + 1, shortValue);
+      TestMutation newerPut = put("row", column, pastMillis + 1, shortValue);
       if (obsolescence.equals("outranked")) {
         fixture.apply(newerPut);
         fixture.flush();
       }
-      fixture.apply(put("row", column, nowMillis, "l".repeat(9 << 20)));
+      fixture.apply(put("row", column, pastMillis, "l".repeat(9 << 20)));
     }
     fixture.flush();
     if (obsolescence.equals("replaced")) {
       Stream.of("a", "b")
-          .forEach(column -> fixture.apply(put("row", column, nowMillis + 1, shortValue)));
+          .forEach(column -> fixture.apply(put("row", column, pastMillis + 1, shortValue)));
     } else if (obsolescence.equals("expired")) {
-      fixture.setExpiry(Duration.ofMillis(1), Duration.ofDays(1));
+      fixture.setExpiry(Duration.ofMinutes(1), Duration.ofDays(1));
     }
     TestMutation append = TestMutation.append("row", "c", "x");
     append.cells().putAll(Map.of("a", "x", "b", "x"));

@@ -8,6 +8,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
+import io.rowshard.protocol.Keys;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -148,7 +149,11 @@ final class Importer implements Closeable {
     }
     rejects.getWriter().write(record.formatRejection(reason, schema::completeRejectedMetadata));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
-      errors.println("rejected " + ByteEncoding.TEXT.formatForDisplay(reason.getBytes(UTF_8)));
+      errors.println(
+          "rejected "
+              + (reason.chars().anyMatch(Character::isISOControl)
+                  ? Keys.escapeBytes(reason.getBytes(UTF_8))
+                  : reason));
     }
   }
 }

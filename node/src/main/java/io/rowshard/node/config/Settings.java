@@ -124,7 +124,11 @@ public final class Settings {
           "Nodes with the same machine never hold two replicas of a file, and share one vote on the time. Defaults to the host.");
   static final Setting<String> RACK =
       new Setting<>(
-          "rack", SERVER, ValueType.TEXT, null, "Replicas go to different racks where possible.");
+          "rack",
+          SERVER,
+          ValueType.TEXT,
+          null,
+          "Replicas span at least two racks, and three where possible.");
   static final Setting<Long> GROUP_INTERVAL =
       new Setting<>(
           "group-interval",

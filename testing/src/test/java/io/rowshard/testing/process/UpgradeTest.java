@@ -24,6 +24,9 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.WriteResult;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -72,6 +75,10 @@ final class UpgradeTest {
             TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
         RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
       assertMetadata(client.admin());
+      if (!release.equals(
+          "07e0e70")) { // It stored no expiry time, so expiry starts at the present.
+        expireObsoleteRows(client);
+      }
       assertContent(client);
       client.admin().waitUntilReplicated();
 
@@ -89,6 +96,32 @@ final class UpgradeTest {
       assertContent(client);
       cluster.checkNoProcessFailed();
     }
+  }
+
+  /**
+   * No node has measured the years since the SIGKILL, so expiry resumes at the stored time, and
+   * must not have removed the rows yet. They are seconds old at that time only if their timestamps
+   * are intact.
+   */
+  private static void expireObsoleteRows(RowshardClient client) throws InterruptedException {
+    List<Row> rows = readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED));
+    assertThat(rows)
+        .map(row -> new String(row.getKey(), UTF_8))
+        .containsExactly("flushed", "unflushed");
+    assertThat(rows)
+        .map(
+            row -> Instant.ofEpochMilli(row.getTimestamp("obsolete")).truncatedTo(ChronoUnit.HOURS))
+        .containsOnly(Instant.parse("2020-01-01T00:00:00Z"));
+    client
+        .admin()
+        .alterTable(
+            EXPIRED_TABLE, UpgradeDataset.EXPIRED_OPTIONS.withTimeToLive(Duration.ofSeconds(1)));
+    for (int count = 0;
+        count < 600 && client.get(EXPIRED_TABLE, rows.get(1).getKey()).isPresent();
+        count++) {
+      Thread.sleep(100);
+    }
+    client.admin().alterTable(EXPIRED_TABLE, UpgradeDataset.EXPIRED_OPTIONS);
   }
 
   private static void assertMetadata(Admin admin) {
