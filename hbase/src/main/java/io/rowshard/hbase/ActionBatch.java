@@ -173,7 +173,9 @@ final class ActionBatch {
       write.converted().condition(check.toCondition());
       return () -> startWrite(write);
     }
-    var filter = new FilterCondition(((FilterCheck) conditional.check()).filter(), call);
+    var filter =
+        new FilterCondition(
+            ((FilterCheck) conditional.check()).filter(), call.checkAccess(List.of()));
     return () ->
         sequenceWrite(write, RowSequencer.Mode.READING, () -> startWriteIfAccepted(write, filter));
   }

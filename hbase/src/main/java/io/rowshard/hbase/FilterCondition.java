@@ -5,6 +5,8 @@ import io.rowshard.client.Row;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.filter.Filter;
 import org.apache.hadoop.hbase.filter.FilterList;
@@ -17,10 +19,13 @@ import org.apache.hadoop.hbase.util.Bytes;
  * the filter must too.
  */
 final class FilterCondition {
+  private final Schema schema;
   private final Scan scan;
   private final byte[] column;
+  private final boolean isFamilyDeleted;
 
-  FilterCondition(Filter filter, TableCall call) throws IOException {
+  FilterCondition(Filter filter, Schema schema) throws IOException {
+    this.schema = schema;
     List<SingleColumnValueFilter> tests =
         Filters.flattenTree(filter)
             .filter(node -> !(node instanceof FilterList))
@@ -34,16 +39,22 @@ final class FilterCondition {
     Unsupported.rejectIf(
         columns.size() != 1, "checkAndMutate with a filter of " + columns.size() + " columns");
     column = columns.get(0).get();
+    isFamilyDeleted = schema.isDeletionPending(tests.get(0).getFamily());
     scan = new Scan().setFilter(Filters.copyFilter(filter));
-    Versions.checkRead(scan, List.of(tests.get(0).getFamily()), call.checkAccess(List.of()));
+    Versions.checkRead(scan, List.of(tests.get(0).getFamily()), schema);
   }
 
   /** Returns a condition that implies the filter, or nothing if the filter rejects {@code row}. */
   Optional<Condition> evaluateRow(Optional<Row> row) throws IOException {
-    if (row.isEmpty() || new RowEvaluator(scan).evaluateRow(Cells.toCells(row.get())).isEmpty()) {
+    if (row.isEmpty()) {
       return Optional.empty();
     }
-    byte[] value = row.get().getValue(column);
+    List<Cell> cells = Cells.toCells(row.get());
+    cells.removeIf(cell -> schema.isDeletionPending(CellUtil.cloneFamily(cell)));
+    if (new RowEvaluator(scan).evaluateRow(cells).isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] value = isFamilyDeleted ? null : row.get().getValue(column);
     if (value == null) {
       throw Unsupported.create(
           "checkAndMutate with a filter that accepts a row because it lacks column="
