@@ -247,6 +247,33 @@ final class SchemaChangeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a version 2 descriptor is looked up by the table's new name",
+      withExceptions = AssertionError.class)
+  void version2TableRestoredUnderANewNameRejectsAnUnknownFamily() throws IOException {
+    TableName copy = TableName.valueOf("new_name");
+    restoreVersion2Table(copy);
+
+    connection.getTable(copy).put(createPut(FAMILY));
+    assertThatThrownBy(() -> connection.getTable(copy).put(createPut(OTHER_FAMILY)))
+        .isInstanceOf(NoSuchColumnFamilyException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a version 2 descriptor is looked up by the table's new name",
+      withExceptions = AssertionError.class)
+  void version2TableRestoredUnderADeletedNameKeepsItsFamilies() throws IOException {
+    TableName copy = TableName.valueOf("deleted_name");
+    createVersion2Table(copy, OTHER_FAMILY);
+    admin.disableTable(copy);
+    admin.deleteTable(copy);
+    restoreVersion2Table(copy);
+
+    assertThat(admin.getDescriptor(copy).getColumnFamilyNames()).containsExactly(FAMILY);
+  }
+
+  @Test
   void listingOmitsATableWithoutADescriptor() throws IOException {
     TableName name = createTable("listed", FAMILY);
     client.admin().createTable("listed_native", List.of());
@@ -319,6 +346,19 @@ final class SchemaChangeTest {
     Bytes family = new Bytes(FAMILY);
     return new FamilyDeletion(
         client, schemas, table, family, requireNonNull(schema.deletionIdsByFamily().get(family)));
+  }
+
+  /** Restores a table that has {@link #FAMILY} in a version 2 descriptor as {@code target}. */
+  private static void restoreVersion2Table(TableName target) throws IOException {
+    String source = target + "_source";
+    createVersion2Table(TableName.valueOf(source), FAMILY);
+    client.admin().createSnapshot(source, List.of(source, SchemaRow.TABLE));
+    client.admin().restoreSnapshot(source, source, target.getNameAsString());
+  }
+
+  private static void createVersion2Table(TableName name, byte[] family) throws IOException {
+    client.admin().createTable(name.getNameAsString(), List.of());
+    saveVersion2Descriptor(createDescriptor(name, family), schemas.loadTable(name).getTableId());
   }
 
   private static void saveVersion2Descriptor(TableDescriptor descriptor, int tableId)
