@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -149,6 +150,78 @@ class BlockingCallbackTest {
 
       assertThat(finishedCount).hasValueLessThan(SHORT_CALLBACK_COUNT / 2);
     }
+  }
+
+  @Test
+  void blockedFlushCallbackDelaysNoOtherFlushThatAwaitsTheListener() throws Exception {
+    RowshardClient client = connectWithBlockedListener();
+    CountDownLatch started = new CountDownLatch(3);
+
+    flushWithCallbacks(
+            client,
+            3,
+            () -> {
+              started.countDown();
+              Uninterruptibles.awaitUninterruptibly(started);
+            })
+        .get(30, SECONDS);
+
+    client.close();
+  }
+
+  @Test
+  void callbacksOfFlushesThatAwaitedTheListenerCountTowardTheThreadLimit() throws Exception {
+    RowshardClient client = connectWithBlockedListener();
+    CompletableFuture<Void> refused = new CompletableFuture<>();
+
+    flushWithCallbacks(
+            client,
+            CALLBACK_COUNT,
+            () -> {
+              try {
+                client.flush();
+              } catch (RowshardException e) {
+                if (e.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+                  refused.complete(null);
+                }
+              }
+              refused.join();
+            })
+        .get(60, SECONDS);
+
+    client.close();
+  }
+
+  @Test
+  void flushCompletesAfterTheListenerHasClosedTheClient() {
+    CompletableFuture<RowshardClient> clientToClose = new CompletableFuture<>();
+    config.failureListener(failure -> clientToClose.join().close());
+    RowshardClient client = RowshardClient.connect(config.build());
+    var unused = client.write(new Increment("absent", encode("a")).add("n", 1));
+    var flush = client.flushAsync();
+
+    clientToClose.complete(client);
+
+    assertThatThrownBy(() -> flush.get(60, SECONDS)).hasCauseInstanceOf(FlushException.class);
+  }
+
+  private RowshardClient connectWithBlockedListener() {
+    return RowshardClient.connect(config.failureListener(failure -> release.join()).build());
+  }
+
+  /** Starts flushes that all wait for one call of the listener, and then releases that call. */
+  private CompletableFuture<Void> flushWithCallbacks(
+      RowshardClient client, int flushCount, Runnable callback) {
+    var failedWrite = client.write(new Increment("absent", encode("a")).add("n", 1));
+    var callbacks =
+        IntStream.range(0, flushCount)
+            .mapToObj(i -> client.flushAsync().exceptionally(failure -> null).thenRun(callback))
+            .toArray(CompletableFuture<?>[]::new);
+    // The second write is dispatched after the outcomes of all flushes.
+    assertThatThrownBy(failedWrite::join).hasCauseInstanceOf(WriteException.class);
+    client.write(createIncrement("a")).join();
+    release.complete(null);
+    return CompletableFuture.allOf(callbacks);
   }
 
   /** Blocks the server meanwhile, so that no callback runs on the calling thread. */

@@ -1,6 +1,8 @@
 package io.rowshard.client;
 
 import static io.rowshard.client.ClientSimulation.createIncrement;
+import static io.rowshard.client.ClientSimulation.createPut;
+import static io.rowshard.client.ClientSimulation.encode;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +75,47 @@ final class RepeatedFailureTest {
     test.await(client.close(ofSeconds(1)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void retriesOfOneCopyApplyOnce(int failedAttemptCount) {
+    Mutation copy = listFailureTwice();
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    for (int i = 0; i < failedAttemptCount; i++) {
+      assertThat(test.awaitFailure(client.write(copy)).getStatus())
+          .isEqualTo(WriteStatus.NOT_APPLIED);
+    }
+    test.getServer(0).refusal = null;
+
+    assertThat(writeAndGetCount(copy)).isOne();
+    assertThat(writeAndGetCount(copy)).isOne();
+    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesOfTheFirstAndSecondCopyApplyOnce(boolean isFirstCopyEarlier) {
+    Mutation copy = listFailureTwice();
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    var unused = client.write(copy);
+    Mutation secondCopy = test.awaitFailure(client.write(copy)).getMutation();
+    test.getServer(0).refusal = null;
+
+    assertThat(writeAndGetCount(isFirstCopyEarlier ? copy : secondCopy)).isOne();
+    assertThat(writeAndGetCount(isFirstCopyEarlier ? secondCopy : copy)).isOne();
+  }
+
+  @Test
+  void failedWritesOfACopyThatWasListedOnceStayIndependent() {
+    writeDeniedIncrement();
+    Mutation copy = getListedMutation(client.flush());
+    WriteException first = test.awaitFailure(client.write(copy));
+    WriteException second = test.awaitFailure(client.write(copy));
+    test.getServer(0).refusal = null;
+
+    assertThat(writeAndGetCount(first.getMutation())).isOne();
+    assertThat(writeAndGetCount(second.getMutation())).isEqualTo(2);
+  }
+
   @Test
   void lateRepetitionJoinsTheLatestOne() {
     Mutation copy = listFailureTwice();
@@ -108,13 +151,32 @@ final class RepeatedFailureTest {
     assertThat(writeAndGetCount(new Increment("t", copy.getRowKey()).add("n", 1))).isOne();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a joined write has the position of the first repetition in the write order",
+      withExceptions = AssertionError.class)
+  void joinedPutFollowsTheEarlierWritesOfItsThread() {
+    Mutation copy = listFailureTwice(createPut("a", "second"));
+    test.await(writeAndFlushOnOtherThread(copy));
+
+    test.await(client.write(createPut("a", "first")));
+    test.await(client.write(copy));
+
+    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("second"));
+  }
+
   private void writeDeniedIncrement() {
     test.getServer(0).refusal = WriteOutcome.DENIED;
     var unused = client.write(original);
   }
 
   private Mutation listFailureTwice() {
-    writeDeniedIncrement();
+    return listFailureTwice(original);
+  }
+
+  private Mutation listFailureTwice(Mutation mutation) {
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    var unused = client.write(mutation);
     var timedOut = client.flush();
     assertThatThrownBy(() -> timedOut.get(1, NANOSECONDS)).isInstanceOf(TimeoutException.class);
     Mutation copy = getListedMutation(timedOut);

@@ -9,6 +9,7 @@ import io.rowshard.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,35 @@ public final class CallbackDispatcher {
     completion.markDispatched();
   }
 
+  /**
+   * Like {@link #dispatch(Completion)}, but also delivers after the loop and the workers have shut
+   * down. A call that has thrown can be repeated.
+   */
+  void dispatchFromAnyThread(Completion<?> completion) {
+    boolean shouldStart;
+    synchronized (this) {
+      if (!completion.isDispatched()) {
+        appendToQueue(completion, completion, 1);
+        completion.markDispatched();
+      }
+      shouldStart = owner == null && !isWorkerStarting;
+      isWorkerStarting |= shouldStart;
+    }
+    if (shouldStart) {
+      try {
+        workers.execute(workerTask);
+      } catch (RejectedExecutionException e) {
+        deliverAll(); // The client's resources are closed.
+      } catch (OutOfMemoryError e) {
+        synchronized (this) {
+          isWorkerStarting = false;
+        }
+        throw e;
+      }
+    }
+    loop.execute(() -> ensureWorker(false));
+  }
+
   /** Resumes the delivery after an exception on the loop, which may have lost a timer. */
   public void resumeDelivery() {
     isStallCheckScheduled = false;
@@ -119,22 +149,24 @@ public final class CallbackDispatcher {
     if (batchHead == null) {
       return;
     }
-    synchronized (this) {
-      if (tail == null) {
-        head = batchHead;
-      } else {
-        tail.nextCompletion = batchHead;
-      }
-      tail = batchTail;
-      dispatchedCount += batchCount;
-      if (dispatchedCount - takenCount >= MAX_BACKLOG) {
-        isBacklogged = true;
-      }
-    }
+    appendToQueue(batchHead, requireNonNull(batchTail), batchCount);
     batchHead = null;
     batchTail = null;
     batchCount = 0;
     ensureWorker(false);
+  }
+
+  private synchronized void appendToQueue(Completion<?> first, Completion<?> last, int count) {
+    if (tail == null) {
+      head = first;
+    } else {
+      tail.nextCompletion = first;
+    }
+    tail = last;
+    dispatchedCount += count;
+    if (dispatchedCount - takenCount >= MAX_BACKLOG) {
+      isBacklogged = true;
+    }
   }
 
   /** Returns whether the calling thread should wait for callbacks before it writes more. */

@@ -16,6 +16,7 @@ final class FlushFuture extends FlushStage<Void> {
   // Created in advance, so that no stage of this future is lost while the heap is full.
   private final Consumer<CompletableFuture<Void>> listenerStage = this::awaitListener;
   private final Consumer<FlushFuture> reportStage = FlushFuture::completeWithReport;
+  private final Consumer<Completion<?>> dispatchStage;
 
   private boolean isReportTaken;
   private @Nullable FlushException takenReport;
@@ -24,6 +25,7 @@ final class FlushFuture extends FlushStage<Void> {
     super(failureLog.reports, dispatcher, batch);
     this.isClose = isClose;
     listenerWait = failureLog.prepareListenerWait();
+    dispatchStage = dispatcher::dispatchFromAnyThread;
   }
 
   /** Completes this future after {@code outcomes}, and after the failure listener's calls. */
@@ -42,7 +44,15 @@ final class FlushFuture extends FlushStage<Void> {
       completeExceptionally(e.getCause());
       return;
     }
-    listenerWait.get().thenRun(() -> AllocationRetrier.runWithRetries(reportStage, this));
+    CompletableFuture<Void> recorded = listenerWait.get();
+    if (recorded.isDone()) {
+      completeWithReport();
+      return;
+    }
+    // Other flushes also depend on recorded, so its dependents must not run users' callbacks.
+    Completion<Void> reportTrigger = new Completion<>(/* isBarrier= */ true);
+    reportTrigger.thenRun(() -> AllocationRetrier.runWithRetries(reportStage, this));
+    recorded.thenRun(() -> AllocationRetrier.runWithRetries(dispatchStage, reportTrigger));
   }
 
   /** Completes this future with the failures that a flush of its batch must throw, if any. */

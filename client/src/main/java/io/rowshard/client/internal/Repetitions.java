@@ -3,6 +3,7 @@ package io.rowshard.client.internal;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.FlushReports.Batch;
 import io.rowshard.client.internal.write.PendingWrite;
 import java.lang.ref.WeakReference;
@@ -16,15 +17,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes of one failure's {@link WriteException#getMutation}. Several flushes may list a
  * failure, and each caller may repeat it. So for each report after the first, one write joins the
- * first repetition instead of being applied. Any other write is independent. Thread-safe.
+ * first repetition instead of being applied. If that repetition fails, the next write of this copy
+ * or of the new failure's replaces it, and the count starts again. Any other write is independent.
+ * Thread-safe.
  */
 public final class Repetitions {
   /** Shared by a failure and those of its successive repetitions. Guards all their state. */
   private static final class Chain {
     @Nullable Repetition latest;
+
+    /** Whether several callers have received one of the failures. */
+    boolean isShared;
+
+    /** The number of repetitions so far, which identifies {@link #latest}. */
+    long generation;
   }
 
-  /** The first write of a failure's mutation. */
+  /** A write of a failure's mutation that other writes may join. */
   public static final class Repetition {
     private final Chain chain;
     private final PendingWrite write;
@@ -65,7 +74,12 @@ public final class Repetitions {
   /** The calls of {@code write} whose future has this failure. */
   private long failedWriteCount = 1;
 
+  /**
+   * The writes of this copy that started or joined the repetition of {@link #countedGeneration}.
+   */
   private long repetitionCount;
+
+  private long countedGeneration;
 
   /** Records that one more exception lists {@code failure}. */
   static void countListing(WriteException failure) {
@@ -82,21 +96,24 @@ public final class Repetitions {
     WriteException refusal;
     Chain lock = chain;
     synchronized (lock) {
-      Repetition joined = findJoinableRepetition(write, log);
-      if (joined != null) {
-        joined.joinedBatches.add(requireNonNull(write.batch));
-        repetitionCount++;
-        if (joined.failure != null) {
-          joined.recordFailure(joined.failure, log);
+      chain.isShared |= getRecipientCount() > 1;
+      Repetition shared = findSharedRepetition(write, log);
+      if (shared != null && canJoin(shared)) {
+        shared.joinedBatches.add(requireNonNull(write.batch));
+        countRepetition();
+        if (shared.failure != null) {
+          shared.recordFailure(shared.failure, log);
         }
-        return joined.write;
+        return shared.write;
       }
-      Repetition first = repetitionCount == 0 ? new Repetition(chain, write, log) : null;
+      boolean isFirst = repetitionCount == 0 || (shared != null && shared.failure != null);
+      Repetition first = isFirst ? new Repetition(chain, write, log) : null;
       write.repetition = first;
       refusal = admission.get();
       if (first != null) {
         chain.latest = first;
-        repetitionCount++;
+        chain.generation++;
+        countRepetition();
         if (refusal != null) {
           first.recordFailure(refusal, log);
         }
@@ -111,15 +128,39 @@ public final class Repetitions {
     return write;
   }
 
-  private @Nullable Repetition findJoinableRepetition(PendingWrite write, FailureLog log) {
+  /**
+   * Returns the latest repetition of a shared chain, if it has the client and content of {@code
+   * write}.
+   */
+  private @Nullable Repetition findSharedRepetition(PendingWrite write, FailureLog log) {
     Repetition latest = chain.latest;
-    boolean isJoinable =
-        repetitionCount > 0
-            && repetitionCount < Math.max(listingCount.get(), failedWriteCount)
+    boolean isMatch =
+        chain.isShared
             && latest != null
             && latest.failureLog.refersTo(log)
             && Arrays.equals(latest.encoding, write.getEncoding());
-    return isJoinable ? latest : null;
+    return isMatch ? latest : null;
+  }
+
+  /**
+   * A failed repetition is joined only to report {@code UNKNOWN} to a caller that may not have it.
+   */
+  private boolean canJoin(Repetition latest) {
+    WriteException failure = latest.failure;
+    if (failure != null
+        && (failure.getStatus() == WriteStatus.NOT_APPLIED || equals(getRepetitions(failure)))) {
+      return false;
+    }
+    return countedGeneration != chain.generation || repetitionCount < getRecipientCount();
+  }
+
+  private long getRecipientCount() {
+    return Math.max(listingCount.get(), failedWriteCount);
+  }
+
+  private void countRepetition() {
+    repetitionCount = countedGeneration == chain.generation ? repetitionCount + 1 : 1;
+    countedGeneration = chain.generation;
   }
 
   private static Repetitions getRepetitions(WriteException failure) {
