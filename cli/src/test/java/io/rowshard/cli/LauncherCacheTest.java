@@ -104,9 +104,9 @@ final class LauncherCacheTest {
   void logLinesOfTheJvmAreNotTakenForOptions() throws Exception {
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.put("JAVA_TOOL_OPTIONS", "-verbose:gc");
-    writeConfigWithInvalidDataDirectory("256MiB");
+    writeConfigWithInvalidDataDirectory("512MiB");
 
-    assertThat(startServer()).contains("Using Serial", "error: ", configFile.toString());
+    assertThat(startServer()).contains("Using G1", "error: ", configFile.toString());
   }
 
   @Test

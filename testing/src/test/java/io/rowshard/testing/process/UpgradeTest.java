@@ -10,6 +10,7 @@ import static io.rowshard.testing.process.UpgradeDataset.ROUND_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -36,10 +37,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Starts this release on the directories of a cluster that an earlier release wrote until a
@@ -64,9 +68,7 @@ final class UpgradeTest {
   @ParameterizedTest
   @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c"})
   void opensEveryRowAndIdempotencyKey(String release, @TempDir Path directory) throws Exception {
-    String fixture = "src/test/resources/upgrade/" + release + ".tar.gz";
-    Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
-    assertThat(tar.waitFor()).as("exit code of tar").isZero();
+    unpackFixture(release, directory);
     for (int round = 0; round < ROUND_COUNT; round++) {
       UpgradeDataset.createMutations(round).forEach(this::applyToModel);
     }
@@ -96,6 +98,27 @@ final class UpgradeTest {
       assertContent(client);
       cluster.checkNoProcessFailed();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a long outage of all nodes, expiry resumes at the stored time",
+      withExceptions = MultipleFailuresError.class)
+  void firstReadReturnsNoRowThatExpiredDuringTheOutage(@TempDir Path directory) throws Exception {
+    unpackFixture("a0193c9c", directory);
+
+    try (TestCluster cluster =
+            TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
+        RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      List<Row> rows = readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED));
+      assertAll(() -> assertThat(rows).isEmpty());
+    }
+  }
+
+  private static void unpackFixture(String release, Path directory) throws Exception {
+    String fixture = "src/test/resources/upgrade/" + release + ".tar.gz";
+    Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
+    assertThat(tar.waitFor()).as("exit code of tar").isZero();
   }
 
   /**
