@@ -27,7 +27,10 @@ public interface Connection {
      */
     void onFrame(ByteBuf frame);
 
-    /** Reports that more bytes of a frame have arrived, and that it is still incomplete. */
+    /**
+     * Reports that more bytes of a frame have arrived, and that it is still incomplete. An accepted
+     * connection also repeats this while the frame waits for memory.
+     */
     default void onPartialFrame() {}
 
     /**

@@ -1,5 +1,7 @@
 package io.rowshard.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -12,25 +14,31 @@ import org.jspecify.annotations.Nullable;
  * a copy, and no buffer is held between frames.
  */
 final class FrameReader {
-  /** Memory is reserved as bytes arrive, so a length prefix alone reserves at most this much. */
+  /** Memory is allocated as bytes arrive, so a length prefix alone takes at most this much. */
   private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
 
   /** The receiver of frames. */
-  interface Sink {
+  interface Sink extends LargeFrameQueue.Receiver {
     /** Receives a frame's content, which is valid only during the call. */
     void deliver(ByteBuf frame);
-
-    /** Reports that the stream cannot continue. The reader is already closed. */
-    void fail(IOException cause);
   }
 
-  /** Bounds the memory of incomplete frames over many connections. */
+  /**
+   * Bounds the memory of incomplete frames over many connections. With a {@link LargeFrameQueue},
+   * {@code maxBytes} covers only small frames and the first bytes of those that wait.
+   */
   static final class Budget {
     private final long maxBytes;
+    private final @Nullable LargeFrameQueue largeFrames;
     private final Set<FrameReader> readersByLastProgress = new LinkedHashSet<>();
     private long usedBytes;
 
     Budget(long maxBytes) {
+      this(maxBytes, null);
+    }
+
+    Budget(long maxBytes, @Nullable LargeFrameQueue largeFrames) {
+      this.largeFrames = largeFrames;
       this.maxBytes = maxBytes;
     }
 
@@ -60,6 +68,11 @@ final class FrameReader {
   private int frameBytes;
   private int prefixByteCount;
   private @Nullable ByteBuf partialFrame;
+  private LargeFrameQueue.@Nullable Reservation reservation;
+
+  /** What {@link #partialFrame} takes of the budget, until its reservation is granted. */
+  private int budgetBytes;
+
   private boolean closed;
 
   FrameReader(int maxFrameBytes, Budget budget, ByteBufAllocator allocator, Sink sink) {
@@ -103,10 +116,20 @@ final class FrameReader {
     int oldCapacity = partialFrame == null ? 0 : partialFrame.capacity();
     int oldSize = partialFrame == null ? 0 : partialFrame.writerIndex();
     int newSize = (int) Math.min(frameBytes, (long) oldSize + input.readableBytes());
+    if (partialFrame == null
+        && budget.largeFrames != null
+        && frameBytes > LargeFrameQueue.MAX_SMALL_FRAME_BYTES) {
+      reservation = budget.largeFrames.reserve(sink, frameBytes);
+    }
+    boolean isGranted = reservation != null && reservation.isGranted();
+    // A paused connection still delivers its current read, and all its input after the peer's
+    // close.
+    long targetCapacity =
+        reservation == null || isGranted
+            ? Math.max(INITIAL_CAPACITY_BYTES, 4L * newSize)
+            : Math.max(newSize, 2L * oldCapacity);
     int capacity =
-        newSize <= oldCapacity
-            ? oldCapacity
-            : (int) Math.min(frameBytes, Math.max(INITIAL_CAPACITY_BYTES, 4L * newSize));
+        newSize <= oldCapacity ? oldCapacity : (int) Math.min(frameBytes, targetCapacity);
     ByteBuf frame;
     try {
       frame =
@@ -116,17 +139,36 @@ final class FrameReader {
       return;
     }
     partialFrame = frame;
-    budget.reserve(this, capacity - oldCapacity);
+    if (isGranted) {
+      requireNonNull(reservation).recordProgress();
+      releaseBudget();
+    } else {
+      budget.reserve(this, capacity - budgetBytes);
+      budgetBytes = capacity;
+    }
     frame.writeBytes(input, newSize - oldSize);
     if (newSize == frameBytes) {
       partialFrame = null;
       prefixByteCount = 0;
-      budget.release(this, capacity);
+      releaseMemory();
       try {
         sink.deliver(frame);
       } finally {
         frame.release();
       }
+    }
+  }
+
+  private void releaseBudget() {
+    budget.release(this, budgetBytes);
+    budgetBytes = 0;
+  }
+
+  private void releaseMemory() {
+    releaseBudget();
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
     }
   }
 
@@ -138,8 +180,8 @@ final class FrameReader {
   /** Discards any incomplete frame and ignores further input. */
   void close() {
     closed = true;
+    releaseMemory();
     if (partialFrame != null) {
-      budget.release(this, partialFrame.capacity());
       partialFrame.release();
       partialFrame = null;
     }

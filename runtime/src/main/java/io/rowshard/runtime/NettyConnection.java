@@ -296,7 +296,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     } catch (Throwable failure) {
       handleFailure(failure);
     }
-    return !wasInputLarge || state != State.OPEN;
+    return !wasInputLarge || state != State.OPEN || !requireNonNull(channel).config().isAutoRead();
   }
 
   private void readFrames(ByteBuf input) {
@@ -335,6 +335,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       requireNonNull(handler).onFrame(frame);
     } catch (Throwable unexpected) {
       abort(unexpected);
+    }
+  }
+
+  @Override
+  public void setPaused(boolean isPaused) {
+    if (state == State.OPEN) {
+      requireNonNull(channel).config().setAutoRead(!isPaused);
+    }
+  }
+
+  @Override
+  public void onStillPaused() {
+    if (state == State.OPEN) {
+      requireNonNull(handler).onPartialFrame();
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -51,7 +52,7 @@ final class NettyNetwork implements Network {
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsCredentials credentials;
-  private final ReceiveBuffers receiveBuffers;
+  private final ReceiveBuffers responseBuffers = new ReceiveBuffers(() -> false, () -> false);
   private final HostRecords hostRecords;
 
   /** The latest reload of the TLS files that this network has started. */
@@ -62,16 +63,7 @@ final class NettyNetwork implements Network {
 
   NettyNetwork(
       NettyEventLoop eventLoop, @Nullable TlsCredentials credentials, HostRecords hostRecords) {
-    this(eventLoop, credentials, hostRecords, new ReceiveBuffers(() -> false));
-  }
-
-  private NettyNetwork(
-      NettyEventLoop eventLoop,
-      @Nullable TlsCredentials credentials,
-      HostRecords hostRecords,
-      ReceiveBuffers receiveBuffers) {
     this.hostRecords = hostRecords;
-    this.receiveBuffers = receiveBuffers;
     this.eventLoop = eventLoop;
     this.credentials = credentials;
   }
@@ -163,7 +155,7 @@ final class NettyNetwork implements Network {
       if (records.size() > 1) {
         channel.closeFuture().addListener(unused -> handleClose(host));
       }
-      registerChannel(channel, connection);
+      registerChannel(channel, connection, responseBuffers);
       if (!connection.isClosed()) {
         channel
             .connect(target)
@@ -199,7 +191,10 @@ final class NettyNetwork implements Network {
   public Listener listen(
       Address address, int maxFrameBytes, Function<Connection, Connection.Handler> acceptor)
       throws IOException {
-    return NettyListener.bind(eventLoop, address, createSocketAcceptor(maxFrameBytes, acceptor));
+    return NettyListener.bind(
+        eventLoop,
+        address,
+        createSocketAcceptor(maxFrameBytes, 4L * maxFrameBytes, () -> false, acceptor));
   }
 
   @Override
@@ -210,14 +205,18 @@ final class NettyNetwork implements Network {
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
 
+    // Peers limit what they send at once, but any number of clients can fill this memory.
+    long frameMemoryBytes = Math.min(4L * maxFrameBytes, Runtime.getRuntime().maxMemory() / 4);
     List<Consumer<SocketChannel>> relayAcceptors = new ArrayList<>();
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();
       Consumer<SocketChannel> relayAcceptor =
-          new NettyNetwork(
-                  relay.getLoop(), credentials, hostRecords, new ReceiveBuffers(relay::isFull))
+          new NettyNetwork(relay.getLoop(), credentials, hostRecords)
               .createSocketAcceptor(
-                  maxFrameBytes, socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
+                  maxFrameBytes,
+                  frameMemoryBytes,
+                  relay::isFull,
+                  socket -> relay.relayConnection(socket, maxDelayNanos, acceptor));
       relayAcceptors.add(channel -> relay.getLoop().execute(() -> relayAcceptor.accept(channel)));
     }
     Iterator<Consumer<SocketChannel>> rotation = Iterators.cycle(relayAcceptors);
@@ -225,18 +224,28 @@ final class NettyNetwork implements Network {
   }
 
   private Consumer<SocketChannel> createSocketAcceptor(
-      int maxFrameBytes, Function<Connection, Connection.Handler> acceptor) {
-    FrameReader.Budget budget = new FrameReader.Budget(Math.max(16 << 20, 4L * maxFrameBytes));
+      int maxFrameBytes,
+      long frameMemoryBytes,
+      BooleanSupplier isReceiverFull,
+      Function<Connection, Connection.Handler> acceptor) {
+    long capacityBytes = Math.max(16 << 20, frameMemoryBytes);
+    LargeFrameQueue largeFrames = new LargeFrameQueue(eventLoop, capacityBytes, isReceiverFull);
+    FrameReader.Budget budget = new FrameReader.Budget(capacityBytes, largeFrames);
+    ReceiveBuffers receiveBuffers =
+        new ReceiveBuffers(isReceiverFull, largeFrames::hasWaitingFrames);
     return channel -> {
       if (credentials != null) {
         channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
       }
       registerChannel(
-          channel, new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor));
+          channel,
+          new NettyConnection(eventLoop, maxFrameBytes, budget, ALLOCATOR, acceptor),
+          receiveBuffers);
     };
   }
 
-  private void registerChannel(SocketChannel channel, NettyConnection connection) {
+  private void registerChannel(
+      SocketChannel channel, NettyConnection connection, ReceiveBuffers receiveBuffers) {
     connection.attachChannel(channel);
     try {
       channel

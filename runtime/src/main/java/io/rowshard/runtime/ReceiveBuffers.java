@@ -19,11 +19,16 @@ final class ReceiveBuffers extends AdaptiveRecvByteBufAllocator {
   private static final int MINIMAL_READ_BYTES = 64;
 
   private final BooleanSupplier isReceiverFull;
+  private final BooleanSupplier hasWaitingFrames;
 
-  ReceiveBuffers(BooleanSupplier isReceiverFull) {
+  /**
+   * While {@code hasWaitingFrames}, reads are small, because a paused connection keeps its last.
+   */
+  ReceiveBuffers(BooleanSupplier isReceiverFull, BooleanSupplier hasWaitingFrames) {
     super(16 << 10, 16 << 10, 512 << 10);
     maxMessagesPerRead(MAX_READS_PER_POLL);
     this.isReceiverFull = isReceiverFull;
+    this.hasWaitingFrames = hasWaitingFrames;
   }
 
   @Override
@@ -41,8 +46,11 @@ final class ReceiveBuffers extends AdaptiveRecvByteBufAllocator {
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-      return isReceiverFull.getAsBoolean()
-          ? allocator.ioBuffer(MINIMAL_READ_BYTES)
+      if (isReceiverFull.getAsBoolean()) {
+        return allocator.ioBuffer(MINIMAL_READ_BYTES);
+      }
+      return hasWaitingFrames.getAsBoolean()
+          ? allocator.ioBuffer(LargeFrameQueue.MAX_SMALL_FRAME_BYTES)
           : adaptive.allocate(allocator);
     }
 

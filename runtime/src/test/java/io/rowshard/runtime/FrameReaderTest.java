@@ -73,6 +73,12 @@ final class FrameReaderTest {
     }
 
     @Override
+    public void setPaused(boolean isPaused) {}
+
+    @Override
+    public void onStillPaused() {}
+
+    @Override
     public void fail(IOException cause) {
       failures.add(cause);
     }

@@ -9,15 +9,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Frames that arrive in parts, on real sockets. */
 @Timeout(60)
@@ -28,6 +28,7 @@ final class PartialFrameTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final CompletableFuture<Void> partialFrame = new CompletableFuture<>();
   private final CompletableFuture<Integer> firstFrameBytes = new CompletableFuture<>();
+  private final BlockingQueue<Integer> frameSizes = new LinkedBlockingQueue<>();
   private final Connection.Handler handler =
       new Connection.Handler() {
         @Override
@@ -38,6 +39,7 @@ final class PartialFrameTest {
         @Override
         public void onFrame(ByteBuf frame) {
           firstFrameBytes.complete(frame.readableBytes());
+          frameSizes.add(frame.readableBytes());
         }
 
         @Override
@@ -83,9 +85,6 @@ final class PartialFrameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full budget for incomplete frames closes connections that are still sending",
-      withExceptions = {SocketException.class, AssertionError.class})
   void concurrentLargeRequestsKeepTheirConnections() throws Exception {
     int port = listenForClients();
     // Each of up to two relays has a budget of 16 MiB.
@@ -104,6 +103,28 @@ final class PartialFrameTest {
     }
 
     assertThat(firstFrameBytes).isNotDone();
+  }
+
+  @Test
+  void pausedRequestGetsKeepAlivesAndResumesWhenIdleSendersAreClosed() throws Exception {
+    int port = listenForClients();
+    // Each of up to two relays grants 16 frames.
+    for (int i = 0; i < 33; i++) {
+      startFrame(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+    Socket paused = null;
+    for (int index = 0; paused == null || paused.getInputStream().available() == 0; index++) {
+      paused = sockets.get(index % sockets.size());
+      Thread.sleep(1);
+    }
+
+    paused.getOutputStream().write(new byte[FRAME_BYTES - 1]);
+
+    assertThat(frameSizes.take()).isEqualTo(FRAME_BYTES);
+    assertThat(firstFrameBytes)
+        .failsWithin(Duration.ofSeconds(50))
+        .withThrowableThat()
+        .withMessageContaining("is idle");
   }
 
   private void startFrame(Socket socket) throws IOException {

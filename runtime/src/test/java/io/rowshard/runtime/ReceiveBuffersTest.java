@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 final class ReceiveBuffersTest {
   /** Returns how much one poll takes from a socket that always has more. */
   private static int pollSocket(boolean isReceiverFull) {
-    ExtendedHandle handle = new ReceiveBuffers(() -> isReceiverFull).newHandle();
+    ExtendedHandle handle = new ReceiveBuffers(() -> isReceiverFull, () -> false).newHandle();
     handle.reset(new EmbeddedChannel().config());
     int byteCount = 0;
     do {
