@@ -12,11 +12,13 @@ import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.storage.StorageConfig;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A server's settings. {@code memoryBytes} sizes every buffer that is not set explicitly.
  *
  * @param listenHost the host that both ports bind to
+ * @param rangeMemoryBytes the heap for the objects of ranges, within which coordinators admit them
  * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
  * @param timeSliceNanos how long writes, and reads, may each run in one iteration of the event loop
  * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time. At
@@ -36,6 +38,7 @@ public record ServerConfig(
     String machine,
     String rack,
     long memoryBytes,
+    long rangeMemoryBytes,
     long groupIntervalNanos,
     long timeSliceNanos,
     long maxLogBytes,
@@ -112,6 +115,8 @@ public record ServerConfig(
 
     public abstract Builder memoryBytes(long value);
 
+    public abstract Builder rangeMemoryBytes(long value);
+
     public abstract Builder groupIntervalNanos(long value);
 
     public abstract Builder timeSliceNanos(long value);
@@ -136,6 +141,8 @@ public record ServerConfig(
 
     abstract long memoryBytes();
 
+    abstract OptionalLong rangeMemoryBytes();
+
     abstract Optional<SegmentConfig> segment();
 
     abstract Optional<StorageConfig> storage();
@@ -143,6 +150,9 @@ public record ServerConfig(
     abstract ServerConfig autoBuild();
 
     public final ServerConfig build() {
+      if (rangeMemoryBytes().isEmpty()) {
+        rangeMemoryBytes(computeHeapBytes(memoryBytes()) / 8); // The share that no pool takes.
+      }
       if (segment().isEmpty()) {
         segment(
             SegmentConfig.builder()

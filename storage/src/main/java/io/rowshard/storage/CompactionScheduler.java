@@ -34,10 +34,10 @@ final class CompactionScheduler {
   private final StorageConfig config;
   private final EventLoop loop;
   private final SlicedExecutor maintenance;
-  private final List<RangeCompactor> ranges = new ArrayList<>();
+  private final List<CompactionJobSource> ranges = new ArrayList<>();
 
   /** The ranges with a job due or running. Usually there is none. */
-  private final Set<RangeCompactor> activeRanges = new LinkedHashSet<>();
+  private final Set<CompactionJobSource> activeRanges = new LinkedHashSet<>();
 
   private final Multiset<Queue> runningJobs = EnumMultiset.create(Queue.class);
   private EventLoop.@Nullable Timer timer;
@@ -49,17 +49,17 @@ final class CompactionScheduler {
     maintenance = new SlicedExecutor(loop);
   }
 
-  void add(RangeCompactor range) {
+  void add(CompactionJobSource range) {
     ranges.add(range);
     scheduleMaintenance();
   }
 
-  void remove(RangeCompactor range) {
+  void remove(CompactionJobSource range) {
     ranges.remove(range);
     activeRanges.remove(range);
   }
 
-  void setActive(RangeCompactor range, boolean isActive) {
+  void setActive(CompactionJobSource range, boolean isActive) {
     if (isActive) {
       activeRanges.add(range);
     } else {
@@ -103,7 +103,7 @@ final class CompactionScheduler {
   }
 
   private boolean startJob(Queue queue) {
-    RangeCompactor chosen =
+    CompactionJobSource chosen =
         activeRanges.stream()
             .filter(range -> range.hasDueJob(queue))
             .max(comparingInt(range -> range.getJobPriority(queue)))
@@ -122,10 +122,10 @@ final class CompactionScheduler {
   }
 
   long getBacklogBytes() {
-    return activeRanges.stream().mapToLong(RangeCompactor::getBacklogBytes).sum();
+    return activeRanges.stream().mapToLong(CompactionJobSource::getBacklogBytes).sum();
   }
 
   int getRepairBacklogRunCount() {
-    return activeRanges.stream().mapToInt(RangeCompactor::getRepairBacklogRunCount).sum();
+    return activeRanges.stream().mapToInt(CompactionJobSource::getRepairBacklogRunCount).sum();
   }
 }

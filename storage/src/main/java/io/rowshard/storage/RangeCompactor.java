@@ -8,7 +8,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.storage.CompactionScheduler.Queue;
@@ -44,14 +43,11 @@ import org.slf4j.LoggerFactory;
  * {@link CompactionScheduler} decides when a job starts. A repair replaces single shards if it can.
  * Otherwise it is a compaction of one run, which also trims it to the range's bounds.
  */
-final class RangeCompactor {
-  /** The failed jobs that had one run as an input. */
-  private record Failures(int count, long retryAtNanos) {}
+final class RangeCompactor implements CompactionJobSource {
 
   private record Merge(Action.Kind kind, List<Run> inputs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
-  private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   private final RangeState state;
   private final StorageConfig config;
@@ -65,7 +61,7 @@ final class RangeCompactor {
   private final Set<Run> inputRuns = new HashSet<>();
 
   /** Backoff is by run, so that an unreadable one does not hold up the rest of its range. */
-  private final Map<Run, Failures> failures = new LinkedHashMap<>();
+  private final Map<Run, RunFailures> failures = new LinkedHashMap<>();
 
   /** In ascending order of redundancy. */
   private final List<Run> damagedRuns = new ArrayList<>();
@@ -101,8 +97,8 @@ final class RangeCompactor {
     estimator = new RunEstimator(state, () -> state.engine.loop().execute(this::startDueJobs));
   }
 
-  /** Does the periodic checks, which depend on time or on other servers. */
-  void maintainRuns() {
+  @Override
+  public void maintainRuns() {
     MaintenanceInputs inputs =
         isClosed ? null : MaintenanceInputs.read(state, scheduler.getRunBudget());
     if (inputs != null && !inputs.equals(settledInputs)) {
@@ -330,9 +326,9 @@ final class RangeCompactor {
 
   /** Returns whether a job is rewriting {@code run}, or will try again later. */
   private boolean isBusy(Run run) {
-    Failures failed = failures.get(run);
+    RunFailures failed = failures.get(run);
     return inputRuns.contains(run)
-        || (failed != null && state.engine.loop().getMonotonicNanos() < failed.retryAtNanos);
+        || (failed != null && state.engine.loop().getMonotonicNanos() < failed.retryAtNanos());
   }
 
   /** Returns the inputs of this range's next job in {@code queue}, or none. */
@@ -361,17 +357,15 @@ final class RangeCompactor {
     return state.getStoredBytes(runs) > config.getLargeMergeBytes();
   }
 
-  boolean hasDueJob(Queue queue) {
+  @Override
+  public boolean hasDueJob(Queue queue) {
     return !isClosed
         && !findDueInputs(queue).isEmpty()
         && !state.runContext.files().isClusterFull();
   }
 
-  /**
-   * Ranks the job for which {@link #hasDueJob} holds; the highest starts first. That is the repair
-   * of the run with the least redundancy, and otherwise a job of the range with the most runs.
-   */
-  int getJobPriority(Queue queue) {
+  @Override
+  public int getJobPriority(Queue queue) {
     return queue == Queue.REPAIR
         ? -getRedundancy(findDueInputs(queue).get(0))
         : state.getRuns().size();
@@ -386,11 +380,13 @@ final class RangeCompactor {
     return Doubles.constrainToRange(((double) overdueRunCount / config.minFanIn() - 2) / 6, 0, 1);
   }
 
-  int getRepairBacklogRunCount() {
+  @Override
+  public int getRepairBacklogRunCount() {
     return damagedRuns.size() + misplacedRuns.size();
   }
 
-  long getBacklogBytes() {
+  @Override
+  public long getBacklogBytes() {
     long byteCount = dueMerge == null ? 0 : state.getStoredBytes(dueMerge.inputs);
     for (Job job : running) {
       byteCount += state.getStoredBytes(job.inputs);
@@ -398,8 +394,8 @@ final class RangeCompactor {
     return byteCount;
   }
 
-  /** Starts the job for which {@link #hasDueJob} holds. */
-  void startJob(Queue queue, Runnable onEnd) {
+  @Override
+  public void startJob(Queue queue, Runnable onEnd) {
     List<Run> inputs = findDueInputs(queue);
     Job job =
         switch (queue) {
@@ -407,6 +403,15 @@ final class RangeCompactor {
           case REPAIR, RELOCATION -> createRepair(inputs.get(0), queue, onEnd);
           case PURGE -> new Purge(inputs, onEnd);
         };
+    runJob(job, inputs, onEnd);
+  }
+
+  /** Starts the repair or relocation of {@code run}, which no job is using. */
+  void startRepair(Run run, Queue queue, Runnable onEnd) {
+    runJob(createRepair(run, queue, onEnd), List.of(run), onEnd);
+  }
+
+  private void runJob(@Nullable Job job, List<Run> inputs, Runnable onEnd) {
     if (job == null) {
       clearDueRepairs(inputs);
       onEnd.run();
@@ -454,13 +459,7 @@ final class RangeCompactor {
   }
 
   private void recordFailure(Run run) {
-    int count = failures.getOrDefault(run, new Failures(0, 0)).count;
-    long delayNanos =
-        ExponentialBackoff.withMaxDoublings(
-                config.maintenanceIntervalNanos() / 2, MAX_BACKOFF_DOUBLINGS)
-            .getDelayNanos(count);
-    failures.put(
-        run, new Failures(count + 1, state.engine.loop().getMonotonicNanos() + delayNanos));
+    failures.put(run, failures.getOrDefault(run, RunFailures.NONE).addFailure(state.engine));
   }
 
   CompletableFuture<Void> awaitIdle() {

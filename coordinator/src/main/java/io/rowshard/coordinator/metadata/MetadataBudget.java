@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import com.google.common.collect.Comparators;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.rpc.RpcException;
@@ -24,7 +25,7 @@ public final class MetadataBudget {
   /** Both hold the encoding, and the reference counts of its files take less than half of it. */
   private static final double HEAP_BYTES_PER_MANIFEST_BYTE = 2.5;
 
-  private static final int MANIFEST_BYTES_PER_RUN = 25;
+  static final int MANIFEST_BYTES_PER_RUN = 25;
 
   /** At the lowest run budget, compaction keeps fewer than 15 runs per range. */
   private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 20 * MANIFEST_BYTES_PER_RUN;
@@ -38,6 +39,7 @@ public final class MetadataBudget {
   private static final double AUDIT_HEAP_SHARE = 0.04;
 
   private final long heapBytes;
+  private final ServerRangeBudget serverBudget = new ServerRangeBudget();
   private long recordCount;
 
   /** Without the manifests of ranges. */
@@ -56,14 +58,24 @@ public final class MetadataBudget {
     encodedBytes += (long) sign * recordBytes;
   }
 
-  void countRange(RangeRecord record, int sign) {
+  void countRange(RangeRecord record, boolean isInSnapshot, int sign) {
+    serverBudget.countRange(record, isInSnapshot, sign);
     int manifestSize = record.getManifest().getSerializedSize();
     countRecord(record.getSerializedSize() - manifestSize, sign);
     rangeCount += sign;
     manifestBytes += (long) sign * manifestSize;
   }
 
+  public ServerRangeBudget getServerBudget() {
+    return serverBudget;
+  }
+
+  /** Returns the higher of the pressures on the coordinators' and the servers' memory. */
   public MetadataPressure getPressure() {
+    return Comparators.max(getCoordinatorPressure(), serverBudget.getPressure());
+  }
+
+  private MetadataPressure getCoordinatorPressure() {
     if (estimateHeapBytes(recordCount, encodedBytes, manifestBytes) > MAX_HEAP_SHARE * heapBytes) {
       return MetadataPressure.NO_WRITES;
     }
@@ -82,12 +94,10 @@ public final class MetadataBudget {
     }
     double freeBytes =
         TARGET_HEAP_SHARE * heapBytes - estimateHeapBytes(recordCount, encodedBytes, 0);
-    return Math.max(
-        1,
+    int runCount =
         (int)
-            (freeBytes
-                / Math.max(1, rangeCount)
-                / estimateHeapBytes(0, 0, MANIFEST_BYTES_PER_RUN)));
+            (freeBytes / Math.max(1, rangeCount) / estimateHeapBytes(0, 0, MANIFEST_BYTES_PER_RUN));
+    return Math.max(1, Math.min(runCount, serverBudget.getRunBudget()));
   }
 
   /** Returns the number of file IDs that the audits may hold at once. */

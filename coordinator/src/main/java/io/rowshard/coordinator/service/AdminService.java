@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
@@ -355,6 +356,10 @@ public final class AdminService {
     }
     Range range = getRange(rangeId);
     metadata.getBudget().checkCapacity(1, 2L * command.getSplitKey().size());
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkCapacity(ServerRangeBudget.estimateTableRangeBytes(range.decodeRecord()));
     Range.Split split = new Range.Split(command.getSplitKey());
     if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
       throw new RpcException(

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
@@ -135,6 +136,10 @@ final class BackupCommands {
       throw new RpcException(Code.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
     metadata.getBudget().checkCapacity(1, range.getSerializedSize());
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkCapacity(ServerRangeBudget.estimateSnapshotRangeBytes(range));
     metadata.createRange(
         SnapshotAttempt.copyRange(range, range.getManifest(), table),
         chooseOwner(command.getServerId()));

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +122,7 @@ public final class SnapshotService {
     if (metadata.getExpiryTimeMillis() == 0) {
       return "the cluster time is not known yet";
     }
-    checkCapacity(sources);
+    checkCapacity(sources, ServerRangeBudget::estimateSnapshotRangeBytes);
     attempt =
         new SnapshotAttempt(
             loop, metadata, addTables(command, sources), channelFactory, this::handleProgress);
@@ -140,11 +142,17 @@ public final class SnapshotService {
     return sources;
   }
 
-  private void checkCapacity(List<Table> sources) throws RpcException {
+  private void checkCapacity(List<Table> sources, ToLongFunction<RangeRecord> serverBytesEstimator)
+      throws RpcException {
     List<Range> ranges = sources.stream().flatMap(table -> table.ranges.stream()).toList();
     metadata
         .getBudget()
         .checkCapacity(ranges.size(), ranges.stream().mapToLong(Range::getRecordBytes).sum());
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkCapacity(
+            ranges.stream().map(Range::decodeRecord).mapToLong(serverBytesEstimator).sum());
   }
 
   private Snapshot addTables(AdminRequest.CreateSnapshot command, List<Table> sources) {
@@ -301,7 +309,7 @@ public final class SnapshotService {
     if (timeMillis == 0) {
       throw new RpcException(Code.UNAVAILABLE, "no majority of the machines agrees on the time");
     }
-    checkCapacity(sources);
+    checkCapacity(sources, ServerRangeBudget::estimateTableRangeBytes);
     tables.checkCanAddTables(baseVersion);
   }
 

@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
@@ -54,6 +55,10 @@ final class TableCommands {
         .getBudget()
         .checkCapacity(
             splitKeys.size() + 1, keyBytes + options.getSerializedSize() + schema.size());
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkCapacity(ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes));
     checkCanAddTables(baseVersion);
     Table table =
         addTable(

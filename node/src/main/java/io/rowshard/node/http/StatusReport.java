@@ -235,7 +235,8 @@ public record StatusReport(
         .getMissingCoordinatorAddressesList()
         .forEach(address -> problems.add("coordinator " + address + " down"));
     if (status.getMetadataFull()) {
-      problems.add("the coordinators' memory is full: raise it, or drop a table");
+      problems.add(
+          "the servers' or coordinators' memory for ranges is full: raise it, or delete a table or snapshot");
     }
     for (ExpiredCertificate certificate : status.getExpiredCertificatesList()) {
       problems.add(

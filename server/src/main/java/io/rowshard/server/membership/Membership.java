@@ -109,6 +109,7 @@ public final class Membership {
                     .setPeerAddress(config.peerAddress().toString())
                     .setMachine(config.machine())
                     .setRack(config.rack())
+                    .setRangeMemoryBytes(config.rangeMemoryBytes())
                     .setIncarnation(incarnation))
             .setToken(context.loop().getRandom().nextLong());
     context

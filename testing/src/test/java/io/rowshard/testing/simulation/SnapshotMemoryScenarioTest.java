@@ -10,24 +10,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A server keeps objects on its heap for each range of each snapshot. */
 class SnapshotMemoryScenarioTest {
   private static final int SERVER_COUNT = 3;
   private static final long MEMORY_BYTES = 1 << 20;
 
-  /** A lower bound. A class histogram shows about 10 KB for a range with eight runs. */
+  /** About the heap of a snapshot's range. A table's range takes more. */
   private static final long MIN_RANGE_HEAP_BYTES = 2 << 10;
 
+  /** The default of {@code rangeMemoryBytes} assumes the least real heap, of 192 MiB. */
   private final Scenario scenario =
-      new Scenario(1, Collections.nCopies(SERVER_COUNT, ""), MEMORY_BYTES);
+      new Scenario(
+          1,
+          Collections.nCopies(SERVER_COUNT, ""),
+          server -> server.memoryBytes(MEMORY_BYTES).rangeMemoryBytes(MEMORY_BYTES));
 
   @Test
-  @ExpectedToFail(
-      value = "Only the coordinator's heap limits the number of snapshots",
-      withExceptions = MultipleFailuresError.class)
   void snapshotsAreRefusedBeforeTheirRangesExceedTheServersMemory() {
     List<byte[]> splitKeys =
         IntStream.range(1, 100).mapToObj(index -> new byte[] {(byte) index}).toList();

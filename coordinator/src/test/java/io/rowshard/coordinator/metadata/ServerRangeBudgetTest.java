@@ -1,0 +1,106 @@
+package io.rowshard.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.proto.MetadataPressure;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ServerInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ServerRangeBudgetTest {
+  private static final long SERVER_BYTES = 1 << 20;
+
+  private final ServerRangeBudget budget = new ServerRangeBudget();
+
+  @ParameterizedTest
+  @CsvSource({"6, 1, 5", "3, 1, 4", "6, 3, 4", "6, 2, 3"})
+  void capacityOmitsTheLargestFailureDomain(int machineCount, int rackCount, int survivorCount) {
+    budget.setServers(createServers(6, machineCount, rackCount));
+
+    assertFreeBytes(survivorCount * SERVER_BYTES);
+  }
+
+  @Test
+  void firstUnavailableServerUsesTheReserve() {
+    List<ServerInfo> servers = createServers(5, 5, 1);
+    servers.set(0, servers.get(0).toBuilder().setState(ServerInfo.State.DRAINING).build());
+    budget.setServers(servers);
+    assertFreeBytes(4 * SERVER_BYTES);
+
+    servers.set(1, servers.get(1).toBuilder().setLive(false).build());
+    budget.setServers(servers);
+    assertFreeBytes(3 * SERVER_BYTES);
+  }
+
+  @Test
+  void leastReportedMemoryApplies() {
+    List<ServerInfo> servers = createServers(3, 3, 1);
+    servers.set(0, servers.get(0).toBuilder().clearRangeMemoryBytes().build());
+    servers.set(1, servers.get(1).toBuilder().setRangeMemoryBytes(1000).build());
+    budget.setServers(servers);
+
+    assertFreeBytes(2000);
+  }
+
+  @Test
+  void growingRunsStopSplitsAndThenWrites() {
+    budget.setServers(createServers(3, 3, 1));
+    List<MetadataPressure> pressures = new ArrayList<>();
+
+    for (int runCount : List.of(budget.getRunBudget(), 1000, 3000)) {
+      budget.countRange(createRange(runCount), /* isInSnapshot= */ false, 1);
+      pressures.add(budget.getPressure());
+      budget.countRange(createRange(runCount), /* isInSnapshot= */ false, -1);
+    }
+
+    assertThat(pressures)
+        .containsExactly(
+            MetadataPressure.NO_PRESSURE, MetadataPressure.NO_SPLITS, MetadataPressure.NO_WRITES);
+    assertFreeBytes(2 * SERVER_BYTES);
+  }
+
+  @Test
+  void snapshotsReduceTheRunBudgetByTheirPackedSize() {
+    budget.setServers(createServers(3, 3, 1));
+    int runBudget = budget.getRunBudget();
+
+    budget.countRange(createRange(1000), /* isInSnapshot= */ true, 1);
+
+    assertThat(runBudget - budget.getRunBudget()).isBetween(10, 50);
+  }
+
+  private void assertFreeBytes(long expectedBytes) {
+    assertThatCode(() -> budget.checkCapacity(expectedBytes)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> budget.checkCapacity(expectedBytes + 1))
+        .hasMessageContaining("'memory' on all servers");
+  }
+
+  private static RangeRecord createRange(int runCount) {
+    byte[] packedFiles = new byte[runCount * MetadataBudget.MANIFEST_BYTES_PER_RUN];
+    return RangeRecord.newBuilder()
+        .setManifest(RangeManifest.newBuilder().setPackedFiles(ByteString.copyFrom(packedFiles)))
+        .build();
+  }
+
+  private static List<ServerInfo> createServers(int serverCount, int machineCount, int rackCount) {
+    List<ServerInfo> servers = new ArrayList<>();
+    for (int index = 0; index < serverCount; index++) {
+      servers.add(
+          ServerInfo.newBuilder()
+              .setMachine("machine-" + index % machineCount)
+              .setRack("rack-" + index % rackCount)
+              .setLive(true)
+              .setRangeMemoryBytes(SERVER_BYTES)
+              .build());
+    }
+    return servers;
+  }
+}
