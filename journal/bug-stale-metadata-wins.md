@@ -5,13 +5,24 @@
 **Symptom:** One coordinator has an old disk, another lagged, and the current one and all servers that acted on its metadata are unreachable. The first two
 elect a leader. When the third joined, its copy was deleted.
 
-**Cause:** No reachable node has a trace of the later batches, so this state equals an ordinary restart with one coordinator down. The same holds if two
-coordinators lose their data and the third lagged.
+**Cause:** No reachable node has a trace of the later batches.
 
-**Fix:** Partial. A member whose leader lacks more than its last transaction keeps its files in `replaced-VERSION`. A last transaction alone is not kept,
-because every crash of a leader can leave an uncommitted one. The election itself stays open: preventing it would require all three coordinators after every
-restart of two. Refusing to join would not undo it, and would leave the cluster without a third coordinator.
+**Fix:** Partial. A member whose leader lacks any of its batches keeps its files. A first version kept them only if over one transaction was missing, and so still
+deleted a single committed batch.
 
-**Cost:** The archive stays until an operator deletes it. An uncommitted batch that was the first of its term, or had several transactions, is archived too.
+**Why the election cannot be prevented.** Coordinator A is down, B has restarted, and B, C and every live server of their metadata have version 5. Two runs give that state:
 
-**Test:** `StaleQuorumTest`, of which `quorumHasEveryCommittedBatch` is expected to fail.
+1. Version 5 is the latest, and A is destroyed.
+2. A and B committed version 6 while C and those servers were cut off, and B's disk then rolled back.
+
+The first must elect a leader, because failover needs only two coordinators (`UntrustedDiskTest.intactDiskFormsAQuorumWithALaggingMemberAndMostServers`). Every node
+that can be asked answers the same in both, so the second elects one too. To exclude the second, a commit would need C or one of those servers. Then no
+server could be evicted, declared lost or added while one coordinator and the servers are down.
+
+Every live server stores the version of each change of the map, and an owner that of each commit. So saved writes are lost only if *all* formerly live servers missed the batches,
+and new or returned servers took their place, or if those that stored them are declared lost.
+
+**Cost:** `replaced-VERSION` stays until an operator deletes it. Any failure of a leader can leave one uncommitted transaction, so a copy that differs by only that is named
+`unconfirmed-VERSION`, and the three newest are kept. Keeping all would let repeated failovers fill the disk.
+
+**Test:** `StaleQuorumTest`, of which `quorumHasEveryCommittedBatch` is expected to fail, and `MetadataArchiveTest`.

@@ -52,7 +52,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
   private final AtomicBoolean skipsSnapshot = new AtomicBoolean();
   private final PendingSnapshot pendingSnapshot;
   private volatile long appendedZxid;
-  private volatile long archivedVersion;
+  private volatile @Nullable MetadataArchive archive;
   private volatile long logMarginBytes;
   private volatile long syncedLogBytes;
   private volatile @Nullable IOException failure;
@@ -109,12 +109,9 @@ final class DurableSnapLog extends FileTxnSnapLog {
     pendingSnapshot.recordTransactionStart(zxid);
   }
 
-  /**
-   * Keeps the files that a snapshot from the leader replaces, in the directory {@code
-   * replaced-VERSION}. With a {@code version} of 0, they are not kept.
-   */
-  void setArchivedVersion(long version) {
-    archivedVersion = version;
+  /** Keeps the files that a snapshot from the leader replaces in {@code archive}, unless null. */
+  void setArchive(@Nullable MetadataArchive archive) {
+    this.archive = archive;
   }
 
   /**
@@ -137,8 +134,9 @@ final class DurableSnapLog extends FileTxnSnapLog {
       rollLog();
       appendedZxid = 0;
       pendingSnapshot.resetHistory();
-      if (archivedVersion != 0) {
-        archiveFiles();
+      MetadataArchive target = archive;
+      if (target != null) {
+        target.storeFiles(getSnapDir().getParentFile().toPath(), listDatabaseFiles());
       }
     }
     PendingSnapshot.WrittenSnapshot written = pendingSnapshot.writeSnapshot(tree, sessionTimeouts);
@@ -153,24 +151,6 @@ final class DurableSnapLog extends FileTxnSnapLog {
       syncDirectory(getSnapDir());
     }
     return snapshot;
-  }
-
-  private void archiveFiles() throws IOException {
-    Path archive = getSnapDir().toPath().resolveSibling("replaced-" + archivedVersion);
-    Files.createDirectories(archive);
-    for (File file : listDatabaseFiles()) {
-      Path link = archive.resolve(file.getName());
-      if (Files.notExists(link)) { // An interrupted attempt may have created it.
-        Files.createLink(link, file.toPath());
-      }
-    }
-    syncDirectory(archive.toFile());
-    syncDirectory(getSnapDir().getParentFile());
-    LOG.warn(
-        "The leader lacks metadata_version={}, which may have committed. This coordinator's copy is"
-            + " kept in {}",
-        archivedVersion,
-        archive);
   }
 
   private static void verifyReceivedTree(DataTree tree) {

@@ -61,17 +61,21 @@ record ElectionRules(
   }
 
   /**
-   * Returns whether following {@code leaderId} may discard a committed batch. Only this member's
-   * last transaction can be uncommitted, because a session has one outstanding at a time.
+   * Returns the archive for this member's files if following {@code leaderId} may discard a
+   * committed batch, or null. Only this member's last transaction can be uncommitted, because a
+   * session has one outstanding at a time.
    */
-  boolean discardsOwnHistory(long leaderId) {
+  @Nullable MetadataArchive chooseArchive(long leaderId) {
     MemberSummary leader = summaries.get(leaderId);
     long version = getOwnSummary().getMetadataVersion();
     if (leader == null || version == 0) {
-      return false;
+      return null;
     }
     EpochHistory history = EpochHistory.fromSummary(leader);
-    return !history.containsVersion(version - 1);
+    return history.containsVersion(version)
+        ? null
+        : new MetadataArchive(
+            version, /* mayBeUncommitted= */ history.containsVersion(version - 1));
   }
 
   /**

@@ -462,10 +462,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       formerLeaderId = leaderId;
       unfinishedAttempt = Stopwatch.createStarted();
       requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();
-      database
-          .getFiles()
-          .setArchivedVersion(
-              createRules().discardsOwnHistory(leaderId) ? summary.getMetadataVersion() : 0);
+      database.getFiles().setArchive(createRules().chooseArchive(leaderId));
       MemberSummary winner = peerSummaries.get(leaderId);
       if (winner != null && winner.getLeadingEpoch() > 0) {
         maxReportedEpoch = winner.getLeadingEpoch();

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
@@ -8,10 +9,10 @@ import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The leader and one follower commit batches on which no reachable server has acted. The leader
@@ -27,8 +28,7 @@ class StaleQuorumTest {
   private long lostVersion;
   private Activation staleActivation;
 
-  @BeforeEach
-  void electStaleQuorum() throws Exception {
+  private void electStaleQuorum(String... lostKeys) throws Exception {
     ensemble = new Ensemble(directory);
     Activation activation = ensemble.createCluster();
     currentIndex = ensemble.waitForLeader();
@@ -37,8 +37,9 @@ class StaleQuorumTest {
     ensemble.stop(laggingIndex);
     ensemble.commit(activation, List.of(new Write("earlier", VALUE)));
     Ensemble.copyDirectory(ensemble.getDirectory(restoredIndex), directory.resolve("backup"));
-    ensemble.commit(activation, List.of(new Write("first", VALUE)));
-    lostVersion = ensemble.commit(activation, List.of(new Write("second", VALUE)));
+    for (String key : lostKeys) {
+      lostVersion = ensemble.commit(activation, List.of(new Write(key, VALUE)));
+    }
     ensemble.stop(0, 1, 2);
     Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(restoredIndex));
     ensemble.start(restoredIndex, laggingIndex);
@@ -51,27 +52,41 @@ class StaleQuorumTest {
   }
 
   @Test
-  @ExpectedToFail("No running node has a trace of the batches")
-  void quorumHasEveryCommittedBatch() {
-    assertThat(staleActivation.entries()).containsKeys("first", "second");
+  @ExpectedToFail(
+      value = "No running node has a trace of the batches",
+      withExceptions = MultipleFailuresError.class)
+  void quorumHasEveryCommittedBatch() throws Exception {
+    electStaleQuorum("first", "second");
+
+    assertAll(() -> assertThat(staleActivation.entries()).containsKeys("first", "second"));
   }
 
   @Test
   void memberWithTheOnlyCurrentCopyArchivesItBeforeItJoins() throws Exception {
+    assertArchiveRestoresKeys("replaced-", "first", "second");
+  }
+
+  @Test
+  void memberArchivesASingleCommittedBatch() throws Exception {
+    assertArchiveRestoresKeys("unconfirmed-", "first");
+  }
+
+  private void assertArchiveRestoresKeys(String prefix, String... keys) throws Exception {
+    electStaleQuorum(keys);
     ensemble.start(currentIndex);
     ensemble.waitUntilJoined(currentIndex);
     ensemble.stop(0, 1, 2);
 
     Path memberDirectory = ensemble.getDirectory(currentIndex);
-    Path archive = memberDirectory.resolve("replaced-" + lostVersion);
+    Path archive = memberDirectory.resolve(prefix + lostVersion);
     assertThat(archive).isDirectory();
     Ensemble.copyDirectory(archive, memberDirectory.resolve("version-2"));
     ensemble.start(currentIndex);
-    assertThat(ensemble.readReplica(currentIndex)).containsKeys("first", "second");
+    assertThat(ensemble.readReplica(currentIndex)).containsKeys(keys);
 
     // A server that acted on the archived version returns.
     ensemble.publishVersion(lostVersion, 0);
     ensemble.restartOnly(0, 1, 2);
-    assertThat(ensemble.acquireTerm().entries()).containsKeys("first", "second");
+    assertThat(ensemble.acquireTerm().entries()).containsKeys(keys);
   }
 }
