@@ -75,6 +75,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
     long requestSequence;
 
     long damageVersion;
+    boolean hasUnconfirmedCorruption;
     boolean checking;
     long retryNanos;
     @Nullable String lastFailure;
@@ -248,6 +249,13 @@ final class ReplicaAuditor implements FileReferences.Listener {
     return hasEvidence(holder) || holder.info.getDeclaredLost();
   }
 
+  /** Returns whether a replica that {@code server} reports as corrupt may be intact. */
+  boolean hasUnconfirmedCorruption(Server server) {
+    return hasEvidence(server)
+        && getAudit(server).hasUnconfirmedCorruption
+        && defects.countReplicas(server.id, Defect.CORRUPT) > 0;
+  }
+
   /** Returns whether too few replicas or shards are left to read {@code file}. */
   boolean isLost(FileInfo file) {
     return Replicas.listReplicas(file).stream().filter(replica -> !isGone(replica)).count()
@@ -393,6 +401,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
       audit.checkSequence = sequence;
       audit.incarnation = incarnation;
       audit.loss = Loss.NONE;
+      audit.hasUnconfirmedCorruption = result.getHasUnconfirmedCorruption();
       defects.removeAll(server.id);
       addDefects(result.getMissingFileIdsList(), Defect.MISSING);
       addDefects(result.getCorruptFileIdsList(), Defect.CORRUPT);

@@ -129,7 +129,7 @@ public final class ReplicaService {
                 new LossOperation(
                     auditor,
                     metadata.getServers(),
-                    () -> unfencedLogs.findWaitReason(Set.of()),
+                    () -> findAcceptanceWaitReason(command.getAcceptLoss()),
                     () -> planAcceptance(command.getAcceptLoss()));
             case LIST_ACCEPTED_LOSSES -> startListing();
             case ACTION_NOT_SET ->
@@ -259,6 +259,18 @@ public final class ReplicaService {
                   declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
               .build();
         });
+  }
+
+  private @Nullable String findAcceptanceWaitReason(ReplicaCommand.AcceptLoss command) {
+    if (command.hasFingerprint()) {
+      for (Server server : metadata.getServers()) {
+        if (auditor.hasUnconfirmedCorruption(server)) {
+          return "server %s cannot open, or is still verifying, replicas that may be intact; check its log, or stop it and declare it lost"
+              .formatted(server);
+        }
+      }
+    }
+    return unfencedLogs.findWaitReason(Set.of());
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {

@@ -12,13 +12,11 @@ import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogLease {
   private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
-
-  /** A larger cluster is sampled, so that a coordinator outage causes no all-to-all traffic. */
-  private static final int MAX_WITNESS_COUNT = 16;
 
   private static final class Witness {
     long expiryNanos = Long.MIN_VALUE;
@@ -127,27 +122,20 @@ public final class LogLease {
   }
 
   /**
-   * Returns the servers of each sampled machine. Each rack has about the same share of the sample
-   * as of the machines. An evicted server counts, because it may return beyond a partition.
+   * Returns the servers of each other machine. A sample would not do, because its majority can lie
+   * in a minority partition. An evicted server counts, because it may return beyond a partition.
    */
   private List<List<Integer>> chooseWitnessIds(ServerInfo local) {
     Map<String, List<Integer>> serverIdsByMachine =
         map.getServers().stream()
             .filter(LogLease::isMember)
             .filter(server -> !server.getMachine().equals(local.getMachine()))
-            .sorted(
-                Comparator.comparing(ServerInfo::getRack).thenComparingInt(ServerInfo::getServerId))
             .collect(
                 Collectors.groupingBy(
                     ServerInfo::getMachine,
                     LinkedHashMap::new,
                     Collectors.mapping(ServerInfo::getServerId, Collectors.toList())));
-    List<List<Integer>> machines = List.copyOf(serverIdsByMachine.values());
-    int witnessCount = Math.min(MAX_WITNESS_COUNT, machines.size());
-    return IntStream.range(0, witnessCount)
-        .map(index -> local.getServerId() + index * machines.size() / witnessCount)
-        .mapToObj(index -> machines.get(index % machines.size()))
-        .toList();
+    return List.copyOf(serverIdsByMachine.values());
   }
 
   private static boolean isMember(ServerInfo server) {

@@ -18,6 +18,9 @@ public final class DamagedReplicas {
   /** The files that the last listing could not list or open. */
   private LongSet inaccessibleFileIds = new LongOpenHashSet();
 
+  /** The corrupt files in which a repeated read has not found a defect. */
+  private final LongSet unconfirmedFileIds = new LongOpenHashSet();
+
   private long version;
 
   public DamagedReplicas(SegmentContext context) {
@@ -49,6 +52,7 @@ public final class DamagedReplicas {
 
   /** Reverts {@link #markCorrupt}. */
   void markIntact(ReplicaName name) {
+    unconfirmedFileIds.remove(name.fileId());
     if (corruptFileIds.remove(name.fileId())) {
       invalidateReports();
     }
@@ -61,6 +65,18 @@ public final class DamagedReplicas {
       invalidateReports();
       LOG.warn("Replicas that cannot be listed or opened: replica_count={}", fileIds.size());
     }
+  }
+
+  /** Records whether the latest verification of a corrupt file has ended at a defect. */
+  void setConfirmed(long fileId, boolean isConfirmed) {
+    if (isConfirmed ? unconfirmedFileIds.remove(fileId) : unconfirmedFileIds.add(fileId)) {
+      invalidateReports();
+    }
+  }
+
+  /** Returns whether a file for which {@link #isCorrupt} holds may have no defect. */
+  boolean mayBeIntact(long fileId) {
+    return unconfirmedFileIds.contains(fileId) || inaccessibleFileIds.contains(fileId);
   }
 
   boolean isMissing(long fileId) {
@@ -76,5 +92,6 @@ public final class DamagedReplicas {
     missingFileIds.remove(fileId);
     corruptFileIds.remove(fileId);
     inaccessibleFileIds.remove(fileId);
+    unconfirmedFileIds.remove(fileId);
   }
 }

@@ -83,6 +83,9 @@ public final class ReplicaInventory {
         response.addMissingFileIds(fileId);
       } else if (damage.isCorrupt(fileId)) {
         response.addCorruptFileIds(fileId);
+        if (damage.mayBeIntact(fileId)) {
+          response.setHasUnconfirmedCorruption(true);
+        }
       } else if (logs.isFromEarlierProcess(fileId)) {
         response.addUnverifiedFileIds(fileId);
       }
@@ -144,6 +147,7 @@ public final class ReplicaInventory {
               }
             });
     damage.setInaccessibleFileIds(inaccessibleFileIds);
+    runs.verifyCorruptRuns();
   }
 
   /**

@@ -25,13 +25,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -49,10 +45,7 @@ public final class RunReplicaStore implements Scrubber.Store {
   private final LocalDisk disk;
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
-  private final DamagedReplicas damage;
-
-  /** The runs that have a {@link Kind#CORRUPT} marker, or whose marker is being created. */
-  private final LongSet markedFileIds = new LongOpenHashSet();
+  private final CorruptRuns corruptRuns;
 
   private RetiredFiles retiredFiles = RetiredFiles.getDefaultInstance();
   private long queuedBytes;
@@ -64,7 +57,7 @@ public final class RunReplicaStore implements Scrubber.Store {
       List<ReplicaName> existingFiles) {
     this.context = context;
     this.disk = disk;
-    this.damage = damage;
+    corruptRuns = new CorruptRuns(context.loop(), disk, damage, this);
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.RUN) {
         runs.put(name.fileId(), name);
@@ -78,52 +71,23 @@ public final class RunReplicaStore implements Scrubber.Store {
 
   /** A marked replica counts as corrupt until this process has verified all its blocks. */
   private void restoreMarkers(List<ReplicaName> existingFiles) {
-    List<ReplicaName> markedRuns = new ArrayList<>();
     for (ReplicaName marker : existingFiles) {
       if (marker.kind() != Kind.CORRUPT) {
         continue;
       }
       ReplicaName name = marker.withKind(Kind.RUN);
       if (name.equals(runs.get(name.fileId()))) {
-        markedFileIds.add(name.fileId());
-        markedRuns.add(name);
-        damage.markCorrupt(name, new IOException("an earlier process has created " + marker));
+        corruptRuns.addRun(name, new IOException("an earlier process has created " + marker));
       } else {
         disk.deleteFile(marker);
       }
     }
-    verifyNextMarkedRun(markedRuns.iterator());
+    verifyCorruptRuns();
   }
 
-  private void verifyNextMarkedRun(Iterator<ReplicaName> names) {
-    if (names.hasNext()) {
-      context
-          .loop()
-          .execute(() -> verifyMarkedRun(names.next(), 0, () -> verifyNextMarkedRun(names)));
-    }
-  }
-
-  private void verifyMarkedRun(ReplicaName name, long offset, Runnable onComplete) {
-    context
-        .loop()
-        .observe(
-            verifyPart(name, offset),
-            byteCount -> {
-              if (byteCount > 0) {
-                verifyMarkedRun(name, offset + byteCount, onComplete);
-              } else {
-                deleteMarker(name);
-                damage.markIntact(name);
-                onComplete.run();
-              }
-            },
-            failure -> onComplete.run());
-  }
-
-  private void deleteMarker(ReplicaName name) {
-    if (markedFileIds.remove(name.fileId())) {
-      disk.deleteFile(name.withKind(Kind.CORRUPT));
-    }
+  /** See {@link CorruptRuns#startPass}. */
+  void verifyCorruptRuns() {
+    corruptRuns.startPass();
   }
 
   public LongCollection getFileIds() {
@@ -214,9 +178,8 @@ public final class RunReplicaStore implements Scrubber.Store {
 
   @Override
   public void markCorrupt(ReplicaName name, Throwable cause) {
-    if (hasRun(name.fileId()) && markedFileIds.add(name.fileId())) {
-      damage.markCorrupt(name, cause);
-      disk.createMarker(name.withKind(Kind.CORRUPT), () -> markedFileIds.contains(name.fileId()));
+    if (hasRun(name.fileId())) {
+      corruptRuns.markRun(name, cause);
     }
   }
 
@@ -224,7 +187,7 @@ public final class RunReplicaStore implements Scrubber.Store {
     ReplicaName name = runs.remove(fileId);
     if (name != null) {
       disk.deleteFile(name);
-      deleteMarker(name);
+      corruptRuns.removeRun(name);
     }
     RunUpload upload = uploads.remove(fileId);
     if (upload != null) {

@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.ClientConfig;
@@ -109,6 +110,47 @@ class LogLeaseScenarioTest {
     }
     scenario.save(Scenario.createPut("early"));
     partitionServers(holders);
+
+    simulation.runFor(Duration.ofSeconds(11));
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
+  void declarationOfTheHoldersWaitsWhileTheirWitnessesAreSilent() {
+    Node witness =
+        scenario.cluster.getServers().stream()
+            .filter(node -> !holders.contains(node))
+            .findFirst()
+            .orElseThrow();
+    partitionServers(Stream.concat(holders.stream(), Stream.of(witness)).toList());
+    String[] addresses =
+        holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
+    ClientCore operator = scenario.addClient("operator", Duration.ofSeconds(50));
+
+    assertThatThrownBy(() -> simulation.await(operator.getAdmin().declareReplicasLost(addresses)))
+        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(witness) + "] may renew");
+
+    scenario.save(Scenario.createPut("late"));
+    scenario.network.heal();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.readText("value")).isEqualTo("late");
+  }
+
+  @Test
+  void minorityOfManyMachinesLosesItsLease() {
+    List<Node> added = Stream.generate(() -> scenario.cluster.addServer("")).limit(14).toList();
+    simulation.runUntil(() -> added.stream().allMatch(scenario.cluster::isReady));
+    simulation.runFor(Duration.ofSeconds(2));
+    scenario.save(Scenario.createPut("<marker>"));
+    partitionServers(
+        Stream.concat(
+                scenario.cluster.getServers().stream().filter(LogLeaseScenarioTest::hasMarker),
+                added.stream())
+            .distinct()
+            .limit(10)
+            .toList());
+    scenario.save(Scenario.createPut("early"));
 
     simulation.runFor(Duration.ofSeconds(11));
 
