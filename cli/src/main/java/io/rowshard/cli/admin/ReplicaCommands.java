@@ -43,7 +43,7 @@ public final class ReplicaCommands {
       name = "declare-lost",
       description = {
         "Stops recoveries from waiting for the replicas of servers.",
-        "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond. If most servers are declared lost, they must be stopped, not merely cut off."
+        "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond. If most servers, not counting those added since, are declared lost, they must be stopped, not merely cut off."
       })
   public static final class DeclareLostCommand implements Callable<Integer> {
     @Parameters(

@@ -85,10 +85,15 @@ final class LossWindows {
       if (isOrderedByTime && !run.getContinuation()) {
         startMillis = newestMillis;
       }
+      // A purge puts hashed keys before the rows, whatever their time.
+      boolean hasHashedKeys = Manifests.hasHashedKeys(run);
       if (isLost.test(run.getFile())) {
-        windows.add(createWindow(startMillis, run.getNewestTimestampMillis()));
+        windows.add(
+            createWindow(hasHashedKeys ? NO_BOUND : startMillis, run.getNewestTimestampMillis()));
       }
-      newestMillis = Math.max(newestMillis, run.getNewestTimestampMillis());
+      if (!hasHashedKeys) {
+        newestMillis = Math.max(newestMillis, run.getNewestTimestampMillis());
+      }
     }
     return windows.build();
   }

@@ -3,6 +3,7 @@ package io.rowshard.coordinator.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
@@ -59,6 +60,26 @@ class LossWindowsTest {
     assertThat(LossWindows.findInRuns(table.build(), range.build(), file -> true))
         .extracting(TimeWindow::getStartMillis, TimeWindow::getEndMillis)
         .containsExactly(tuple(0L, 900L), tuple(0L, 1_000L));
+  }
+
+  @Test
+  void runsOfHashedKeysNeitherHaveNorGiveAStart() {
+    ByteString summary = ByteString.copyFrom(new byte[] {4, 1, 1, 0, 1, 1, 0, 0, 0, 50});
+    RangeManifest.Builder manifest =
+        Manifests.createManifest(
+            List.of(
+                createRun(800, false).toBuilder().setSummary(summary).build(),
+                createRun(700, false).toBuilder().setSummary(summary).build(),
+                createRun(100, false),
+                createRun(1_000, false)));
+
+    assertThat(
+            LossWindows.findInRuns(
+                TableInfo.getDefaultInstance(),
+                RangeRecord.newBuilder().setManifest(manifest).build(),
+                file -> true))
+        .extracting(TimeWindow::getStartMillis, TimeWindow::getEndMillis)
+        .containsExactly(tuple(0L, 800L), tuple(0L, 700L), tuple(0L, 100L), tuple(100L, 1_000L));
   }
 
   private static RunInfo createRun(long newestMillis, boolean isContinuation) {

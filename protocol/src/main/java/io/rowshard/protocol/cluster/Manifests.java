@@ -34,6 +34,7 @@ public final class Manifests {
 
   private static final int ROW_LEAD_INDEX = 7;
   private static final int KEY_LEAD_INDEX = 8;
+  private static final int HASHED_KEY_BYTES_INDEX = 9;
 
   private Manifests() {}
 
@@ -55,16 +56,25 @@ public final class Manifests {
 
   /** Returns an upper bound on the timestamps of the cells and idempotency keys of {@code run}. */
   public static long computeMaxTimestampMillis(RunInfo run) {
-    LongList fields;
-    try {
-      fields = parseSummaryFields(run);
-    } catch (IOException e) {
-      throw new UncheckedIOException("a run's summary is not a list of varints", e);
-    }
+    LongList fields = getSummaryFields(run);
     boolean hasLeads =
         fields.size() > KEY_LEAD_INDEX && fields.getLong(0) >= FIRST_VERSION_WITH_LEADS;
     return run.getNewestTimestampMillis()
         + (hasLeads ? Math.max(fields.getLong(ROW_LEAD_INDEX), fields.getLong(KEY_LEAD_INDEX)) : 0);
+  }
+
+  /** Returns whether {@code run} has hashed idempotency keys, which precede older rows. */
+  public static boolean hasHashedKeys(RunInfo run) {
+    LongList fields = getSummaryFields(run);
+    return fields.size() > HASHED_KEY_BYTES_INDEX && fields.getLong(HASHED_KEY_BYTES_INDEX) > 0;
+  }
+
+  private static LongList getSummaryFields(RunInfo run) {
+    try {
+      return parseSummaryFields(run);
+    } catch (IOException e) {
+      throw new UncheckedIOException("a run's summary is not a list of varints", e);
+    }
   }
 
   public static boolean hasRuns(RangeManifest manifest) {

@@ -118,15 +118,18 @@ class LogLeaseScenarioTest {
 
   @Test
   void declarationOfTheHoldersWaitsWhileTheirWitnessesAreSilent() {
-    Node witness =
-        scenario.cluster.getServers().stream()
-            .filter(node -> !holders.contains(node))
-            .findFirst()
-            .orElseThrow();
+    List<Node> others =
+        scenario.cluster.getServers().stream().filter(node -> !holders.contains(node)).toList();
+    Node witness = others.get(0);
     partitionServers(Stream.concat(holders.stream(), Stream.of(witness)).toList());
     String[] addresses =
         holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
-    ClientCore operator = scenario.addClient("operator", Duration.ofSeconds(50));
+    ClientCore operator =
+        SimulatedCluster.createClient(
+            scenario.observerProcess,
+            others.subList(1, others.size()),
+            ClientConfig.builder().deliveryTimeout(Duration.ofSeconds(50)),
+            ClientTuning.defaults());
 
     assertThatThrownBy(() -> simulation.await(operator.getAdmin().declareReplicasLost(addresses)))
         .hasMessageContaining("[" + SimulatedCluster.getClientAddress(witness) + "] may renew");
