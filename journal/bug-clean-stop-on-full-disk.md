@@ -4,8 +4,10 @@
 
 **Symptom.** The exit status was that of a clean stop, but the range stayed closed: the length of its log was unknown without the third server.
 
-**Cause.** `FinalRecordFile.writeRecords` creates a temporary file, which needs a new block.
+**Cause.** `FinalRecordFile.writeRecords` created a temporary file, which needs a new block.
 
-**Open.** No fix was attempted, for lack of time. The file could be preallocated and overwritten, as `IdentityFile` is.
+**Fix.** A server allocates 64 KiB for the file at its start, and a stop overwrites them. The padding needs version 2 of the file; version 1 is still read.
 
-**Test,** expected to fail: `FullDiskScenarioTest.missingServerBlocksNoRecoveryAfterACleanStopWithoutFreeSpace`.
+**Cost.** A power loss during the overwrite also loses the records of earlier stops, which then count as crashes. A copy-on-write file system still needs a free block.
+
+**Tests:** `FullDiskScenarioTest.missingServerBlocksNoRecoveryAfterACleanStopWithoutFreeSpace`, `FormatTest`.

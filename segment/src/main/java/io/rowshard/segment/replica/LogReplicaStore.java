@@ -91,6 +91,11 @@ public final class LogReplicaStore implements Scrubber.Store {
     this.cache = new SegmentCache(context, disk);
     this.reader = new ReplayReader(context, cache, this::markCorrupt);
     Map<Long, FinalRecord> finalRecords = loadFinalRecords(disk.files);
+    try {
+      FinalRecordFile.allocateFile(disk.files, List.copyOf(finalRecords.values()));
+    } catch (IOException e) {
+      LOG.warn("A clean stop will need free disk space: {}", e.toString());
+    }
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.LOG) {
         replicas.put(name.fileId(), new Replica(name, null, finalRecords.get(name.fileId())));

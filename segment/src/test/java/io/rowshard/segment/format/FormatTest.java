@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -179,7 +180,7 @@ class FormatTest {
 
   @Example
   void readsAndWritesTheFinalRecordFixture() throws IOException {
-    byte[] fixture = BaseEncoding.base16().decode("525346014E0E41D20A06080910051808");
+    byte[] fixture = BaseEncoding.base16().decode("525346025135B492000000080A06080910051808");
     List<FinalRecord> records =
         List.of(FinalRecord.newBuilder().setFileId(9).setFirstLsn(5).setLastLsn(8).build());
     SimulatedMachine machine = new Simulation(1).addMachine("host");
@@ -189,6 +190,28 @@ class FormatTest {
 
     assertThat(machine.getDisk().readFile("final-records")).isEqualTo(fixture);
     assertThat(FinalRecordFile.readRecords(disk)).isEqualTo(records);
+  }
+
+  @Example
+  void finalRecordsOfVersion1SurviveTheAllocationAndAreOverwrittenWithoutFreeSpace()
+      throws IOException {
+    FinalRecord record = FinalRecord.newBuilder().setFileId(9).setFirstLsn(5).setLastLsn(8).build();
+    SimulatedMachine machine = new Simulation(1).addMachine("host");
+    Disk disk = machine.startProcess().getDisk();
+    try (Disk.File file = disk.create("final-records", Disk.Mode.BUFFERED)) {
+      file.write(
+          0, ByteBuffer.wrap(BaseEncoding.base16().decode("525346014E0E41D20A06080910051808")));
+    }
+
+    FinalRecordFile.allocateFile(disk, FinalRecordFile.readRecords(disk));
+    assertThat(FinalRecordFile.readRecords(disk)).containsExactly(record);
+
+    machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes());
+    for (int recordCount : new int[] {2_000, 1, 0}) {
+      List<FinalRecord> records = Collections.nCopies(recordCount, record);
+      FinalRecordFile.writeRecords(disk, records);
+      assertThat(FinalRecordFile.readRecords(disk)).isEqualTo(records);
+    }
   }
 
   @Example
