@@ -4,9 +4,12 @@
 
 **Symptom.** After one increment with an idempotency key, a time to live of 1 s freed no byte, and writes to all tables kept failing.
 
-**Cause.** `CompactionPolicy` drops no run behind one that has rows and a live key. That run must first be rewritten, but `RangeCompactor` starts no job in a
-full cluster. A range's newest run is never dropped either.
+**Cause.** `CompactionPolicy` drops no run behind one that has rows and a live key, and never a range's newest run. Such a run must be rewritten, but
+`RangeCompactor` started no job in a full cluster.
 
-**Open.** No fix was attempted, for lack of time. Rewrites with a small output could use the reserve, one at a time.
+**Fix.** In a full cluster, each server runs one garbage merge at a time, the one with the least output first. Its estimated output must be at most 256 MiB,
+and either half of its input or without rows. It may use three quarters of the reserve. This also removes deleted and overwritten rows.
 
-**Test,** expected to fail: `FullDiskScenarioTest.shorterTimeToLiveFreesAFullCluster`.
+**Cost.** If a snapshot keeps the inputs, the merge uses the reserve and frees nothing. A range with more live data than these limits still waits for space.
+
+**Tests:** `FullDiskScenarioTest.shorterTimeToLiveFreesAFullCluster`, `ReclamationTest`.

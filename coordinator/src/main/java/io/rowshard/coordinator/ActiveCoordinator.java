@@ -124,7 +124,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
-    commits = new CommitService(metadata, committer, assigner, snapshots, metrics);
+    commits = new CommitService(metadata, committer, assigner, snapshots, replicas, metrics);
     commitQueue =
         new CommitQueue(
             loop,

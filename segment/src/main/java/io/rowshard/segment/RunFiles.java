@@ -60,7 +60,9 @@ public interface RunFiles {
      * The copy of a file that {@link #isDamaged}. A large one is stored as shards if it can be,
      * because a lost server's replicas would otherwise be rewritten on its few copysets.
      */
-    REPAIR;
+    REPAIR,
+    /** A merge that frees space in a full cluster, and may therefore use the disks' reserve. */
+    RECLAMATION;
 
     /** Returns whether the file holds a memtable. Only such a file fails for a late replica. */
     public boolean isFlush() {

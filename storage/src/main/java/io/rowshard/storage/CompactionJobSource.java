@@ -11,7 +11,8 @@ interface CompactionJobSource {
 
   /**
    * Ranks the job for which {@link #hasDueJob} holds; the highest starts first. That is the repair
-   * of the run with the least redundancy, and otherwise a job of the range with the most runs.
+   * of the run with the least redundancy, the reclamation with the least output, and otherwise a
+   * job of the range with the most runs.
    */
   int getJobPriority(Queue queue);
 

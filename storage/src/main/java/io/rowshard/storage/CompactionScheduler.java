@@ -28,7 +28,9 @@ final class CompactionScheduler {
      * The move of an intact run that is misplaced, cold but not coded, or to be trimmed. It waits
      * for all repairs.
      */
-    RELOCATION
+    RELOCATION,
+    /** The only jobs of a full cluster. They share the disks' reserve, so one runs at a time. */
+    RECLAMATION
   }
 
   private final StorageConfig config;
@@ -98,7 +100,8 @@ final class CompactionScheduler {
   }
 
   private boolean hasCapacity(Queue queue) {
-    return runningJobs.count(queue) < config.compactionConcurrency()
+    return runningJobs.count(queue)
+            < (queue == Queue.RECLAMATION ? 1 : config.compactionConcurrency())
         && !(queue == Queue.RELOCATION && runningJobs.contains(Queue.REPAIR));
   }
 

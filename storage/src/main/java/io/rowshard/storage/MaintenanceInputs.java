@@ -12,6 +12,7 @@ import io.rowshard.storage.run.Run;
 record MaintenanceInputs(
     ImmutableList<Run> runs,
     long healthVersion,
+    boolean isClusterFull,
     int runBudget,
     long timeToLiveMillis,
     long period) {
@@ -27,6 +28,7 @@ record MaintenanceInputs(
     return new MaintenanceInputs(
         state.getRuns(),
         state.runContext.files().getHealthVersion(),
+        state.runContext.files().isClusterFull(),
         runBudget,
         timeToLiveMillis,
         state.clock.readMillis() / Math.max(1, delayMillis / PERIODS_PER_POLICY_DELAY));

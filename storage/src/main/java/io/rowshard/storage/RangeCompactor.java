@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.segment.RunFiles;
@@ -41,11 +42,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries out the {@link CompactionPolicy} for one range, and keeps its runs fully replicated. The
  * {@link CompactionScheduler} decides when a job starts. A repair replaces single shards if it can.
- * Otherwise it is a compaction of one run, which also trims it to the range's bounds.
+ * Otherwise it is a compaction of one run, which also trims it to the range's bounds. A snapshot's
+ * run is copied instead: the coordinator relies on its content never changing.
  */
 final class RangeCompactor implements CompactionJobSource {
 
-  private record Merge(Action.Kind kind, List<Run> inputs) {}
+  private record Merge(
+      Action.Kind kind, List<Run> inputs, boolean isReclamation, long estimatedOutputBytes) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RangeCompactor.class);
 
@@ -268,10 +271,16 @@ final class RangeCompactor implements CompactionJobSource {
   }
 
   private @Nullable Merge chooseMerge() {
+    if (isClosed || state.isInSnapshot) {
+      return null;
+    }
+    RangeSummary range = summarizeRange(this::isBusy);
+    Action reclamation =
+        state.runContext.files().isClusterFull()
+            ? CompactionPolicy.chooseReclamation(range, config)
+            : null;
     Action action =
-        isClosed || state.isInSnapshot
-            ? null
-            : CompactionPolicy.chooseAction(summarizeRange(this::isBusy), config);
+        reclamation != null ? reclamation : CompactionPolicy.chooseAction(range, config);
     if (action == null) {
       return null;
     }
@@ -279,7 +288,9 @@ final class RangeCompactor implements CompactionJobSource {
         action.kind(),
         state.getSortedRuns().subList(action.startIndex(), action.endIndex()).stream()
             .flatMap(List::stream)
-            .toList());
+            .toList(),
+        reclamation != null,
+        CompactionPolicy.estimateOutputBytes(range, action));
   }
 
   private RangeSummary summarizeRange(Predicate<Run> isBusy) {
@@ -350,7 +361,14 @@ final class RangeCompactor implements CompactionJobSource {
     if (dueMerge == null) {
       return List.of();
     }
-    return isLarge(dueMerge.inputs) == (queue == Queue.LARGE_MERGE) ? dueMerge.inputs : List.of();
+    return queue == chooseQueue(dueMerge) ? dueMerge.inputs : List.of();
+  }
+
+  private Queue chooseQueue(Merge merge) {
+    if (merge.isReclamation) {
+      return Queue.RECLAMATION;
+    }
+    return isLarge(merge.inputs) ? Queue.LARGE_MERGE : Queue.SMALL_MERGE;
   }
 
   private boolean isLarge(List<Run> runs) {
@@ -361,14 +379,16 @@ final class RangeCompactor implements CompactionJobSource {
   public boolean hasDueJob(Queue queue) {
     return !isClosed
         && !findDueInputs(queue).isEmpty()
-        && !state.runContext.files().isClusterFull();
+        && (queue == Queue.RECLAMATION || !state.runContext.files().isClusterFull());
   }
 
   @Override
   public int getJobPriority(Queue queue) {
-    return queue == Queue.REPAIR
-        ? -getRedundancy(findDueInputs(queue).get(0))
-        : state.getRuns().size();
+    return switch (queue) {
+      case REPAIR -> -getRedundancy(findDueInputs(queue).get(0));
+      case RECLAMATION -> -Ints.saturatedCast(requireNonNull(dueMerge).estimatedOutputBytes);
+      case PURGE, SMALL_MERGE, LARGE_MERGE, RELOCATION -> state.getRuns().size();
+    };
   }
 
   private int getRedundancy(Run run) {
@@ -399,7 +419,8 @@ final class RangeCompactor implements CompactionJobSource {
     List<Run> inputs = findDueInputs(queue);
     Job job =
         switch (queue) {
-          case SMALL_MERGE, LARGE_MERGE -> createMerge(requireNonNull(dueMerge), onEnd);
+          case SMALL_MERGE, LARGE_MERGE, RECLAMATION ->
+              createMerge(requireNonNull(dueMerge), onEnd);
           case REPAIR, RELOCATION -> createRepair(inputs.get(0), queue, onEnd);
           case PURGE -> new Purge(inputs, onEnd);
         };
@@ -425,6 +446,9 @@ final class RangeCompactor implements CompactionJobSource {
   private Job createMerge(Merge merge, Runnable onEnd) {
     StorageMetrics metrics = state.engine.metrics();
     metrics.countMerge(merge.kind);
+    if (merge.isReclamation) {
+      return new Compaction(merge.inputs, WriteClass.RECLAMATION, metrics.compaction, onEnd);
+    }
     WriteClass writeClass =
         merge.kind == Action.Kind.WINDOW ? WriteClass.CODED : chooseWriteClass(merge.inputs);
     return new Compaction(merge.inputs, writeClass, metrics.compaction, onEnd);
@@ -453,6 +477,9 @@ final class RangeCompactor implements CompactionJobSource {
     }
     RunFiles.ShardRepair repair = files.createShardRepair(file);
     WriteClass writeClass = queue == Queue.REPAIR ? WriteClass.REPAIR : WriteClass.MERGE;
+    if (repair == null && state.isInSnapshot) {
+      repair = new FileCopy(state.engine, files, file, writeClass);
+    }
     return repair != null
         ? new ShardRepairJob(run, repair, onEnd)
         : new Compaction(List.of(run), writeClass, metrics.repair, onEnd);
@@ -511,7 +538,9 @@ final class RangeCompactor implements CompactionJobSource {
     }
   }
 
-  /** Replaces some shards of one run, which keeps its cached content. */
+  /**
+   * Replaces the file of one run with one of the same content. The run keeps its cached content.
+   */
   private final class ShardRepairJob extends Job {
     private final RunFiles.ShardRepair repair;
 

@@ -133,7 +133,7 @@ final class SnapshotRepairer implements CompactionJobSource {
     return switch (queue) {
       case REPAIR -> damagedRunIndex;
       case RELOCATION -> misplacedRunIndex;
-      case PURGE, SMALL_MERGE, LARGE_MERGE -> NO_RUN;
+      case PURGE, SMALL_MERGE, LARGE_MERGE, RECLAMATION -> NO_RUN;
     };
   }
 

@@ -326,6 +326,7 @@ class CompactionTest {
   void doesNotReviveDeletedRowWhenTimeToLiveGrows() {
     // The key prevents a drop of the old run, and the full cluster its rewrite.
     fixture.files.isClusterFull = true;
+    fixture.files.refusesReclamation = true;
     fixture.apply(increment("counter", "n", 1).withIdempotencyKey("key"));
     fixture.apply(put("row", "c", "old"));
     fixture.flush();

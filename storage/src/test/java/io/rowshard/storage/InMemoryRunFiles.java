@@ -25,6 +25,7 @@ final class InMemoryRunFiles implements RunFiles {
   final Map<Long, byte[]> contents = new TreeMap<>();
   final Set<Long> damagedFileIds = new HashSet<>();
   final Map<Long, Integer> redundancyByFileId = new HashMap<>();
+  final Set<Long> unreadableFileIds = new HashSet<>();
   final Set<Long> misplacedFileIds = new HashSet<>();
   final Map<Long, Integer> maxReadBytesByFileId = new HashMap<>();
   final List<WriteClass> writeClasses = new ArrayList<>();
@@ -35,6 +36,7 @@ final class InMemoryRunFiles implements RunFiles {
 
   long maxLatencyNanos = 2_000_000;
   boolean isClusterFull;
+  boolean refusesReclamation;
   int openWriterCount;
   long repairCheckCount;
   long readCount;
@@ -92,7 +94,9 @@ final class InMemoryRunFiles implements RunFiles {
       public CompletableFuture<Void> append(ByteBuf chunk) {
         bytes.writeBytes(ByteBufUtil.getBytes(chunk));
         chunk.release();
-        return completeLater(() -> null);
+        return refusesReclamation && writeClass == WriteClass.RECLAMATION
+            ? CompletableFuture.failedFuture(new IOException("the disk is full"))
+            : completeLater(() -> null);
       }
 
       @Override
@@ -110,6 +114,10 @@ final class InMemoryRunFiles implements RunFiles {
   @Override
   public CompletableFuture<ByteBuf> read(
       FileInfo file, long offset, int length, Priority priority) {
+    if (unreadableFileIds.contains(file.getFileId())) {
+      readCount++;
+      return CompletableFuture.failedFuture(new IOException("no replica can be read"));
+    }
     readCount++;
     readBytes += length;
     maxReadBytesByFileId.merge(file.getFileId(), length, Math::max);

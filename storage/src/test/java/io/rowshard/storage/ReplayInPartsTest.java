@@ -23,8 +23,17 @@ class ReplayInPartsTest {
   private final StoreFixture fixture =
       new StoreFixture(1, StoreFixture.createSmallConfig(4096).build());
 
+  private boolean flushesParts = true;
+
   static IntStream getSeeds() {
     return IntStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void restoresTheRowsOfTheWriterWithoutFlushes(int seed) {
+    flushesParts = false;
+    restoresTheRowsOfTheWriter(seed);
   }
 
   @ParameterizedTest
@@ -96,10 +105,14 @@ class ReplayInPartsTest {
     List<List<ByteBuf>> parts = Lists.partition(fixture.redoRecords, recordsPerPart);
     for (List<ByteBuf> part : parts.subList(0, parts.size() - 1)) {
       fixture.simulation.await(fixture.store.replayPart(part));
-      fixture.flush();
-      fixture.compact();
+      if (flushesParts) {
+        fixture.flush();
+        fixture.compact();
+      }
     }
     fixture.simulation.await(fixture.store.replay(parts.get(parts.size() - 1)));
-    fixture.flush();
+    if (flushesParts) {
+      fixture.flush();
+    }
   }
 }

@@ -44,8 +44,7 @@ class SnapshotRangeStoreTest {
 
   @Test
   void unreadableRunBacksOffAndDelaysNoOtherRepair() {
-    byte[] content = fixture.files.contents.get(1L);
-    fixture.files.contents.put(1L, new byte[content.length]);
+    fixture.files.unreadableFileIds.add(1L);
     fixture.files.damagedFileIds.addAll(List.of(1L, 2L));
     fixture.files.redundancyByFileId.put(1L, -1);
     fixture.files.readCount = 0;
@@ -56,7 +55,7 @@ class SnapshotRangeStoreTest {
     assertThat(fixture.engine.getRepairBacklogRunCount()).isOne();
     assertThat(fixture.files.readCount).isLessThan(50);
 
-    fixture.files.contents.put(1L, content);
+    fixture.files.unreadableFileIds.clear();
     fixture.compact();
 
     assertThat(listFileIds()).containsExactly(6L, 5L, 3L, 4L);

@@ -268,7 +268,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
         >= Replicas.getRequiredCount(file);
   }
 
-  private boolean isVerified(ReplicaId replica) {
+  boolean isVerified(ReplicaId replica) {
     return hasEvidence(getHolder(replica))
         && !defects.isDamaged(replica.getServerId(), replica.getFileId())
         && !defects.hasDefect(replica.getServerId(), replica.getFileId(), Defect.UNVERIFIED);

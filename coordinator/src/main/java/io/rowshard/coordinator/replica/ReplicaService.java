@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.CommandId;
@@ -84,6 +85,18 @@ public final class ReplicaService {
   public void recordHeartbeat(Server server, ReplicaReport report) {
     auditor.recordDamageVersion(server, report.getDamageVersion());
     blockedRecoveries.recordReports(server, report.getBlockedRecoveriesList());
+  }
+
+  /**
+   * Returns whether all replicas or shards of a referenced file are verified, on servers that keep
+   * them.
+   */
+  public boolean isIntact(FileInfo file) {
+    return Replicas.listReplicas(file).stream().allMatch(auditor::isVerified)
+        && file.getServerIdsList().stream()
+            .allMatch(
+                serverId ->
+                    Topology.isAvailable(requireNonNull(metadata.getServer(serverId)).info));
   }
 
   public void addToStatus(ClusterStatus.Builder status) {

@@ -20,7 +20,12 @@ public record WriteRunRequest(
     ByteBuf blocks) {
   /** The index is the encoding. */
   private static final List<WriteClass> WRITE_CLASSES =
-      List.of(WriteClass.FLUSH, WriteClass.MERGE, WriteClass.REPAIR, WriteClass.RECOVERY);
+      List.of(
+          WriteClass.FLUSH,
+          WriteClass.MERGE,
+          WriteClass.REPAIR,
+          WriteClass.RECOVERY,
+          WriteClass.RECLAMATION);
 
   static final Codec<WriteRunRequest> CODEC =
       new Codec<>() {

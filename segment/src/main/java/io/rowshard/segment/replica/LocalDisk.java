@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The local disk, its I/O buffers and its free space. A disk is full once only the reserve is free,
- * and then leaves placement. Half of the reserve lets a full cluster still flush and recover
- * ranges. Runs may not use the other half, so that logs keep committing.
+ * and then leaves placement. The reserve lets a full cluster still flush, remove garbage and
+ * recover ranges. Each of these has a part that the previous ones cannot use up. No run may use the
+ * last eighth, so that logs keep committing.
  */
 public final class LocalDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
@@ -65,7 +66,13 @@ public final class LocalDisk {
    * each attempt of one that does not fit would make the disk full until its output is deleted.
    */
   boolean tryAllocateRunBytes(WriteClass writeClass, int byteCount) {
-    long minFreeBytes = writeClass == WriteClass.MERGE ? getReserveBytes() : getReserveBytes() / 2;
+    long minFreeBytes =
+        switch (writeClass) {
+          case MERGE, CODED -> getReserveBytes();
+          case FLUSH, REPAIR -> getReserveBytes() / 2;
+          case RECLAMATION -> getReserveBytes() / 4;
+          case RECOVERY -> getReserveBytes() / 8;
+        };
     if (freeBytes - byteCount < minFreeBytes) {
       return false;
     }

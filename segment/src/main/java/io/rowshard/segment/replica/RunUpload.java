@@ -65,7 +65,7 @@ final class RunUpload {
         switch (request.writeClass()) {
           case RECOVERY -> IoClass.REPLAY;
           case FLUSH -> IoClass.FLUSH;
-          case MERGE, CODED -> IoClass.MERGE;
+          case MERGE, CODED, RECLAMATION -> IoClass.MERGE;
           case REPAIR -> IoClass.REPAIR;
         };
     lastOperation =

@@ -95,7 +95,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     public RunFiles.Writer createWriter(WriteClass writeClass) {
       SegmentConfig config = context.config();
       return switch (writeClass) {
-        case RECOVERY, FLUSH, MERGE -> createRunWriter(writeClass);
+        case RECOVERY, FLUSH, MERGE, RECLAMATION -> createRunWriter(writeClass);
         case CODED -> createCodedWriter(WriteClass.MERGE, config.getMinCodedBytes());
         case REPAIR -> createCodedWriter(WriteClass.REPAIR, config.getStripeBytes());
       };

@@ -99,7 +99,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
     Range range = context.ranges().find(rows.getRangeId(), rows.getEpoch());
     byte[] key = rowKey.toByteArray();
     if (range != null
-        && range.isReadable()
+        && range.admitsReads()
         && range.containsKey(key)
         && Grants.findReadDenial(responder.getCaller(), range.getTable()) == null) {
       startGet(range, key, keyIndex++);
@@ -139,7 +139,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
 
   private void addPage(Range range, int index, ByteBuf page) {
     long readId = ColumnPage.getReadId(page);
-    if (readId != ColumnPage.NO_READ_ID && range.isReadable()) {
+    if (readId != ColumnPage.NO_READ_ID && range.admitsReads()) {
       range.getStore().cancelRead(readId, responder.getCaller());
     }
     int byteCount = page.skipBytes(ColumnPage.HEADER_BYTES).readableBytes();

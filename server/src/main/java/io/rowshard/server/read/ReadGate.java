@@ -92,7 +92,7 @@ public final class ReadGate {
 
   /** Returns whether reads of {@code route} must wait, in which case its replay goes first. */
   private boolean awaitRange(Route route, @Nullable Range range) {
-    if ((range != null && range.isReadable()) || isObsolete(route)) {
+    if ((range != null && range.admitsReads()) || isObsolete(route)) {
       return false;
     }
     if (range != null) {
@@ -149,7 +149,7 @@ public final class ReadGate {
 
     private boolean isDenied(@Nullable Range range) {
       return range != null
-          && !range.isReadable()
+          && !range.admitsReads()
           && Grants.findReadDenial(responder.getCaller(), range.getTable()) != null;
     }
 
@@ -161,7 +161,7 @@ public final class ReadGate {
     private void dispatch() {
       ReadProcessor processor = processorSupplier.get();
       Range range = findRange(route);
-      if (processor != null && range != null && (range.isReadable() || !isObsolete(route))) {
+      if (processor != null && range != null && (range.admitsReads() || !isObsolete(route))) {
         reader.accept(processor, range);
       } else {
         responder.fail(

@@ -131,7 +131,7 @@ final class ReadOperations {
     }
 
     private void cancelRead() {
-      if (readId != NO_READ_ID && readId != continuedReadId && range.isReadable()) {
+      if (readId != NO_READ_ID && readId != continuedReadId && range.admitsReads()) {
         range.getStore().cancelRead(readId, key.caller);
       }
     }

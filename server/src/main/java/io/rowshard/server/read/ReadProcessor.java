@@ -305,7 +305,7 @@ public final class ReadProcessor {
       }
       if (!range.containsKey(target.key)) {
         failAtOnce(Code.INVALID_ARGUMENT, "the row key is outside " + range);
-      } else if (!range.isReadable()) {
+      } else if (!range.admitsReads()) {
         failAtOnce(Code.UNAVAILABLE, range.describeUnavailability());
       } else if (tracked.isAbandoned()) {
         failAtOnce(Code.UNAVAILABLE, "the request was cancelled, or replaced by a later one");

@@ -87,6 +87,10 @@ final class RangeOpenerTest {
   private int logOpenCount;
   private final List<Long> prefixLsns = new ArrayList<>();
   private int failingPrefixNumber;
+  private boolean isClusterFull;
+  private boolean hasMemtableMemory = true;
+  private boolean hasPendingRecords;
+  private long maxEndLsn = 1;
   private final RangeOpener opener =
       new RangeOpener(
           loop,
@@ -94,6 +98,11 @@ final class RangeOpenerTest {
           this::fenceLog,
           new ReplayQueue(loop, memory, this::openLog),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
+          new UnflushedReplayPolicy(
+              () -> isClusterFull,
+              () -> hasMemtableMemory,
+              range -> hasPendingRecords,
+              logId -> maxEndLsn),
           this::openStore,
           recoveredRanges::add,
           metrics);
@@ -543,6 +552,97 @@ final class RangeOpenerTest {
     assertThat(prefixLsns)
         .allMatch(lsn -> range.getSessions().getHighestSequence(new SessionId(1, lsn)) == 7);
     assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  /** Replays a range of a full cluster in parts. Its fence ends at LSN 1, and no flush ends. */
+  private Range replayInFullCluster(long committedLsn, boolean isOwnerInChain) {
+    isClusterFull = true;
+    RangeRecord.Builder record = createRange(1).getRecord().toBuilder().setOwnerLogId(10);
+    if (isOwnerInChain) {
+      record.addPendingLogsBuilder().setLogId(10);
+    }
+    Range range = new Range(record.build(), new ClusterMap());
+    LogInfo.Builder log = LogInfo.newBuilder().setLogId(9);
+    log.getManifestBuilder().setCommittedLsn(committedLsn);
+    opener.recover(List.of(range), List.of(log.build()), RECORD_BYTES);
+    runTasks();
+    reads.remove().result.complete(List.of());
+    store.replay.complete(null);
+    runTasks();
+    return range;
+  }
+
+  @Test
+  void rangeOfAFullClusterAdmitsReadsAndNoPendingRecordBeforeItsFlush() {
+    Range range = replayInFullCluster(1, /* isOwnerInChain= */ true);
+
+    assertThat(prefixLsns).containsExactly(1L, 2L, 3L);
+    assertThat(range.admitsReads()).isTrue();
+    assertThat(range.acceptsPendingRecords()).isFalse();
+    assertThat(range.isRecovered()).as("whether a release would cut the chain").isFalse();
+    assertThat(memory.getUsedBytes()).isZero();
+    long sessionBytes = sessionPool.getUsedBytes();
+
+    completeReplayAndFlush();
+
+    assertThat(recoveredRanges).containsExactly(range);
+    assertThat(range.admitsReads()).isTrue();
+    assertThat(range.acceptsPendingRecords()).isFalse();
+    assertThat(sessionPool.getUsedBytes()).isPositive().isEqualTo(sessionBytes);
+    assertThat(prefixLsns)
+        .allMatch(lsn -> range.getSessions().getHighestSequence(new SessionId(1, lsn)) == 7);
+  }
+
+  @Test
+  void releaseEndsTheReadsOfAnUnflushedRange() {
+    Range range = replayInFullCluster(1, /* isOwnerInChain= */ true);
+
+    range.enterState(Range.State.RELEASING);
+    assertThat(range.admitsReads()).isFalse();
+
+    dropRange(range);
+    assertThat(sessionPool.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, true, false", "1, 2, true, false", "1, 1, false, false", "1, 1, true, true"})
+  void unflushedRangeAdmitsNoReadThatALaterOwnerCouldContradict(
+      long committedLsn, long maxEndLsn, boolean isOwnerInChain, boolean hasPendingRecords) {
+    this.maxEndLsn = maxEndLsn;
+    this.hasPendingRecords = hasPendingRecords;
+
+    Range range = replayInFullCluster(committedLsn, isOwnerInChain);
+
+    assertThat(store.replayCount).isEqualTo(1);
+    assertThat(range.admitsReads()).isFalse();
+  }
+
+  @Test
+  void unflushedRangeKeepsItsReplayMemoryWhileMemtablesAreFull() {
+    hasPendingRecords = true;
+    Range range = replayInFullCluster(1, /* isOwnerInChain= */ true);
+    hasPendingRecords = false;
+    hasMemtableMemory = false;
+
+    opener.admitReadsBeforeFlushes();
+    assertThat(memory.getUsedBytes()).isEqualTo(RECORD_BYTES);
+
+    hasMemtableMemory = true;
+    opener.admitReadsBeforeFlushes();
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(range.admitsReads()).isTrue();
+  }
+
+  @Test
+  void nextPartWaitsForAFlushWhileMemtablesAreFull() {
+    hasMemtableMemory = false;
+
+    Range range = replayInFullCluster(1, /* isOwnerInChain= */ true);
+    hasMemtableMemory = true;
+    opener.admitReadsBeforeFlushes();
+
+    assertThat(prefixLsns).containsExactly(1L);
+    assertThat(range.admitsReads()).isFalse();
   }
 
   @Test

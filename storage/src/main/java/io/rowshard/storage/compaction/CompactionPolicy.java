@@ -1,10 +1,14 @@
 package io.rowshard.storage.compaction;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.hash.Hashing;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.storage.compaction.Action.Kind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +88,55 @@ public final class CompactionPolicy {
     }
     action = action != null ? action : policy.findClosedWindow(0);
     action = action != null ? action : policy.findGarbageMerge();
-    return action != null ? action : policy.findPartlyExpiredRun();
+    return action != null ? action : policy.findPartlyExpiredRun(unused -> true);
+  }
+
+  /** Returns the action that frees space in a full cluster with the least output, or null. */
+  public static @Nullable Action chooseReclamation(RangeSummary range, StorageConfig config) {
+    CompactionPolicy policy = new CompactionPolicy(range, config);
+    Action drop = policy.findExpiredRun();
+    if (drop != null) {
+      return drop;
+    }
+    return Stream.of(
+            policy.findPartlyExpiredRun(policy::mayUseReserve),
+            policy.findDeferredExpiryMerge(),
+            policy.findGarbageMerge())
+        .filter(action -> action != null && policy.mayUseReserve(action))
+        .min(comparingLong(action -> estimateOutputBytes(range, action)))
+        .orElse(null);
+  }
+
+  /** Returns the size of the output of {@code action}, after compression. */
+  public static long estimateOutputBytes(RangeSummary range, Action action) {
+    long outputBytes = 0;
+    for (SortedRun run : range.runs().subList(action.startIndex(), action.endIndex())) {
+      long deletedBytes =
+          run.garbage().hiddenBytes()
+              + (action.startIndex() == 0 ? run.garbage().tombstoneBytes() : 0);
+      long garbageBytes =
+          Math.max(deletedBytes, run.rows().estimateExpiredBytes(range.rowCutoffMillis()))
+              + run.keys().estimateExpiredBytes(range.keyCutoffMillis());
+      double garbageShare = (double) garbageBytes / Math.max(1, run.getRawBytes());
+      outputBytes += (long) (run.fileBytes() * Math.max(0, 1 - garbageShare));
+    }
+    return outputBytes;
+  }
+
+  /**
+   * The output must be small. It is replicated, so it must also halve its inputs, which may be
+   * coded, unless it removes all their rows, which lets the expired runs behind them be dropped.
+   */
+  private boolean mayUseReserve(Action action) {
+    List<SortedRun> inputs = runs.subList(action.startIndex(), action.endIndex());
+    long outputBytes = estimateOutputBytes(range, action);
+    return outputBytes <= config.getLargeMergeBytes()
+        && (2 * outputBytes <= inputs.stream().mapToLong(SortedRun::fileBytes).sum()
+            || inputs.stream().allMatch(this::hasOnlyExpiredRows));
+  }
+
+  private boolean hasOnlyExpiredRows(SortedRun run) {
+    return !run.rows().isEmpty() && !run.rows().hasLiveEntries(range.rowCutoffMillis());
   }
 
   /** Returns how many of the oldest sorted runs precede the open window. */
@@ -275,11 +327,10 @@ public final class CompactionPolicy {
    * Finds a run with expired entries that will not soon be dropped: it has the checkpoint or
    * idempotency keys, or is older than the time to live because that was shortened.
    */
-  private @Nullable Action findPartlyExpiredRun() {
+  private @Nullable Action findPartlyExpiredRun(Predicate<Action> isEligible) {
     for (int index = 0; index < runs.size(); index++) {
       SortedRun run = runs.get(index);
       boolean hasLiveRows = run.rows().hasLiveEntries(range.rowCutoffMillis());
-      boolean hasOnlyExpiredRows = !hasLiveRows && !run.rows().isEmpty();
       boolean hasOnlyExpiredKeys =
           !hasLiveRows
               && !run.keys().isEmpty()
@@ -287,13 +338,15 @@ public final class CompactionPolicy {
       long expiredBytes =
           run.rows().estimateExpiredBytes(range.rowCutoffMillis() - range.timeToLiveMillis() / 2)
               + run.keys().estimateExpiredBytes(range.keyCutoffMillis());
+      Action action = new Action(Kind.GARBAGE, index, index + 1);
       if (!run.isBusy()
-          && (hasOnlyExpiredRows
+          && isEligible.test(action)
+          && (hasOnlyExpiredRows(run)
               || hasOnlyExpiredKeys
               || expiredBytes
                   >= Math.max(
                       (double) config.minRunBytes(), MAX_GARBAGE_SHARE * run.getRawBytes()))) {
-        return new Action(Kind.GARBAGE, index, index + 1);
+        return action;
       }
     }
     return null;

@@ -6,10 +6,13 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.Lists;
+import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
@@ -19,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -44,9 +48,6 @@ final class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A range opens only after a flush, for which a full disk has no space",
-      withExceptions = MultipleFailuresError.class)
   void rangeIsReadableAfterARestartOfAFullCluster() throws IOException {
     // A flush must leave half of the reserve of 6.4 MiB free.
     fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 1 << 20);
@@ -61,9 +62,94 @@ final class FullDiskScenarioTest {
   }
 
   @Test
+  void unflushedWritesAreReadableAfterRestartsWithoutSpaceForTheirFlush() throws IOException {
+    List<byte[]> keys = createKeys(40);
+    steps.createTable("wide", keys);
+    steps.saveRows(keys, key -> new Put("wide", key).add("value", key));
+    scenario.save(createIncrement(5));
+    Node fullServer = scenario.findOtherServer();
+    // A recovery's flush must leave 0.8 MiB free.
+    fillDisk(fullServer, /* capacityBytes= */ 64 << 20, /* freeBytes= */ 100_000);
+    assertClusterIsFull();
+
+    for (int restartIndex = 0; restartIndex < 4; restartIndex++) {
+      if (restartIndex % 2 == 0) {
+        steps.stopServers(servers);
+      } else {
+        servers.forEach(Node::kill);
+      }
+      servers.forEach(Node::start);
+
+      for (byte[] key : keys) {
+        assertThat(readValue("wide", key)).isEqualTo(key);
+      }
+      assertThat(scenario.readRow().getLong("count")).isEqualTo(5);
+      assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange())).isFalse();
+      assertClusterIsFull();
+    }
+
+    fullServer.getMachine().findProcess().getDisk().delete("foreign");
+    simulation.runFor(Duration.ofMinutes(1));
+    scenario.save(createIncrement(1));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(6);
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "A full cluster rewrites no run, and drops none behind a live idempotency key",
+      value = "Metadata does not show that the last group has committed, so reads await the flush",
       withExceptions = MultipleFailuresError.class)
+  void rangeIsReadableAfterACrashThatFollowsAWriteAtOnce() throws IOException {
+    scenario.save(createPut("second"));
+    fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 100_000);
+
+    servers.forEach(Node::kill);
+    servers.forEach(Node::start);
+
+    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
+    assertThat(scenario.readText("value")).isEqualTo("second");
+  }
+
+  @Test
+  void snapshotsShareTheirRunsAfterADecommission() {
+    writeRuns(6);
+    for (int index = 0; index < 5; index++) {
+      simulation.await(scenario.getAdmin().createSnapshot("snapshot-" + index, List.of(TABLE)));
+    }
+    int fileCount = listRunFileIds().size();
+    Node addedServer = scenario.cluster.addServer("");
+    simulation.runUntil(() -> scenario.cluster.isReady(addedServer));
+    Set<Long> originalFileIds = listRunFileIds();
+
+    simulation.await(
+        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(servers.get(0))));
+
+    // The table and the snapshots each have one copy.
+    assertThat(listRunFileIds())
+        .doesNotContainAnyElementsOf(originalFileIds)
+        .hasSizeLessThanOrEqualTo(2 * fileCount);
+    servers.get(0).kill();
+    for (int index = 0; index < 5; index++) {
+      String table = "restored-" + index;
+      simulation.await(scenario.getAdmin().restoreSnapshot("snapshot-" + index, TABLE, table));
+      for (byte[] key : createKeys(120)) {
+        assertThat(readValue(table, key)).isEqualTo(readValue(TABLE, key));
+      }
+    }
+  }
+
+  private byte[] readValue(String table, byte[] key) {
+    return requireNonNull(
+        simulation.await(scenario.observer.get(table, key)).orElseThrow().getValue("value"));
+  }
+
+  private Set<Long> listRunFileIds() {
+    return scenario.cluster.getMetadata().getRanges().stream()
+        .flatMap(range -> OpenBugSteps.listRunFileIds(range).stream())
+        .collect(toSet());
+  }
+
+  @Test
   void shorterTimeToLiveFreesAFullCluster() throws IOException {
     scenario.save(createIncrement(1).idempotencyKey(toBytes("event")));
     writeRuns(9);
@@ -94,9 +180,6 @@ final class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each snapshot repairs its own copy of a shared run",
-      withExceptions = MultipleFailuresError.class)
   void repairOfARunThatSnapshotsShareDoesNotFillTheCluster() {
     writeRuns(6);
     for (int index = 0; index < 14; index++) {
@@ -115,9 +198,6 @@ final class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The final records of a clean stop need a free block",
-      withExceptions = MultipleFailuresError.class)
   void missingServerBlocksNoRecoveryAfterACleanStopWithoutFreeSpace() {
     Node owner = scenario.getOwner();
     scenario.cluster.getCoordinators().forEach(Node::kill);
