@@ -1,20 +1,25 @@
 package io.rowshard.storage;
 
+import com.google.common.collect.Range;
+import io.rowshard.protocol.client.MutationView;
+import io.rowshard.storage.entry.ColumnMerger;
+import io.rowshard.storage.entry.ColumnMerger.ColumnState;
 import io.rowshard.storage.entry.ColumnRanges;
-import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.SeekableVersion;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.entry.Version;
-import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.CellId;
 import io.rowshard.storage.run.ColumnListing;
+import io.rowshard.storage.run.CoveredColumns;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.StoredCell;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,29 +80,29 @@ final class CellResolver {
   }
 
   /**
-   * Adds to {@code columns} at least those within {@code ranges} that have a live cell, unless one
-   * memtable has more than {@code maxCount}.
+   * Adds to {@code columns} those that have a live cell within {@code ranges}, which are the column
+   * ranges of {@code mutation}. The result does not depend on which cells have been flushed.
    */
   Listing listColumns(
-      EntryKey key, ColumnRanges ranges, Cutoffs cutoffs, int maxCount, List<Slice> columns) {
-    ColumnSet selection = ranges.toColumnSet();
-    for (Memtable memtable : state.getMemtables()) {
-      byte[] version = memtable.readColumns(key, selection, state.engine.workspace());
-      if (version == null) {
-        continue;
-      }
-      int maxSize = columns.size() + maxCount;
-      for (VersionCursor cell = new VersionCursor().wrap(Slice.of(version)); cell.next(); ) {
-        if (!cell.hasFlag(Version.CELL_TOMBSTONE)) {
-          columns.add(new Slice().wrap(cell.getName()));
+      MutationView mutation, ColumnRanges ranges, Cutoffs cutoffs, List<Slice> columns) {
+    EntryKey key = EntryKey.forMutation(EntryKey.Namespace.ROW, mutation);
+    CoveredColumns covered = new CoveredColumns();
+    ColumnMerger memtableColumns = mergeMemtableColumns(key, cutoffs);
+    for (Range<ColumnRanges.Name> range : ranges.names().asRanges()) {
+      Slice start = range.lowerEndpoint().bytes();
+      for (Slice column = memtableColumns.findCeilingColumn(start);
+          column != null && range.contains(new ColumnRanges.Name(column));
+          column = memtableColumns.findCeilingColumn(start)) {
+        if (memtableColumns.takeColumn(column) == ColumnState.LIVE) {
+          if (!covered.tryAddColumn(column)) {
+            return Listing.TOO_LARGE;
+          }
+          columns.add(column);
         }
-        if (columns.size() > maxSize) {
-          return Listing.TOO_LARGE;
-        }
       }
-      if (Version.hasFlag(Slice.of(version), Version.HIDES_OLDER)) {
-        return Listing.COMPLETE;
-      }
+    }
+    if (memtableColumns.hidesOlderVersions()) {
+      return Listing.COMPLETE;
     }
     Set<Run> liveRuns =
         Set.copyOf(RangeState.selectLiveRuns(state.getRuns(), key.getNamespace(), cutoffs));
@@ -105,8 +110,10 @@ final class CellResolver {
       for (LoadRound round : pinnedRounds) {
         ColumnListing listing = round.findListing(run, key, ranges);
         if (listing != null) {
-          columns.addAll(listing.getColumns());
-          return listing.isComplete() ? Listing.COMPLETE : Listing.TOO_LARGE;
+          return addRunColumns(key, listing.selectCells(ranges), cutoffs, covered, columns);
+        }
+        if (round.isOversized(run, key, ranges, mutation)) {
+          return Listing.TOO_LARGE;
         }
       }
       if (liveRuns.contains(run) && run.peekPresence(key) != Run.Presence.ABSENT) {
@@ -116,6 +123,42 @@ final class CellResolver {
     return Listing.COMPLETE;
   }
 
+  private Listing addRunColumns(
+      EntryKey key,
+      Iterable<Map.Entry<Slice, StoredCell>> cells,
+      Cutoffs cutoffs,
+      CoveredColumns covered,
+      List<Slice> columns) {
+    ColumnMerger memtableColumns = mergeMemtableColumns(key, cutoffs);
+    for (Map.Entry<Slice, StoredCell> cell : cells) {
+      if (cell.getValue().isLive(cutoffs.rowMillis())
+          && memtableColumns.takeColumn(cell.getKey()) == ColumnState.UNDETERMINED) {
+        if (!covered.tryAddColumn(cell.getKey())) {
+          return Listing.TOO_LARGE;
+        }
+        columns.add(cell.getKey());
+      }
+    }
+    return Listing.COMPLETE;
+  }
+
+  /**
+   * Returns a test of whether the memtables have deleted a column of the row. It takes ascending
+   * columns, and is valid until the memtables change.
+   */
+  Predicate<Slice> createDeletionTest(EntryKey key, Cutoffs cutoffs) {
+    ColumnMerger memtableColumns = mergeMemtableColumns(key, cutoffs);
+    return column -> memtableColumns.takeColumn(column) == ColumnState.DELETED;
+  }
+
+  private ColumnMerger mergeMemtableColumns(EntryKey key, Cutoffs cutoffs) {
+    List<SeekableVersion> versions = new ArrayList<>();
+    for (Memtable memtable : state.getMemtables()) {
+      versions.addAll(memtable.listIndexedVersions(key, state.engine.workspace()));
+    }
+    return new ColumnMerger(versions, cutoffs.rowMillis());
+  }
+
   private void offerLoadedCells(Run run, EntryKey key, ColumnLookup lookup) {
     if (pinnedRounds.isEmpty()) {
       return;
@@ -123,7 +166,8 @@ final class CellResolver {
     for (int index = lookup.findUnresolved(0);
         index < lookup.getColumnCount();
         index = lookup.findUnresolved(index + 1)) {
-      StoredCell cell = findLoadedCell(run, new CellId(key, lookup.getColumn(index).name));
+      ColumnLookup.Column column = lookup.getColumn(index);
+      StoredCell cell = findLoadedCell(run, new CellId(key, column.name), column.hasCell());
       if (cell != null) {
         lookup.offerLoaded(index, cell);
       }
@@ -151,7 +195,7 @@ final class CellResolver {
     }
     CellId id = CellId.forWholeVersion(key);
     for (Run run : state.getRuns().reverse()) {
-      StoredCell loaded = findLoadedCell(run, id);
+      StoredCell loaded = findLoadedCell(run, id, /* hasNewerCell= */ false);
       if (loaded != null && loaded.hasValue()) {
         return loaded;
       }
@@ -170,10 +214,10 @@ final class CellResolver {
   }
 
   /** Returns what a load found in {@code run} and all older runs, with its value if any has it. */
-  private @Nullable StoredCell findLoadedCell(Run run, CellId id) {
+  private @Nullable StoredCell findLoadedCell(Run run, CellId id, boolean hasNewerCell) {
     StoredCell best = null;
     for (int index = pinnedRounds.size() - 1; index >= 0; index--) {
-      StoredCell cell = pinnedRounds.get(index).findCell(run, id);
+      StoredCell cell = pinnedRounds.get(index).findCell(run, id, hasNewerCell);
       if (cell != null && cell.hasValue()) {
         return cell;
       }

@@ -63,6 +63,11 @@ final class ColumnLookup {
       return isGuarded ? timestampMillis + 1 : Long.MIN_VALUE;
     }
 
+    /** Returns whether a cell was offered, so that an older delete marker is irrelevant. */
+    boolean hasCell() {
+      return exists || isGuarded;
+    }
+
     private void setCell(long cellMillis, boolean isLive) {
       timestampMillis = cellMillis;
       exists = isLive;

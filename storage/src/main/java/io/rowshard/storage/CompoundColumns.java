@@ -89,10 +89,6 @@ final class CompoundColumns {
     return needs.get(index) != null;
   }
 
-  int countReadColumns() {
-    return needs.size() - Collections.frequency(needs, null);
-  }
-
   void forEachReadColumn(BiConsumer<Slice, Need> action) {
     for (int index = 0; index < names.size(); index++) {
       Need need = needs.get(index);

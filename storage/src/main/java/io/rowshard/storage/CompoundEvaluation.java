@@ -43,8 +43,8 @@ final class CompoundEvaluation {
 
   private static final Result TOO_MANY_COLUMNS =
       new Result.Rejected(
-          "the delete covers more than %d columns, counting those deleted since the last flush, or too many with long names; delete narrower column ranges or the whole row"
-              .formatted(Limits.MAX_EVALUATED_COLUMN_COUNT));
+          "the delete covers more than %d columns, or their names exceed the %d bytes of a mutation; delete narrower column ranges or the whole row"
+              .formatted(Limits.MAX_EVALUATED_COLUMN_COUNT, Limits.MAX_MUTATION_BYTES));
 
   private final MutationView mutation;
   private final CompoundMutation compound;
@@ -86,17 +86,12 @@ final class CompoundEvaluation {
     CompoundColumns columns = new CompoundColumns(compound, List.of());
     ColumnRanges ranges = ColumnRanges.of(compound);
     if (!ranges.isEmpty()) {
-      int maxCount = columns.countReadColumns() + Limits.MAX_EVALUATED_COLUMN_COUNT;
       List<Slice> listedColumns = new ArrayList<>();
-      EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
-      Listing listing = resolver.listColumns(key, ranges, cutoffs, maxCount, listedColumns);
+      Listing listing = resolver.listColumns(mutation, ranges, cutoffs, listedColumns);
       if (listing != Listing.COMPLETE) {
         return listing == Listing.TOO_LARGE ? TOO_MANY_COLUMNS : new Result.NeedsLoad();
       }
       columns = new CompoundColumns(compound, listedColumns);
-      if (columns.countReadColumns() > maxCount) {
-        return TOO_MANY_COLUMNS;
-      }
     }
     return new CompoundEvaluation(mutation, cutoffs, columns)
         .applySteps(resolver, lookup, record, maxCopiedBytes);

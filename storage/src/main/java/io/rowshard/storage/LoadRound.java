@@ -28,6 +28,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,17 +59,18 @@ final class LoadRound {
   /** The same after the first cell of a round, in a range whose cells have been short so far. */
   private static final int SHORT_CELL_BYTES = 8 << 10;
 
-  /** For about 400 columns of a range delete. A longer listing needs an exclusive round. */
-  private static final int SHARED_LISTING_BYTES = 64 << 10;
-
-  /** With a key's record, it fits in the half of {@link #MAX_VALUE_BYTES} that cells do not use. */
-  private static final int MAX_LISTING_BYTES =
-      Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_RESULT_BYTES;
+  /** With its row and column ranges, this identifies a mutation across its attempts. */
+  private record MutationId(long sequence, long deadlineMillis) {
+    static MutationId of(MutationView mutation) {
+      return new MutationId(mutation.getSequence(), mutation.getDeadlineMillis());
+    }
+  }
 
   private final RangeState state;
   private final CellResolver resolver;
   private final List<Run> runs;
   private final long limitBytes;
+  private final long listingBytes;
   private final boolean expectsLongCells;
   private final Map<CellId, CellRequest> requests = new HashMap<>();
   private final Map<Namespace, List<CellRequest>> requestsByNamespace =
@@ -76,13 +78,25 @@ final class LoadRound {
   private final ColumnLookup lookup = new ColumnLookup();
   private final ListMultimap<EntryKey, ColumnListing> listings = LinkedListMultimap.create();
   private List<MissingCell> lastMissingCells = List.of();
-  private int listingBytes = SHARED_LISTING_BYTES;
+
+  /** The mutation that was given to {@link #allowLargestValues}. */
+  private @Nullable MutationId exclusiveMutationId;
+
   private long requestBytes;
   private long recordBytes;
   private long appendedBytes;
 
-  /** Creates a round to which the caller adds mutations that together cost at most the limit. */
-  LoadRound(RangeState state, CellResolver resolver, long limitBytes, boolean expectsLongCells) {
+  /**
+   * Creates a round to which the caller adds mutations that together cost at most {@code
+   * limitBytes}. The listing of each mutation's column ranges may take {@code listingBytes}.
+   */
+  LoadRound(
+      RangeState state,
+      CellResolver resolver,
+      long limitBytes,
+      long listingBytes,
+      boolean expectsLongCells) {
+    this.listingBytes = listingBytes;
     this.expectsLongCells = expectsLongCells;
     this.state = state;
     this.resolver = resolver;
@@ -94,15 +108,20 @@ final class LoadRound {
     return expectsLongCells;
   }
 
-  /** Sets aside {@link #MAX_VALUE_BYTES}, whatever the mutations that are added. */
-  void allowLargestValues() {
+  /** Sets aside {@link #MAX_VALUE_BYTES} for {@code mutation}, the only one that is added. */
+  void allowLargestValues(MutationView mutation) {
+    exclusiveMutationId = MutationId.of(mutation);
     recordBytes = Limits.MAX_MUTATION_BYTES;
     appendedBytes = Limits.MAX_MUTATION_BYTES;
-    listingBytes = MAX_LISTING_BYTES;
   }
 
   /** Returns the memory that adding a valid read-modify-write takes, without appended cells. */
-  static long computeCostBytes(RangeState state, MutationView mutation) {
+  long computeCostBytes(MutationView mutation) {
+    return computeFixedCostBytes(state, mutation) + (hasColumnRanges(mutation) ? listingBytes : 0);
+  }
+
+  /** As {@link #computeCostBytes}, without the listing, whose limit differs between rounds. */
+  static long computeFixedCostBytes(RangeState state, MutationView mutation) {
     long bytesPerRequest = REQUEST_BYTES + (long) REQUEST_BYTES_PER_RUN * state.getRuns().size();
     long byteCount = mutation.getKeyLength();
     if (mutation.getType() == MutationType.COMPOUND) {
@@ -111,7 +130,6 @@ final class LoadRound {
         byteCount +=
             columns.isRead(index) ? bytesPerRequest + columns.getName(index).getLength() : 0;
       }
-      byteCount += hasColumnRanges(mutation) ? SHARED_LISTING_BYTES : 0;
     } else {
       for (CellCursor cell = mutation.openCells(); cell.next(); ) {
         byteCount += bytesPerRequest + cell.getNameLength();
@@ -128,7 +146,7 @@ final class LoadRound {
     return state.selectRunsWithHashedKeys(state.clock.readCutoffs());
   }
 
-  private static boolean hasColumnRanges(MutationView mutation) {
+  static boolean hasColumnRanges(MutationView mutation) {
     return mutation.getType() == MutationType.COMPOUND
         && mutation.getCompound().steps().stream().anyMatch(step -> step.kind().hasColumnRange());
   }
@@ -165,7 +183,11 @@ final class LoadRound {
     if (hasColumnRanges(mutation)) {
       EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
       ColumnListing listing =
-          new ColumnListing(key, ColumnRanges.of(mutation.getCompound()), listingBytes);
+          new ColumnListing(
+              key,
+              ColumnRanges.of(mutation.getCompound()),
+              listingBytes,
+              () -> resolver.createDeletionTest(key, state.clock.readCutoffs()));
       listings.put(key, listing);
       added.add(listing.getRequest());
     }
@@ -291,8 +313,11 @@ final class LoadRound {
         /* filter= */ null);
   }
 
-  /** Returns the newest cell in {@code run} and all older runs, or null if it is not known. */
-  @Nullable StoredCell findCell(Run run, CellId id) {
+  /**
+   * Returns the newest cell in {@code run} and all older runs, or null if it is not known. Unless
+   * the column {@code hasNewerCell}, an absent cell is known only with its delete marker.
+   */
+  @Nullable StoredCell findCell(Run run, CellId id, boolean hasNewerCell) {
     if (!endsWith(run)) {
       return null;
     }
@@ -305,27 +330,41 @@ final class LoadRound {
     StoredCell cell = request == null ? null : request.getCell();
     if (cell == null && !listings.isEmpty()) {
       for (ColumnListing listing : listings.get(id.key())) {
-        cell = cell == null ? listing.findCell(id.column()) : cell;
+        StoredCell listed = listing.findCell(id.column());
+        if (listed != null && (hasNewerCell || !listed.isAbsent())) {
+          return listed;
+        }
       }
     }
     return cell;
   }
 
-  /**
-   * Returns a listing of {@code ranges} in {@code run} and all older runs, or null. It is
-   * incomplete only if no round could hold it.
-   */
+  /** Returns a complete listing that encloses {@code ranges} in {@code run} and all older runs. */
   @Nullable ColumnListing findListing(Run run, EntryKey key, ColumnRanges ranges) {
     for (ColumnListing listing : endsWith(run) ? listings.get(key) : List.<ColumnListing>of()) {
-      boolean isTooLarge =
-          listingBytes == MAX_LISTING_BYTES
-              && listing.getRequest().isTruncated()
-              && ranges.encloses(listing.getRanges());
-      if ((listing.isComplete() || isTooLarge) && listing.getRanges().encloses(ranges)) {
+      if (listing.isComplete() && listing.getRanges().encloses(ranges)) {
         return listing;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code ranges} exceeded the limits while {@code mutation} waited for this
+   * round. That proves nothing about a later mutation, because columns may have been deleted.
+   */
+  boolean isOversized(Run run, EntryKey key, ColumnRanges ranges, MutationView mutation) {
+    return endsWith(run)
+        && MutationId.of(mutation).equals(exclusiveMutationId)
+        && listings.get(key).stream()
+            .anyMatch(
+                listing ->
+                    listing.getRequest().isTruncated() && listing.getRanges().equals(ranges));
+  }
+
+  /** Returns the {@link ColumnListing#getHeapBytes} of the largest listing, if there is one. */
+  OptionalLong findMaxListingBytes() {
+    return listings.values().stream().mapToLong(ColumnListing::getHeapBytes).max();
   }
 
   private boolean endsWith(Run run) {

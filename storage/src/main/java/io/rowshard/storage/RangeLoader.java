@@ -1,9 +1,11 @@
 package io.rowshard.storage;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.CellRequest;
+import io.rowshard.storage.run.ColumnListing;
 import io.rowshard.storage.run.CombinedFilter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +27,9 @@ final class RangeLoader {
 
   private static final long MIN_READ_AHEAD_BYTES = 256;
 
+  /** For about 400 columns of a range delete. */
+  private static final long MIN_LISTING_BYTES = 64 << 10;
+
   private final RangeState state;
   private final CellResolver resolver;
   private final LoadScheduler scheduler;
@@ -34,6 +39,12 @@ final class RangeLoader {
 
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
+
+  /**
+   * The memory for each listing of a round: twice the size of the largest recent one. A round thus
+   * reads ahead for fewer deletes of wide rows, instead of discarding their listings.
+   */
+  private long listingBytes = MIN_LISTING_BYTES;
 
   /** Whether a round has lacked memory for its cells. */
   private boolean hasLongCells;
@@ -75,12 +86,12 @@ final class RangeLoader {
   /** Returns the least memory for a shared round. A load must be waiting. */
   long getRequiredBytes() {
     BatchLoad first = waitingLoads.iterator().next();
-    return first.needsExclusiveRound ? Long.MAX_VALUE : first.costBytes;
+    return first.needsExclusiveRound ? Long.MAX_VALUE : first.getCostBytes();
   }
 
   /** Returns the memory for an exclusive round. A load must be waiting. */
   long getExclusiveBytes() {
-    return waitingLoads.iterator().next().costBytes + LoadRound.MAX_VALUE_BYTES;
+    return waitingLoads.iterator().next().getCostBytes() + LoadRound.MAX_VALUE_BYTES;
   }
 
   /**
@@ -89,21 +100,23 @@ final class RangeLoader {
    */
   void startRound(LoadScheduler.Reservation memory) {
     state.engine.metrics().loads.increment();
-    LoadRound round = new LoadRound(state, resolver, memory.getBytes(), hasLongCells);
-    boolean hasLargestValues = waitingLoads.iterator().next().needsExclusiveRound;
+    BatchLoad first = waitingLoads.iterator().next();
+    LoadRound round =
+        new LoadRound(state, resolver, memory.getBytes(), first.getListingBytes(), hasLongCells);
+    boolean hasLargestValues = first.needsExclusiveRound;
     Subscription started = new Subscription(round, memory, hasLargestValues);
     running = started;
     // The last quarter is left for the cells that appends extend.
     long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, memory.getBytes() / 4 * 3);
     if (hasLargestValues) {
-      round.allowLargestValues();
+      round.allowLargestValues(first.peekMutation());
       remainingBytes = 0;
     }
     do {
       BatchLoad load = waitingLoads.iterator().next();
       waitingLoads.remove(load);
-      remainingBytes -= load.costBytes;
-      started.addLoad(load, round.addMutation(load.peekMutation(), load.costBytes));
+      remainingBytes -= load.getCostBytes();
+      started.addLoad(load, round.addMutation(load.peekMutation(), load.getCostBytes()));
     } while (!waitingLoads.isEmpty() && getRequiredBytes() <= remainingBytes);
 
     long limitBytes = Math.min(remainingBytes, readAheadBytes);
@@ -142,8 +155,17 @@ final class RangeLoader {
               ? Math.max(MIN_READ_AHEAD_BYTES, readAheadBytes / 4)
               : Math.min(MAX_READ_AHEAD_BYTES, readAheadBytes * 3 / 2);
     }
+    finished.round.findMaxListingBytes().ifPresent(this::updateListingBytes);
     finished.finishLoads();
     updateQueue();
+  }
+
+  private void updateListingBytes(long neededBytes) {
+    listingBytes =
+        Longs.constrainToRange(
+            Math.max(2 * neededBytes, listingBytes * 3 / 4),
+            MIN_LISTING_BYTES,
+            MAX_READ_AHEAD_BYTES);
   }
 
   /** Follows the store's closure. The loads of a running round fail when its reads have ended. */
@@ -226,7 +248,8 @@ final class RangeLoader {
 
   private final class BatchLoad implements RangeStore.Load {
     final WriteBatch batch;
-    final long costBytes;
+    final long fixedCostBytes;
+    final boolean hasColumnRanges;
     final CompletableFuture<Void> completion = new CompletableFuture<>();
     boolean needsExclusiveRound;
     @Nullable Subscription subscription;
@@ -238,7 +261,17 @@ final class RangeLoader {
 
     BatchLoad(WriteBatch batch) {
       this.batch = batch;
-      costBytes = LoadRound.computeCostBytes(state, peekMutation());
+      MutationView mutation = peekMutation();
+      fixedCostBytes = LoadRound.computeFixedCostBytes(state, mutation);
+      hasColumnRanges = LoadRound.hasColumnRanges(mutation);
+    }
+
+    long getListingBytes() {
+      return needsExclusiveRound ? ColumnListing.MAX_BYTES : listingBytes;
+    }
+
+    long getCostBytes() {
+      return fixedCostBytes + (hasColumnRanges ? getListingBytes() : 0);
     }
 
     MutationView peekMutation() {

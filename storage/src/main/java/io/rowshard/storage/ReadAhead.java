@@ -59,8 +59,7 @@ final class ReadAhead {
   /** Returns the cost of {@link #mutation}. */
   private long addMutationIfItFits() {
     boolean needsCells = mutation.getType().isReadModifyWrite() && mutation.findViolation() == null;
-    long costBytes =
-        needsCells ? LoadRound.computeCostBytes(state, mutation) : SKIPPED_MUTATION_BYTES;
+    long costBytes = needsCells ? round.computeCostBytes(mutation) : SKIPPED_MUTATION_BYTES;
     remainingBytes -= costBytes;
     if (needsCells && remainingBytes >= 0) {
       round.addMutation(mutation, costBytes);

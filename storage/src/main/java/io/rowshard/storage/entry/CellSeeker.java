@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cells of a version by name, in ascending order, and copies only the bytes that it compares.
@@ -73,27 +75,6 @@ public final class CellSeeker {
     return cell.sampleOffsets();
   }
 
-  /** Appends the header of {@code source}, and its cells in {@code columns}, to {@code target}. */
-  public void copyColumns(SeekableVersion source, ColumnSet columns, ByteBuilder target) {
-    setVersion(source);
-    cellIndex = needsCellIndex(source) ? source.getSparseIndex() : IntArrays.EMPTY_ARRAY;
-    source.copyTo(0, Version.HEADER_BYTES, target);
-    columns.visitRanges(
-        (start, end) -> {
-          int startOffset = findCeilingOffset(start);
-          int endOffset = end.isEmpty() ? versionLength : findCeilingOffset(end);
-          if (startOffset < endOffset) {
-            source.copyTo(startOffset, endOffset - startOffset, target);
-          }
-        });
-    clear();
-  }
-
-  private int findCeilingOffset(Slice name) {
-    boolean unusedIsFound = cellIndex.length == 0 ? scanTo(name) : searchSamples(name);
-    return cellOffset;
-  }
-
   /** Returns whether the cell index of a version of this length is the sparse one. */
   public static boolean hasSparseIndex(int versionLength) {
     return versionLength > MAX_HASHED_VERSION_BYTES;
@@ -123,16 +104,26 @@ public final class CellSeeker {
     return slot + 1 == slots.length ? 0 : slot + 1;
   }
 
-  static boolean needsCellIndex(SeekableVersion version) {
+  public static boolean needsCellIndex(SeekableVersion version) {
     return version.getLength() > SCAN_WINDOW_BYTES;
   }
 
   /** Positions the seeker before the first cell. */
   public CellSeeker wrap(SeekableVersion version) {
+    return wrapWithIndex(version, SeekableVersion::getCellIndex);
+  }
+
+  /** As {@link #wrap}, for {@link #seekCeiling} and {@link #seekNext} instead of {@link #seek}. */
+  CellSeeker wrapForRanges(SeekableVersion version) {
+    return wrapWithIndex(version, SeekableVersion::getSparseIndex);
+  }
+
+  private CellSeeker wrapWithIndex(
+      SeekableVersion version, Function<SeekableVersion, int[]> indexGetter) {
     setVersion(version);
     boolean isIndexed = needsCellIndex(version);
     if (isIndexed) {
-      cellIndex = version.getCellIndex();
+      cellIndex = indexGetter.apply(version);
     }
     loadWindow(0, Version.HEADER_BYTES, isIndexed ? 0 : SCAN_WINDOW_BYTES);
     versionFlags = window.getArray()[0];
@@ -161,6 +152,25 @@ public final class CellSeeker {
       return scanTo(name);
     }
     return hasSparseIndex(versionLength) ? searchSamples(name) : lookUp(name);
+  }
+
+  /**
+   * Advances to the first cell whose name is at least {@code name}. Returns that name, which is
+   * valid until the seeker's next use, or null at the end of the version.
+   */
+  @Nullable Slice seekCeiling(Slice name) {
+    boolean unusedIsFound = cellIndex.length == 0 ? scanTo(name) : searchSamples(name);
+    return readCurrentName();
+  }
+
+  /** As {@link #seekCeiling}, for the cell after the current one. */
+  @Nullable Slice seekNext() {
+    skipCell();
+    return readCurrentName();
+  }
+
+  private @Nullable Slice readCurrentName() {
+    return cellOffset < versionLength ? readName(SCAN_WINDOW_BYTES) : null;
   }
 
   /**

@@ -33,6 +33,15 @@ final class ArenaVersion implements SeekableVersion {
     return this;
   }
 
+  /** Returns a view that keeps the current version and its sparse index when this one is reused. */
+  SeekableVersion copyView() {
+    ArenaVersion view = new ArenaVersion(arena).wrap(address, length);
+    if (CellSeeker.needsCellIndex(this)) {
+      view.sparseIndexByAddress.put(address, getSparseIndex());
+    }
+    return view;
+  }
+
   /** Returns the memory of all cell indexes. */
   long getHeapBytes() {
     return heapBytes;

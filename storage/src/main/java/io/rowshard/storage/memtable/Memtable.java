@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
-import io.rowshard.storage.entry.CellSeeker;
 import io.rowshard.storage.entry.CellWindows;
 import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.EntryKey;
@@ -179,22 +178,20 @@ public final class Memtable {
     return chain == null ? null : chain.read(workspace).toByteArray();
   }
 
-  /** Like {@link #read}, but copies only {@code columns}. Only the writing thread may call this. */
-  public byte @Nullable [] readColumns(EntryKey key, ColumnSet columns, Workspace workspace) {
-    CellSeeker seeker = new CellSeeker();
-    workspace.clearVersions();
+  /**
+   * Returns the key's versions, newest first, with their sparse indexes and without copying them.
+   * Only the writing thread may call this.
+   */
+  public List<SeekableVersion> listIndexedVersions(EntryKey key, Workspace workspace) {
+    List<SeekableVersion> versions = new ArrayList<>();
     visitVersions(
         key,
         workspace,
-        version -> {
-          int offset = workspace.copies.getLength();
-          seeker.copyColumns(version, columns, workspace.copies);
-          workspace.versions.add(workspace.copies.slice(offset, new Slice()));
+        unused -> {
+          versions.add(visitedVersion.copyView());
           return false;
         });
-    Slice merged =
-        workspace.merger.merge(workspace.versions, VersionMerger.Mode.PARTIAL, Long.MIN_VALUE);
-    return merged == null ? null : merged.toByteArray();
+    return versions;
   }
 
   /** Returns the key's current versions, or null if it has none. */

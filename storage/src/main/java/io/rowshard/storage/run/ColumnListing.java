@@ -2,6 +2,9 @@ package io.rowshard.storage.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Range;
+import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.ColumnRanges;
@@ -14,22 +17,28 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.LookupQueue.Read;
-import java.io.IOException;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The live cells that the runs have in some column ranges of one row, without values longer than a
- * counter. A background thread fills it, so it may be used only after {@link #readCells} completes.
+ * counter. It omits the cells that a memtable had deleted when they were read, which no later write
+ * can revive. Confined to the event loop.
  */
 public final class ColumnListing {
   /** The heap of one listed cell, apart from the bytes of its name. */
   private static final int CELL_BYTES = 144;
+
+  /** The heap of the largest listing that {@link CoveredColumns} admits. */
+  public static final int MAX_BYTES =
+      CELL_BYTES * Limits.MAX_EVALUATED_COLUMN_COUNT + Limits.MAX_MUTATION_BYTES;
 
   private static final int FRAGMENT_BYTES = 64 << 10;
 
@@ -40,12 +49,21 @@ public final class ColumnListing {
   private final ColumnRanges ranges;
   private final CellRequest request;
   private final SortedMap<Slice, StoredCell> cells = new TreeMap<>(Slice::compare);
-  private long remainingBytes;
+  private final CoveredColumns covered = new CoveredColumns();
+  private final Supplier<Predicate<Slice>> deletionTests;
+  private final long limitBytes;
+  private long heapBytes;
 
-  public ColumnListing(EntryKey key, ColumnRanges ranges, long limitBytes) {
+  /** Each of {@code deletionTests} is given the ascending columns of one event loop task. */
+  public ColumnListing(
+      EntryKey key,
+      ColumnRanges ranges,
+      long limitBytes,
+      Supplier<Predicate<Slice>> deletionTests) {
     this.key = key;
     this.ranges = ranges;
-    remainingBytes = limitBytes;
+    this.limitBytes = limitBytes;
+    this.deletionTests = deletionTests;
     request = new CellRequest(CellId.forWholeVersion(key));
   }
 
@@ -62,11 +80,26 @@ public final class ColumnListing {
     return ranges;
   }
 
-  public Set<Slice> getColumns() {
-    return cells.keySet();
+  /** Returns the memory that the listing needed, which is a lower bound if it is truncated. */
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
-  /** Returns the cell of {@code column}, or null if the listing does not determine it. */
+  /** Returns the cells within {@code selection} by their columns, in ascending order. */
+  public Iterable<Map.Entry<Slice, StoredCell>> selectCells(ColumnRanges selection) {
+    return FluentIterable.from(selection.names().asRanges())
+        .transformAndConcat(range -> selectRange(range).entrySet());
+  }
+
+  private SortedMap<Slice, StoredCell> selectRange(Range<ColumnRanges.Name> range) {
+    SortedMap<Slice, StoredCell> tail = cells.tailMap(range.lowerEndpoint().bytes());
+    return range.hasUpperBound() ? tail.headMap(range.upperEndpoint().bytes()) : tail;
+  }
+
+  /**
+   * Returns the cell of {@code column}, or null if the listing does not determine it. An absent
+   * cell lacks its delete marker.
+   */
   public @Nullable StoredCell findCell(Slice column) {
     return isComplete() && ranges.contains(column)
         ? cells.getOrDefault(column, StoredCell.ABSENT)
@@ -122,10 +155,10 @@ public final class ColumnListing {
   private void mergeStep(EventLoop loop, FragmentMerger merger, CompletableFuture<Void> ended) {
     observe(
         loop,
-        loop.submit(EventLoop.Pool.READ, () -> listFragment(merger)),
+        loop.submit(EventLoop.Pool.READ, () -> merger.mergeCells(FRAGMENT_BYTES, Long.MAX_VALUE)),
         ended,
         status -> {
-          if (remainingBytes < 0) {
+          if (status != Status.NEEDS_FETCH && !tryAddCells(merger.takeFragment())) {
             cells.clear();
             request.skip();
             ended.complete(null);
@@ -150,20 +183,24 @@ public final class ColumnListing {
         });
   }
 
-  private Status listFragment(FragmentMerger merger) throws IOException {
-    Status status = merger.mergeCells(FRAGMENT_BYTES, Long.MAX_VALUE);
-    if (status == Status.NEEDS_FETCH) {
-      return status;
-    }
-    for (VersionCursor cell = new VersionCursor().wrap(merger.takeFragment()); cell.next(); ) {
+  /** Returns false if the listing exceeds a limit. */
+  private boolean tryAddCells(Slice fragment) {
+    Predicate<Slice> isDeleted = deletionTests.get();
+    for (VersionCursor cell = new VersionCursor().wrap(fragment); cell.next(); ) {
+      if (isDeleted.test(cell.getName())) {
+        continue;
+      }
+      heapBytes += CELL_BYTES + cell.getName().getLength();
+      if (heapBytes > limitBytes || !covered.tryAddColumn(cell.getName())) {
+        return false;
+      }
       int length = cell.getValueLength();
       byte[] value = length <= Long.BYTES ? cell.getValue().toByteArray() : Bytes.EMPTY;
       cells.put(
           Slice.of(cell.getName().toByteArray()),
           new StoredCell(
               cell.getTimestampMillis(), cell.getExpiryTimestampMillis(), length, value));
-      remainingBytes -= CELL_BYTES + cell.getName().getLength();
     }
-    return status;
+    return true;
   }
 }

@@ -44,7 +44,7 @@ public record StoredCell(
     return new StoredCell(timestampMillis, timestampMillis, version.getLength(), value);
   }
 
-  boolean isAbsent() {
+  public boolean isAbsent() {
     return timestampMillis == ABSENT_MILLIS;
   }
 

@@ -18,8 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Deletes that list flushed columns, within the limit of 65,536. Durations are virtual. */
 @ForEachSeed
@@ -40,9 +38,6 @@ final class ColumnRangeDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A delete counts all columns of another delete's enclosing listing",
-      withExceptions = MultipleFailuresError.class)
   void smallDeleteIsSavedBesideAnOversizedOne() {
     writeFlushedColumns(createKeys(70_000));
 
@@ -54,9 +49,6 @@ final class ColumnRangeDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A listing of flushed columns is limited to 14 MiB",
-      withExceptions = MultipleFailuresError.class)
   void deleteOfColumnsWithLongNamesIsSaved() {
     writeFlushedColumns(createKeys(50_000, 200));
 
@@ -64,9 +56,6 @@ final class ColumnRangeDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A delete counts columns that are already deleted",
-      withExceptions = MultipleFailuresError.class)
   void deleteOfFewLiveColumnsAfterManyDeletedOnesIsSaved() {
     writeFlushedColumns(createKeys(66_000));
     scenario.save(createDelete(65_000));
@@ -75,9 +64,6 @@ final class ColumnRangeDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each listing above 64 KiB needs two load rounds of its own",
-      withExceptions = MultipleFailuresError.class)
   void batchOfDeletesByTimestampIsSavedInRowsOf450Columns() {
     List<byte[]> keys = createKeys(300);
     List<byte[]> columns = createKeys(450);
