@@ -4,8 +4,9 @@
 
 **Symptom.** The 66th delete failed with "covers more than 65536 columns".
 
-**Cause.** `CellResolver` lists all columns of the runs, also those that a memtable's tombstone hides, and `CompoundEvaluation` counts them.
+**Cause.** `CellResolver` listed all columns of the runs, also those that a memtable's tombstone hid, and the memtables' expired ones.
 
-**Open.** No fix was attempted, for lack of time. Hidden columns could be left out of the listing.
+**Fix.** Only live columns count. A `ColumnListing` omits the deleted ones as it reads, so they take no memory either. `ColumnMerger` finds them without
+copying the memtables' cells.
 
-**Test,** expected to fail: `ColumnRangeDeleteScenarioTest.deleteOfFewLiveColumnsAfterManyDeletedOnesIsSaved`.
+**Tests:** `ColumnRangeDeleteScenarioTest.deleteOfFewLiveColumnsAfterManyDeletedOnesIsSaved`, `ColumnRangeDeleteTest`.

@@ -4,9 +4,10 @@
 
 **Symptom.** With 450 columns in each row, over half of the deletes failed after 30 s. With 400, all were saved in 8 s.
 
-**Cause.** A shared `LoadRound` gives each listing 64 KiB, and discards larger ones. Each delete then needs a shared and an exclusive round. The read-ahead of
-`RangeLoader` does not shrink, so each row is read about 64 times.
+**Cause.** A shared `LoadRound` gave each listing 64 KiB, and discarded larger ones. Each delete then needed a shared and an exclusive round. The read-ahead of
+`RangeLoader` did not shrink, so each row was read about 64 times.
 
-**Open.** No fix was attempted, for lack of time. Truncated listings could shrink the read-ahead, and the listings of a round could share one budget.
+**Fix.** A range reserves twice its largest recent listing for each one, up to 4 MiB, so a round reads ahead only for as many deletes as it can keep.
 
-**Test,** expected to fail: `ColumnRangeDeleteScenarioTest.batchOfDeletesByTimestampIsSavedInRowsOf450Columns`.
+**Tests:** `ColumnRangeDeleteScenarioTest.batchOfDeletesByTimestampIsSavedInRowsOf450Columns`,
+`ColumnRangeDeleteTest.batchOfDeletesReadsEachWideRowAboutOnce`.

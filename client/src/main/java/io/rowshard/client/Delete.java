@@ -51,7 +51,8 @@ public final class Delete extends Mutation {
 
   /**
    * Deletes the columns in [start, end) instead of the whole row. An empty {@code end} is
-   * unbounded. The server reads them first, and the write fails if there are more than 65,536.
+   * unbounded. The server reads them first, and the write fails if there are more than 65,536, or
+   * if their names exceed the 16 MiB of a mutation.
    */
   public Delete addRange(byte[] start, byte[] end) {
     ranges.add(new ColumnRange(requireNonNull(start, "start"), requireNonNull(end, "end")));
