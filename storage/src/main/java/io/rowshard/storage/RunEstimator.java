@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
+import io.rowshard.protocol.proto.RunSample;
+import io.rowshard.storage.compaction.GarbageEstimate;
 import io.rowshard.storage.compaction.RowSample;
 import io.rowshard.storage.compaction.SortedRun;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -17,18 +19,51 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes one range's runs to the compaction policy, from their footers and samples. A run whose
  * footer it has not read counts as having neither garbage nor overlap, so it causes no merge.
  */
 final class RunEstimator {
-  private record Estimate(RowSample sample, double overlap) {}
+  private static final class Estimate {
+    /** Null for a run before format version 4. */
+    final @Nullable GarbageEstimate garbage;
+
+    final double tombstoneShare;
+    final double overlap;
+
+    /** Null once the range has no run before format version 4. */
+    @Nullable RowSample rows;
+
+    Estimate(RunSample sample, NamespaceStatistics statistics, double overlap) {
+      this.overlap = overlap;
+      rows = new RowSample(sample, statistics.getEntryCount());
+      garbage =
+          sample.hasGarbage()
+              ? new GarbageEstimate(sample.getGarbage(), statistics.getRawBytes())
+              : null;
+      tombstoneShare = garbage != null ? garbage.getTombstoneShare() : rows.getTombstoneShare();
+    }
+
+    void compareWith(Estimate newer) {
+      if (garbage != null && newer.garbage != null) {
+        garbage.compareWith(newer.garbage);
+      } else if (rows != null && newer.rows != null) {
+        rows.compareWith(newer.rows);
+      }
+    }
+
+    double getHiddenShare() {
+      return Math.max(
+          garbage == null ? 0 : garbage.getHiddenShare(), rows == null ? 0 : rows.getHiddenShare());
+    }
+  }
 
   private final RangeState state;
   private final Runnable onChange;
 
-  // None of these is iterated.
+  // No result depends on their iteration order.
   private final Map<Run, Estimate> estimates = new HashMap<>();
   private final Set<Run> loadingRuns = new HashSet<>();
   private final Set<Run> failedRuns = new HashSet<>();
@@ -69,17 +104,20 @@ final class RunEstimator {
     if (estimates.containsKey(run) || !state.getRuns().contains(run) || !loadingRuns.add(run)) {
       return;
     }
-    CompletableFuture<RowSample> sample =
-        run.loadFooter(BACKGROUND)
-            .thenCompose(
-                footer ->
-                    run.loadSample(BACKGROUND)
-                        .thenApply(rows -> new RowSample(rows, footer.getRows().getEntryCount())));
+    CompletableFuture<RunFooter> footerRead = run.loadFooter(BACKGROUND);
+    CompletableFuture<Double> overlapRead = measureOverlap(run);
+    CompletableFuture<Estimate> estimateRead =
+        footerRead.thenCompose(
+            footer ->
+                run.loadSample(BACKGROUND)
+                    .thenCombine(
+                        overlapRead,
+                        (sample, overlap) -> new Estimate(sample, footer.getRows(), overlap)));
     state
         .engine
         .loop()
         .observe(
-            sample.thenCombine(measureOverlap(run), Estimate::new),
+            estimateRead,
             estimate -> {
               loadingRuns.remove(run);
               addEstimate(run, estimate);
@@ -120,12 +158,15 @@ final class RunEstimator {
     for (int index = 0; index < runs.size(); index++) {
       Estimate other = estimates.get(runs.get(index));
       if (other != null && index < runIndex) {
-        other.sample.compareWith(estimate.sample);
+        other.compareWith(estimate);
       } else if (other != null) {
-        estimate.sample.compareWith(other.sample);
+        estimate.compareWith(other);
       }
     }
     estimates.put(run, estimate);
+    if (isComplete() && estimates.values().stream().allMatch(each -> each.garbage != null)) {
+      estimates.values().forEach(each -> each.rows = null);
+    }
   }
 
   void removeEstimates(List<Run> runs) {
@@ -157,8 +198,8 @@ final class RunEstimator {
     SortedRun.Entries rows = describeEntries(footer.getRows(), maxRowMillis, ownShare);
     long allRowBytes = footer.getRows().getRawBytes();
     Estimate estimate = estimates.get(run);
-    double hiddenShare = estimate == null ? 0 : estimate.sample.getHiddenShare();
-    double tombstoneShare = estimate == null ? 0 : estimate.sample.getTombstoneShare();
+    double hiddenShare = estimate == null ? 0 : estimate.getHiddenShare();
+    double tombstoneShare = estimate == null ? 0 : estimate.tombstoneShare;
     return new SortedRun(
         fileBytes,
         rows,

@@ -5,7 +5,8 @@ import io.rowshard.protocol.proto.SampledRow;
 
 /**
  * Estimates the garbage among one run's rows. Every run samples the rows with the least key hashes,
- * so two samples show which rows both runs have. It takes about 3 KiB.
+ * so two samples show which rows both runs have. It takes about 3 KiB. It is less exact than {@link
+ * GarbageEstimate}, which needs format version 4 in both runs.
  */
 public final class RowSample {
   private static final byte HIDES_OLDER = 1;

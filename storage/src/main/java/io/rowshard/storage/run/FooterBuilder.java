@@ -27,6 +27,7 @@ final class FooterBuilder {
   private final KeyIntervalBuilder keyIntervals = new KeyIntervalBuilder(1, 0);
 
   private final PriorityQueue<SampledRow> sample = new PriorityQueue<>(HASH_ORDER.reversed());
+  private final GarbageSampleBuilder garbage = new GarbageSampleBuilder();
   private final VersionCursor cell = new VersionCursor();
 
   /** Those of the current entry's namespace. */
@@ -35,7 +36,13 @@ final class FooterBuilder {
   /** The current entry, if it belongs in the sample. */
   private SampledRow.@Nullable Builder sampledRow;
 
+  // Of the current entry.
   private boolean isRow;
+  private long entryKeyHash;
+  private boolean hidesOlder;
+  private boolean hasCells;
+  private long entryBytes;
+
   private long maxRowCellMillis;
   private long maxKeyCellMillis;
 
@@ -46,6 +53,10 @@ final class FooterBuilder {
   /** Starts an entry, whose version has the header of {@code firstFragment}. */
   void startEntry(Slice key, long keyHash, Slice firstFragment) {
     isRow = Namespace.of(key) == Namespace.ROW;
+    entryKeyHash = keyHash;
+    hidesOlder = Version.hasFlag(firstFragment, Version.HIDES_OLDER);
+    hasCells = false;
+    entryBytes = 0;
     (isRow ? rowIntervals : keyIntervals).addKey(key);
     statistics = isRow ? rows : idempotencyKeys;
     long timestampMillis = Version.getTimestampMillis(firstFragment);
@@ -60,22 +71,28 @@ final class FooterBuilder {
           SampledRow.newBuilder()
               .setKeyHash(keyHash)
               .setTimestampMillis(timestampMillis)
-              .setHidesOlder(Version.hasFlag(firstFragment, Version.HIDES_OLDER));
+              .setHidesOlder(hidesOlder);
     }
     addRawBytes(EntryCursor.HEADER_BYTES + key.getLength() + Version.HEADER_BYTES);
   }
 
   /** Adds the cells of the current entry's version, or of its next fragment. */
   void addCells(Slice fragment) {
-    addRawBytes(fragment.getLength() - Version.HEADER_BYTES);
+    int cellsBytes = fragment.getLength() - Version.HEADER_BYTES;
+    addRawBytes(cellsBytes);
     if (!Version.hasFlag(fragment, Version.HAS_CELL_FLAGS)) {
       addCellTimestamp(Version.getTimestampMillis(fragment));
-      if (sampledRow == null) {
-        return;
-      }
     }
-    for (cell.wrap(fragment); cell.next(); ) {
+    // The first cells share the entry's key and headers, in proportion to their sizes.
+    double sizeFactor = hasCells ? 1 : (double) entryBytes / Math.max(1, cellsBytes);
+    hasCells |= cellsBytes > 0;
+    int cellOffset = fragment.getOffset() + Version.HEADER_BYTES;
+    for (cell.wrap(fragment); cell.next(); cellOffset = cell.getValue().getEndOffset()) {
       addCellTimestamp(cell.getTimestampMillis());
+      if (isRow) {
+        int cellBytes = cell.getValue().getEndOffset() - cellOffset;
+        garbage.addCell(entryKeyHash, cell, Math.round(sizeFactor * cellBytes));
+      }
       if (sampledRow != null) {
         if (sampledRow.getCellCount() == 0) {
           sampledRow.setFirstColumnHash((int) cell.getName().computeHash());
@@ -91,6 +108,9 @@ final class FooterBuilder {
   }
 
   void endEntry() {
+    if (isRow) {
+      garbage.addRow(entryKeyHash, entryBytes, hidesOlder, hasCells);
+    }
     if (sampledRow != null) {
       sample.add(
           sampledRow
@@ -104,6 +124,7 @@ final class FooterBuilder {
   }
 
   private void addRawBytes(int byteCount) {
+    entryBytes += byteCount;
     statistics.setRawBytes(statistics.getRawBytes() + byteCount);
     if (sampledRow != null) {
       sampledRow.setRawBytes(sampledRow.getRawBytes() + byteCount);
@@ -131,7 +152,10 @@ final class FooterBuilder {
   }
 
   RunSample buildSample() {
-    return RunSample.newBuilder().addAllRows(sample.stream().sorted(HASH_ORDER).toList()).build();
+    return RunSample.newBuilder()
+        .addAllRows(sample.stream().sorted(HASH_ORDER).toList())
+        .setGarbage(garbage.buildSample())
+        .build();
   }
 
   /** Returns a footer that lacks only the offsets of the checkpoint and the sample. */

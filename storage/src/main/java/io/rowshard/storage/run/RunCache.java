@@ -29,7 +29,7 @@ public final class RunCache {
 
     @Override
     public int getMemoryBytes() {
-      return BYTES_PER_ROW * rows.getRowsCount();
+      return BYTES_PER_ROW * (rows.getRowsCount() + rows.getGarbage().getItemsCount());
     }
   }
 

@@ -11,8 +11,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An idle table takes less than twice its live size after some of its columns became garbage. */
 @ForEachSeed
@@ -31,9 +29,6 @@ final class ColumnGarbageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Versions of a row with different first columns count as disjoint",
-      withExceptions = MultipleFailuresError.class)
   void overwrittenColumnIsRemovedIfEachPutAlsoAddsAColumn() {
     for (int version = 0; version < 8; version++) {
       String column = "event-" + version;
@@ -45,9 +40,6 @@ final class ColumnGarbageScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Garbage is estimated from the count of cells, not their size",
-      withExceptions = MultipleFailuresError.class)
   void deletedLargeColumnIsRemovedBesideManySmallOnes() {
     List<byte[]> smallColumns = createKeys(40);
     steps.saveRows(
