@@ -4,9 +4,17 @@
 
 **Symptom.** Of 500 increments of the healthy table, at most 179 were saved in 50 s, with a mean latency of 20 s.
 
-**Cause.** `LookupQueue` has 64 slots for all ranges of a server. A read of an unreachable run keeps its slot for 5 s, and one lookup may take 16, so four
-ranges take all.
+**Cause.** `LookupQueue` has 64 slots for all ranges of a server. A read of an unreachable run kept its slot for 5 s, and so did every retry. The same held
+for load memory, the one exclusive round, the one read of a large cell, the memory of scans and the slots of compactions.
 
-**Open.** No fix was attempted, for lack of time. The slots of each range could be limited, and a read could fail at once if too few holders are live.
+**Fix.** After one timeout, reads from that holder fail at once until it answers a probe (`UnresponsiveHolders`), which frees all of those. Before that timeout,
+`LookupQueue` lets each range run one small read beyond its capacity once a read has taken 50 ms. That read holds no buffer while it waits.
 
-**Test,** expected to fail: `RangeIsolationScenarioTest.incrementsOfRangesWithUnreachableRunsDoNotDelayOthers`.
+**Cost.** Such a read is decoded on the event loop. A read that could have outlasted the rest of an outage now fails and is retried.
+
+**Open.** Until the first timeout, 5 s after the first read, healthy ranges can still wait for memory: for large cells, column ranges, or rounds after large
+batches of many blocked ranges. Exceeding that memory would risk the heap, and an earlier timeout would fail the reads of holders that are only slow.
+
+**Tests:** `RangeIsolationScenarioTest.incrementsOfRangesWithUnreachableRunsDoNotDelayOthers`,
+`UnreachableRunScenarioTest.largeAppendsAreNotDelayedAfterTheFirstTimeout`, `RunFilesTest.readsFromAnUnresponsiveHolderFailAtOnceUntilItResponds`.
+Expected to fail: `UnreachableRunScenarioTest.largeAppendsAreNotDelayedBeforeTheFirstTimeout`.

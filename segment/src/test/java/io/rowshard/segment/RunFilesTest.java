@@ -144,6 +144,26 @@ class RunFilesTest {
   }
 
   @Test
+  void readsFromAnUnresponsiveHolderFailAtOnceUntilItResponds() {
+    FileInfo written = write(CONTENT);
+    Server holder = cluster.getServer(written.getServerIds(1));
+    FileInfo file =
+        written.toBuilder().clearServerIds().addServerIds(written.getServerIds(1)).build();
+    holder.process.pause();
+    assertThatThrownBy(() -> read(file, 0, 100)).hasMessageContaining("made no progress");
+
+    for (int i = 0; i < 20; i++) {
+      CompletableFuture<ByteBuf> read = files.read(file, 0, 100, Priority.FOREGROUND);
+      simulation.runFor(ofMillis(900));
+      assertThat(read).isCompletedExceptionally();
+    }
+    holder.process.resume();
+    simulation.runFor(ofMillis(100));
+
+    assertThat(read(file, 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
   void stopsHedgingWhenAllHoldersAreSlow() {
     FileInfo file = write(CONTENT);
     cluster.servers.forEach(server -> server.getDisk().setExtraLatency(ofMillis(100)));

@@ -22,7 +22,10 @@ import java.util.Set;
  */
 final class LoadScheduler {
   private final CoalescedTask poller;
-  private final BatchLookup.Context lookupContext;
+  private final EventLoop loop;
+  private final LookupQueue lookupQueue;
+  private final BlockBufferPool buffers;
+  private final int blockBytes;
   private final ReadQueue filterWrites;
   private final long capacityBytes;
   private final Set<RangeLoader> sharedQueue = new LinkedHashSet<>();
@@ -35,20 +38,19 @@ final class LoadScheduler {
     filterWrites = new ReadQueue(loop, 0);
     long readBufferBytes = config.loadBytes() / 4;
     capacityBytes = config.loadBytes() - readBufferBytes;
-    lookupContext =
-        new BatchLookup.Context(
-            loop,
-            new LookupQueue(loop, readBufferBytes),
-            // A block ends with the entry that fills it.
-            new BlockBufferPool(config.getMergedBlockBytes() + config.blockBytes()),
-            config.blockBytes());
+    this.loop = loop;
+    lookupQueue = new LookupQueue(loop, readBufferBytes);
+    blockBytes = config.blockBytes();
+    // A block ends with the entry that fills it.
+    buffers = new BlockBufferPool(config.getMergedBlockBytes() + blockBytes);
     Gauge.builder("rowshard.storage.load.bytes", () -> sharedBytes + exclusiveBytes)
         .description("Memory reserved for the cells that increments and appends read from runs")
         .register(registry);
   }
 
-  BatchLookup.Context getLookupContext() {
-    return lookupContext;
+  /** Returns a context for the lookups of one range. */
+  BatchLookup.Context createLookupContext() {
+    return new BatchLookup.Context(loop, lookupQueue.createRangeQueue(), buffers, blockBytes);
   }
 
   /** Returns the queue in which ranges write their combined filters one at a time. */

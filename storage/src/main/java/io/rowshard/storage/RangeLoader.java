@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellRequest;
 import io.rowshard.storage.run.ColumnListing;
 import io.rowshard.storage.run.CombinedFilter;
@@ -33,6 +34,7 @@ final class RangeLoader {
   private final RangeState state;
   private final CellResolver resolver;
   private final LoadScheduler scheduler;
+  private final BatchLookup.Context lookupContext;
   private final Function<Namespace, @Nullable CombinedFilter> filters;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
@@ -58,6 +60,7 @@ final class RangeLoader {
     this.resolver = resolver;
     this.scheduler = scheduler;
     this.filters = filters;
+    lookupContext = scheduler.createLookupContext();
   }
 
   RangeStore.Load startLoad(WriteBatch batch) {
@@ -135,14 +138,12 @@ final class RangeLoader {
         .thenCompose(
             unused -> {
               started.memory.shrinkTo(round.getMemoryBytes());
-              return round.readCells(scheduler.getLookupContext(), filters);
+              return round.readCells(lookupContext, filters);
             })
         .thenCompose(
             isTruncated ->
                 started.hasLargestValues
-                    ? round
-                        .rereadCurrentValues(scheduler.getLookupContext())
-                        .thenApply(unused -> isTruncated)
+                    ? round.rereadCurrentValues(lookupContext).thenApply(unused -> isTruncated)
                     : CompletableFuture.completedFuture(isTruncated));
   }
 

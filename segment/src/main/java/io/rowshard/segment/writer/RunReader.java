@@ -49,6 +49,7 @@ final class RunReader {
   private final ReplicaHealthMonitor healthMonitor;
   private final Suspects lateServers;
   private final Suspects failedServers;
+  private final UnresponsiveHolders unresponsiveHolders;
   private final ShardReader shardReader;
 
   /** An estimate for the recent small foreground calls. */
@@ -68,6 +69,7 @@ final class RunReader {
     this.healthMonitor = healthMonitor;
     this.lateServers = new Suspects(context);
     this.failedServers = new Suspects(context);
+    this.unresponsiveHolders = new UnresponsiveHolders(context, peers);
     this.shardReader = new ShardReader(context, this);
   }
 
@@ -203,6 +205,11 @@ final class RunReader {
 
     private void askNextReplica() {
       int serverId = serverIds.get(askedCount++);
+      IOException refusal = unresponsiveHolders.findRefusal(serverId, request);
+      if (refusal != null) {
+        context.loop().execute(() -> onFailure(serverId, refusal));
+        return;
+      }
       boolean local = peers.isLocal(serverId);
       long startNanos = context.getNowNanos();
       peers.call(
@@ -211,12 +218,16 @@ final class RunReader {
           SegmentMethods.READ_RUN,
           request,
           content -> {
+            unresponsiveHolders.recordResponse(serverId);
             if (request.getForeground()) {
               recordLatency(context.getNowNanos() - startNanos, request.getLength());
             }
             onContent(serverId, content, local);
           },
-          failure -> onFailure(serverId, failure));
+          failure -> {
+            unresponsiveHolders.recordFailure(serverId, failure);
+            onFailure(serverId, failure);
+          });
       if (request.getForeground() && askedCount < serverIds.size()) {
         hedgeTimer =
             context

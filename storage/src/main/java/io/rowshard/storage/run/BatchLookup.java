@@ -12,6 +12,7 @@ import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.run.LookupQueue.Read;
+import io.rowshard.storage.run.LookupQueue.Starter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchLookup {
   /**
-   * What the lookups of a server share.
+   * What the lookups of a range use.
    *
    * @param blockBytes the usual size of a block before compression
    */
   public record Context(
-      EventLoop loop, LookupQueue queue, BlockBufferPool buffers, int blockBytes) {}
+      EventLoop loop, LookupQueue.RangeQueue queue, BlockBufferPool buffers, int blockBytes) {}
 
   private static final int MAX_SECTIONS_PER_READ = 16;
 
@@ -111,15 +112,15 @@ public final class BatchLookup {
     return createRead(
         getIndexMemoryBytes(CombinedFilter.getLength(span)),
         failure -> combined.markFailed(),
-        () -> {
+        isReserved -> {
           if (combined.hasFailed()) {
             return completedFuture(null);
           }
           ByteBuilder bytes = new ByteBuilder();
+          Callable<Integer> test = () -> CombinedFilter.testRequests(span, bytes.getArray());
           return combined
               .readPages(span, bytes)
-              .thenCompose(
-                  unused -> compute(() -> CombinedFilter.testRequests(span, bytes.getArray())))
+              .thenCompose(unused -> isReserved ? compute(test) : Futures.callNow(test))
               .thenAccept(pageCount -> {});
         });
   }
@@ -173,21 +174,24 @@ public final class BatchLookup {
     return length + Math.max(length, bufferBytes) + bufferBytes;
   }
 
+  private long getMaxSpanBytes() {
+    return (long) MAX_SECTIONS_PER_READ * context.blockBytes / 2;
+  }
+
   /** Returns a read whose failure fails {@code requests}. */
-  private Read createRead(
-      long memoryBytes, List<CellRequest> requests, Supplier<CompletableFuture<Void>> action) {
+  private Read createRead(long memoryBytes, List<CellRequest> requests, Starter action) {
     return createRead(
         memoryBytes, failure -> requests.forEach(request -> request.fail(failure)), action);
   }
 
-  private Read createRead(
-      long memoryBytes, Consumer<IOException> onFailure, Supplier<CompletableFuture<Void>> action) {
+  private Read createRead(long memoryBytes, Consumer<IOException> onFailure, Starter action) {
     return new Read(
         memoryBytes,
-        () -> {
+        /* isSmall= */ memoryBytes <= getBlockMemoryBytes(getMaxSpanBytes()),
+        isReserved -> {
           CompletableFuture<Void> ended = new CompletableFuture<>();
           context.loop.observe(
-              action.get(),
+              action.startRead(isReserved),
               ended::complete,
               failure -> {
                 onFailure.accept(failure);
@@ -252,7 +256,7 @@ public final class BatchLookup {
               createRead(
                   getIndexMemoryBytes(context.blockBytes),
                   requests,
-                  () -> loader.get().thenAccept(consumer))));
+                  isReserved -> loader.get().thenAccept(consumer))));
     }
 
     private void searchDirectory(
@@ -272,7 +276,7 @@ public final class BatchLookup {
                 createRead(
                     getIndexMemoryBytes(directory.getLength(index)),
                     group,
-                    () ->
+                    isReserved ->
                         reader
                             .loadPartition(directory, index, Priority.FOREGROUND)
                             .thenAccept(partition -> searchLoadedPartition(partition, group))));
@@ -316,7 +320,7 @@ public final class BatchLookup {
               createRead(
                   getIndexMemoryBytes(block.length()),
                   block.requests(),
-                  () ->
+                  isReserved ->
                       reader
                           .loadColumnIndex(block.offset(), block.length(), Priority.FOREGROUND)
                           .thenAccept(
@@ -336,7 +340,7 @@ public final class BatchLookup {
             createRead(
                 getBlockMemoryBytes(0),
                 requests,
-                () -> readWholeVersion(columnIndex, requests.get(0))));
+                isReserved -> readWholeVersion(columnIndex, requests.get(0))));
         return;
       }
       CellExtractor extractor = new CellExtractor(run, budget);
@@ -402,14 +406,13 @@ public final class BatchLookup {
           reader.getContext().unindexedReads().reserve(LargeEntry.MAX_UNINDEXED_BYTES);
       return reservation
           .awaitGrant()
-          .thenCompose(unused -> read.starter().get())
+          .thenCompose(unused -> read.starter().startRead(/* isReserved= */ true))
           .whenComplete((unused, failure) -> reservation.release());
     }
 
     /** Returns the end of the adjacent targets that one read covers from {@code start}. */
     private int findSpanEnd(List<LookupTarget> targets, int start) {
-      long maxEndOffset =
-          targets.get(start).offset() + (long) MAX_SECTIONS_PER_READ * context.blockBytes / 2;
+      long maxEndOffset = targets.get(start).offset() + getMaxSpanBytes();
       int maxEnd = Math.min(targets.size(), start + MAX_SECTIONS_PER_READ);
       int end = start + 1;
       while (end < maxEnd
@@ -427,11 +430,13 @@ public final class BatchLookup {
       span.forEach(target -> requests.addAll(target.requests()));
       long length = span.get(span.size() - 1).getEndOffset() - span.get(0).offset();
       return createRead(
-          getBlockMemoryBytes(length), requests, () -> readSpan(span, length, requests));
+          getBlockMemoryBytes(length),
+          requests,
+          isReserved -> readSpan(span, length, requests, isReserved));
     }
 
     private CompletableFuture<Void> readSpan(
-        List<LookupTarget> span, long length, List<CellRequest> requests) {
+        List<LookupTarget> span, long length, List<CellRequest> requests, boolean isReserved) {
       if (workBytes > MAX_WORK_BYTES) {
         budget.markExhausted();
       }
@@ -444,6 +449,9 @@ public final class BatchLookup {
               ? LARGE_SECTION_WORK_BYTES
               : (long) span.size() * context.blockBytes;
       workBytes += Math.max(length, expectedRawBytes);
+      if (!isReserved) {
+        return readUnreservedSpan(span, length);
+      }
       ByteBuilder bytes = context.buffers.acquire();
       ByteBuilder decoded = context.buffers.acquire();
       Callable<Integer> decode = () -> decodeSpan(span, bytes.getArray(), decoded);
@@ -459,6 +467,17 @@ public final class BatchLookup {
                 context.buffers.release(bytes);
                 context.buffers.release(decoded);
               })
+          .thenAccept(sectionCount -> {});
+    }
+
+    /** Allocates its buffers when the response arrives, and decodes it in the same task. */
+    private CompletableFuture<Void> readUnreservedSpan(List<LookupTarget> span, long length) {
+      ByteBuilder bytes = new ByteBuilder();
+      return reader
+          .read(span.get(0).offset(), length, Priority.FOREGROUND, bytes)
+          .thenCompose(
+              unused ->
+                  Futures.callNow(() -> decodeSpan(span, bytes.getArray(), new ByteBuilder())))
           .thenAccept(sectionCount -> {});
     }
 

@@ -111,7 +111,12 @@ public final class ColumnListing {
       BatchLookup.Context context, List<Run> runs, long cutoffMillis) {
     return context
         .queue()
-        .runAll(List.of(new Read(READ_BYTES, () -> startRead(context.loop(), runs, cutoffMillis))));
+        .runAll(
+            List.of(
+                new Read(
+                    READ_BYTES,
+                    /* isSmall= */ false,
+                    isReserved -> startRead(context.loop(), runs, cutoffMillis))));
   }
 
   private CompletableFuture<Void> startRead(EventLoop loop, List<Run> runs, long cutoffMillis) {

@@ -72,9 +72,6 @@ final class RangeIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Reads of unreachable runs hold all lookup slots of a server",
-      withExceptions = MultipleFailuresError.class)
   void incrementsOfRangesWithUnreachableRunsDoNotDelayOthers() {
     // Each row has its own block, so its first increment needs a read.
     StorageConfig storage = StorageConfig.builder(128 << 20).blockBytes(256).build();
