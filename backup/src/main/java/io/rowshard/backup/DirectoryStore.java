@@ -13,6 +13,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -30,6 +31,8 @@ final class DirectoryStore implements ObjectStore {
   /** Unlike the POSIX permissions, this keeps a directory's set-group-ID bit. */
   private static final String MODE_ATTRIBUTE = "unix:mode";
 
+  private static final String GROUP_ATTRIBUTE = "unix:gid";
+  private static final int GROUP_BIT = 0b001_000;
   private static final int GROUP_AND_OTHERS_WRITE = 0b010_010;
   private static final int READ_WRITE = 0b110;
   private static final int READ_WRITE_EXECUTE = 0b111;
@@ -62,10 +65,26 @@ final class DirectoryStore implements ObjectStore {
    */
   private void shareWithWriters(Path path, int permissions) throws IOException {
     int writerBits = ((int) Files.getAttribute(root, MODE_ATTRIBUTE) & GROUP_AND_OTHERS_WRITE) >> 1;
+    if (writerBits == GROUP_BIT && !tryAssignRootGroup(path)) {
+      return;
+    }
     int mode = (int) Files.getAttribute(path, MODE_ATTRIBUTE);
     int sharedMode = mode | (writerBits * permissions);
     if (sharedMode != mode) {
       Files.setAttribute(path, MODE_ATTRIBUTE, sharedMode);
+    }
+  }
+
+  /** Returns false if this user owns the root without belonging to its group. */
+  private boolean tryAssignRootGroup(Path path) throws IOException {
+    Object groupId = Files.getAttribute(root, GROUP_ATTRIBUTE);
+    try {
+      if (!groupId.equals(Files.getAttribute(path, GROUP_ATTRIBUTE))) {
+        Files.setAttribute(path, GROUP_ATTRIBUTE, groupId);
+      }
+      return true;
+    } catch (FileSystemException e) {
+      return false;
     }
   }
 

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -26,6 +28,7 @@ import org.apache.commons.csv.CSVRecord;
  */
 record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> fields, int keyIndex) {
   private static final int SEARCH_LINE_COUNT = 20;
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is(FileOptions.BYTE_ORDER_MARK);
 
   /** Finds the header in {@code prefix}, the start of a file. */
   static CsvHeader find(
@@ -64,7 +67,60 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
                   ByteEncoding.abbreviate(prefix.lines().findFirst().orElse(""))));
     }
     // Of several delimiters that fit one line, this returns the preferred one.
-    return Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
+    CsvHeader header =
+        Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
+    header.checkTitles(prefix, options.keyColumn);
+    return header;
+  }
+
+  /** If the real header lacks the key column, a record with that name as a value can be found. */
+  private void checkTitles(String prefix, String keyColumn) throws IOException {
+    int index =
+        Iterables.indexOf(
+            titles,
+            title ->
+                title.size() == fields.size() && title.stream().skip(1).noneMatch(String::isBlank));
+    // In a title's text, a space follows each comma.
+    boolean isText =
+        index >= 0
+            && prefix
+                .lines()
+                .skip(index)
+                .limit(1)
+                .anyMatch(line -> line.contains(getDelimiter() + " "));
+    if (index >= 0 && !isText && !hasMetadata(fields)) {
+      throw new IOException(
+          "line %d has a value in every column, and line %d is the first with '%s', so either may be the header; name the key's column with --key-column, or delete the lines above the header"
+              .formatted(index + 1, getLineNumber(), keyColumn));
+    }
+  }
+
+  /**
+   * Returns whether {@code record} looks like a different header: that of a concatenated file, or,
+   * if it {@code isFirst}, the real one below a title that contains the key column's name.
+   */
+  boolean isReplacedBy(List<String> record, boolean isFirst) {
+    boolean isExport = hasMetadata(fields);
+    if (isExport
+        ? !RecordMetadata.isField(record.get(record.size() - 1))
+        : record.stream().noneMatch(value -> value.endsWith(fields.get(keyIndex)))) {
+      return false;
+    }
+    List<String> names = Lists.transform(record, BYTE_ORDER_MARK::trimLeadingFrom);
+    if (names.equals(fields)) {
+      return false;
+    }
+    if (isExport) {
+      return RecordMetadata.isField(fields.get(fields.size() - 1));
+    }
+    Set<String> sharedNames = new HashSet<>(names);
+    sharedNames.retainAll(new HashSet<>(fields));
+    sharedNames.remove("");
+    int nameIndex = names.indexOf(fields.get(keyIndex));
+    return sharedNames.size() == fields.size()
+        || (isFirst && nameIndex >= 0 && (nameIndex != keyIndex || names.size() > fields.size()))
+        || (nameIndex == keyIndex
+            && (sharedNames.size() > 1 || !names.get(0).equals(record.get(0))));
   }
 
   static boolean hasMetadata(List<String> fields) {
@@ -83,7 +139,7 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
   /** Returns whether each value is its column's name, as where two files were concatenated. */
   static boolean isRepeatedBy(Map<String, String> values) {
     for (Map.Entry<String, String> entry : values.entrySet()) {
-      String value = CharMatcher.is(FileOptions.BYTE_ORDER_MARK).trimLeadingFrom(entry.getValue());
+      String value = BYTE_ORDER_MARK.trimLeadingFrom(entry.getValue());
       if (!entry.getKey().equalsIgnoreCase(value)) {
         return false;
       }

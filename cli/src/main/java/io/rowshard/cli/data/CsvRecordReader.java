@@ -55,6 +55,7 @@ final class CsvRecordReader implements RecordReader {
   private final int metadataIndex;
 
   private boolean warnsOfApostrophes;
+  private boolean isFirstRecord = true;
 
   CsvRecordReader(
       BufferedReader source, FileOptions options, CsvReadOptions readOptions, PrintWriter warnings)
@@ -102,8 +103,17 @@ final class CsvRecordReader implements RecordReader {
     while (true) {
       long lineNumber = parser.getCurrentLineNumber() + 1;
       List<String> fields = readFields();
-      if (fields == null || !CsvHeader.isBlank(fields)) {
-        return fields == null ? null : new Line(lineNumber, fields);
+      if (fields == null) {
+        return null;
+      }
+      if (header.isReplacedBy(fields, isFirstRecord)) {
+        throw new IOException(
+            "line %d may be a header with different columns; import concatenated files separately, delete a title that has the key column's name, or import that record from JSON Lines"
+                .formatted(lineNumber));
+      }
+      if (!CsvHeader.isBlank(fields)) {
+        isFirstRecord = false;
+        return new Line(lineNumber, fields);
       }
     }
   }
@@ -172,7 +182,9 @@ final class CsvRecordReader implements RecordReader {
   }
 
   private void checkColumnNames() throws IOException {
-    List<String> names = getColumnNames(defaultEscaping).list();
+    // A record's metadata can name an escaping under which more names are distinct.
+    List<String> names =
+        metadataIndex < 0 ? getColumnNames(defaultEscaping).list() : header.fields();
     Set<String> seenNames = new HashSet<>();
     for (int i = 0; i < names.size(); i++) {
       String name = names.get(i);
@@ -259,7 +271,10 @@ final class CsvRecordReader implements RecordReader {
               "field %s has a value but no name in the header; quote values that contain the delimiter",
               i + 1);
           warnOfApostrophe(lineNumber, fields.get(i));
-          values.put(name, escaping.unescape(fields.get(i)));
+          checkArgument(
+              values.put(name, escaping.unescape(fields.get(i))) == null,
+              "the record has two values for the column '%s'",
+              name);
         }
       }
       metadata.emptyColumns.forEach(column -> values.putIfAbsent(column, ""));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -32,6 +33,8 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.csv.QuoteMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Exports random rows under random flags, and imports them without those flags. */
@@ -125,6 +128,47 @@ final class FileRoundTripTest {
           .isThrownBy(() -> readRows(openCsv("key,n,_rowshard\n6b,1,\n6c,2," + metadata)))
           .withMessageContaining(metadata + "', but earlier records were imported without it");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,fuel,speed,_rowshard\na,1,2,\n\ufeffkey,speed,weight,_rowshard\nb,3,4,",
+        "key,fuel,_rowshard\na,1,\nid,speed,weight,_rowshard\nb,3,4,",
+        "key,fuel,speed\na,1,2\nkey,speed,weight\nb,3,4",
+        "Sorted by,key\n\nkey,fuel\na,1",
+        "key,fuel\na,1\n\ufeffkey,speed\nb,3",
+        "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4"
+      })
+  void differentSecondHeaderStopsTheImport(String csv) {
+    assertThatIOException()
+        .isThrownBy(() -> readRows(openCsv(csv)))
+        .withMessageContaining("line 3 may be a header with different columns");
+  }
+
+  @Test
+  void recordsMayContainNamesOfTheHeader() throws IOException {
+    assertThat(readRows(openCsv("key,name,type\nkey,a,b\nname,key,text"))).hasSize(2);
+  }
+
+  @Test
+  void completeRecordAboveTheHeaderIsNotSkipped() {
+    assertThatIOException()
+        .isThrownBy(() -> openCsv("part,kind\n17,wheel\n18,key\n19,door"))
+        .withMessageContaining("either may be the header");
+  }
+
+  @Test
+  void rawExportMayHaveNamesThatDifferByAnApostrophe() throws IOException {
+    String header = "key,=a,'=a,_rowshard\n";
+    assertThat(
+            requireNonNull(openCsv(header + "k,1,2,escaping=none").readRecord())
+                .parseFields()
+                .fields())
+        .isEqualTo(Map.of("key", "k", "=a", "1", "'=a", "2"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readRows(openCsv(header + "k,1,2,")))
+        .withMessageContaining("two values for the column '=a'");
   }
 
   private static RecordReader openCsv(String csv) throws IOException {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.rowshard.backup.BackupJob;
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.BackupSummary;
@@ -40,6 +42,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -47,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -372,6 +376,27 @@ class BackupScenarioTest {
               path ->
                   assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                       .matches("rw.rw..-."));
+    }
+  }
+
+  @Test
+  void filesGetTheGroupOfAGroupWritableLocation() throws IOException {
+    UnixSystem user = new UnixSystem();
+    OptionalLong otherGroupId =
+        (user.getUid() == 0 ? LongStream.of(1, 2) : LongStream.of(user.getGroups()))
+            .filter(groupId -> groupId != user.getGid())
+            .findFirst();
+    assumeTrue(otherGroupId.isPresent(), "the user has only one group");
+    int groupId = (int) otherGroupId.getAsLong();
+    Files.setAttribute(directory, "unix:gid", groupId);
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwx---"));
+    createSource(3, 1);
+
+    awaitJob(createBackupJob("first"));
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths)
+          .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:gid")).isEqualTo(groupId));
     }
   }
 

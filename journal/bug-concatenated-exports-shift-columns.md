@@ -1,0 +1,13 @@
+# Import of concatenated CSV files stored values in the wrong columns
+
+**Found by** a model-run test of clients and connectors.
+
+**How it showed.** `speed=90 weight=3500` was stored as `fuel=90 speed=3500`.
+
+**Cause.** Import rejected the second header as one bad record, or stored it as a row, and read on with the first.
+
+**Fix.** It stops at a different header: before any write for an export, and at that line for other files. Without `_rowshard`, a header has the first one's names in another order, or the key column's name in its place together with another name or a byte order mark.
+
+**Cost.** A real record of that form needs JSON Lines. A plain header that shares only the key column is a valid record, and is imported as one.
+
+**Test.** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
