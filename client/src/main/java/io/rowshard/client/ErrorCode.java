@@ -37,5 +37,10 @@ public enum ErrorCode {
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */
-  INTERNAL
+  INTERNAL,
+  /**
+   * An earlier write of this {@link WriteException#getMutation} was saved, and the client has
+   * written the row since. Do not repeat it.
+   */
+  ALREADY_SAVED
 }

@@ -46,9 +46,10 @@ public final class WriteException extends RowshardException {
    * Returns a copy with the effect that the mutation had when {@code write} was called; its columns
    * may be sorted and combined. The copy {@linkplain Mutation#equals equals} the original.
    *
-   * <p>To repeat the write, pass this copy to {@code write}. If several {@link FlushException}s
-   * list this failure, one client applies the copy once for all of them: the repetitions share a
-   * future.
+   * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy at
+   * most once. A further write of it has no effect: it reports {@link WriteResult#isDuplicate}, or
+   * fails with {@link ErrorCode#ALREADY_SAVED} if that would misstate the order of the row's
+   * writes.
    */
   public Mutation getMutation() {
     return mutation;

@@ -59,12 +59,18 @@ public final class WriteResult {
   }
 
   /**
-   * Returns whether an earlier mutation with the same idempotency key suppressed this one. The
-   * client's own retries do not make a mutation a duplicate. A duplicate has no cells if its row
-   * was absent during a {@link Admin#purgeTable purge} since the first mutation.
+   * Returns whether an earlier mutation with the same idempotency key, or an earlier write of the
+   * same {@link WriteException#getMutation}, suppressed this one. The client's own retries do not
+   * make a mutation a duplicate. A duplicate has no cells if its row was absent during a {@link
+   * Admin#purgeTable purge} since the first mutation.
    */
   public boolean isDuplicate() {
     return isDuplicate;
+  }
+
+  /** For the client's implementation: returns the result of a write that this one suppressed. */
+  public WriteResult toDuplicate() {
+    return new WriteResult(columns, values, timestampMillis, isApplied, /* isDuplicate= */ true);
   }
 
   /** Returns the columns that have a value in this result, in ascending order. */

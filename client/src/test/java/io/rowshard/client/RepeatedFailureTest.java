@@ -34,17 +34,18 @@ final class RepeatedFailureTest {
     }
 
     assertThat(writeAndGetCount(copy)).isOne();
-    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isEqualTo(2);
+    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isOne();
   }
 
   @Test
-  void copyThatWasListedOnceAppliesEachTime() {
+  void secondWriteOfACopyIsADuplicate() {
     writeDeniedIncrement();
     Mutation copy = getListedMutation(client.flush());
     test.getServer(0).refusal = null;
 
-    assertThat(writeAndGetCount(copy)).isOne();
-    assertThat(writeAndGetCount(copy)).isEqualTo(2);
+    assertThat(test.await(client.write(copy)).isDuplicate()).isFalse();
+    assertThat(test.await(client.write(copy)).isDuplicate()).isTrue();
+    assertThat(test.getCounter("a")).isOne();
   }
 
   @Test
@@ -88,7 +89,7 @@ final class RepeatedFailureTest {
 
     assertThat(writeAndGetCount(copy)).isOne();
     assertThat(writeAndGetCount(copy)).isOne();
-    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isEqualTo(2);
+    assertThat(writeAndGetCount(copy)).as("a write beyond the listings").isOne();
   }
 
   @ParameterizedTest
@@ -105,7 +106,7 @@ final class RepeatedFailureTest {
   }
 
   @Test
-  void failedWritesOfACopyThatWasListedOnceStayIndependent() {
+  void failedWritesOfACopyThatWasListedOnceAreRepeatedOnce() {
     writeDeniedIncrement();
     Mutation copy = getListedMutation(client.flush());
     WriteException first = test.awaitFailure(client.write(copy));
@@ -113,7 +114,7 @@ final class RepeatedFailureTest {
     test.getServer(0).refusal = null;
 
     assertThat(writeAndGetCount(first.getMutation())).isOne();
-    assertThat(writeAndGetCount(second.getMutation())).isEqualTo(2);
+    assertThat(writeAndGetCount(second.getMutation())).isOne();
   }
 
   @Test
@@ -152,17 +153,117 @@ final class RepeatedFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a joined write has the position of the first repetition in the write order",
-      withExceptions = AssertionError.class)
-  void joinedPutFollowsTheEarlierWritesOfItsThread() {
+  void duplicatePutThatCannotFollowAnEarlierWriteFails() {
     Mutation copy = listFailureTwice(createPut("a", "second"));
     test.await(writeAndFlushOnOtherThread(copy));
 
     test.await(client.write(createPut("a", "first")));
-    test.await(client.write(copy));
+    WriteException failure = test.awaitFailure(client.write(copy));
 
-    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("second"));
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.ALREADY_SAVED);
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(getListedMutation(client.flush())).isEqualTo(copy);
+    assertThat(test.awaitFailure(client.write(failure.getMutation())).getCode())
+        .isEqualTo(ErrorCode.ALREADY_SAVED);
+    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("first"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void duplicateAfterADeleteAwaitsThePendingRepetition(boolean isSaved) {
+    Mutation copy = listFailureTwice();
+    test.getServer(0).refusal = isSaved ? null : WriteOutcome.DENIED;
+    var unusedRepetition = client.write(copy);
+    var unusedDelete = client.write(new Delete("t", encode("a")));
+    var unusedFlush = client.flush();
+    var duplicate = client.write(copy);
+
+    assertThat(getListedMutation(client.flush())).isEqualTo(copy);
+    assertThat(duplicate).isDone();
+    assertThat(test.awaitFailure(duplicate).getCode())
+        .isEqualTo(isSaved ? ErrorCode.ALREADY_SAVED : ErrorCode.REFUSED);
+  }
+
+  @Test
+  void duplicateSucceedsAfterIncrementsAndWritesToOtherRows() {
+    Mutation copy = listFailureTwice();
+    test.await(client.write(copy));
+    test.await(client.write(createIncrement("a")));
+    test.await(client.write(createPut("b", "value")));
+
+    assertThat(test.await(client.write(copy)).isDuplicate()).isTrue();
+    assertThat(test.getCounter("a")).isEqualTo(2);
+  }
+
+  @Test
+  void copyOfAFutureAndOfAnotherThreadsFlushAppliesOnce() {
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    Mutation copy = test.awaitFailure(client.write(original)).getMutation();
+    test.getServer(0).refusal = null;
+    Mutation listed = getListedMutation(writeAndFlushOnOtherThread(createPut("b", "value")));
+
+    assertThat(writeAndGetCount(listed)).isOne();
+    assertThat(writeAndGetCount(copy)).isOne();
+  }
+
+  @Test
+  void listingAfterAFailedAndASavedRepetitionAppliesOnce() {
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    Mutation copy = test.awaitFailure(client.write(original)).getMutation();
+    test.awaitFailure(writeAndFlushOnOtherThread(copy), FlushException.class);
+    test.getServer(0).refusal = null;
+    test.await(writeAndFlushOnOtherThread(copy));
+
+    assertThat(writeAndGetCount(getListedMutation(client.flush()))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unknownRepetitionIsReplacedOnlyIfResolvedAsNotApplied(boolean isSaved) {
+    Mutation copy = listFailureTwice();
+    WriteException unknown = writeWithoutReply(copy, isSaved);
+
+    assertThat(test.awaitFailure(client.write(copy))).isSameAs(unknown);
+    assertThat(test.await(client.resolve(unknown)))
+        .isEqualTo(isSaved ? WriteStatus.SAVED : WriteStatus.NOT_APPLIED);
+    var last = client.write(copy);
+    test.measureWait(last);
+
+    assertThat(last.isCompletedExceptionally()).isEqualTo(isSaved);
+    assertThat(test.getCounter("a")).isOne();
+  }
+
+  @Test
+  void unknownRepetitionOfAPutIsReplaced() {
+    Mutation copy = listFailureTwice(createPut("a", "value"));
+    writeWithoutReply(copy, /* isSaved= */ false);
+
+    assertThat(test.await(client.write(copy)).isDuplicate()).isFalse();
+    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("value"));
+  }
+
+  @Test
+  void eachClientSavesACopyOnce() {
+    Mutation copy = listFailureTwice();
+    ClientCore otherClient = test.connect();
+
+    for (int i = 0; i < 2; i++) {
+      test.await(client.write(copy));
+      test.await(otherClient.write(copy));
+    }
+
+    assertThat(test.getCounter("a")).isEqualTo(2);
+  }
+
+  private WriteException writeWithoutReply(Mutation mutation, boolean isSaved) {
+    FakeServer server = test.getServer(0);
+    server.dropsRequests = !isSaved;
+    server.replyFilter = answers -> null;
+    WriteException failure = test.awaitFailure(client.write(mutation));
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    server.dropsRequests = false;
+    server.replyFilter = answers -> answers;
+    return failure;
   }
 
   private void writeDeniedIncrement() {

@@ -26,7 +26,6 @@ import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.client.internal.write.MutationEncoder;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.UnknownWrite;
-import io.rowshard.client.internal.write.WriteBuffer;
 import io.rowshard.client.internal.write.WritePipeline;
 import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.runtime.Address;
@@ -54,6 +53,7 @@ public final class ClientCore {
   private final Network network;
   private final List<Address> bootstrapServers;
   private final WritePipeline pipeline;
+  private final WriteDeduplicator deduplicator;
   private final Operations operations;
   private final AsyncAdmin admin;
   private final Completion<Void> closed = new Completion<>(/* isBarrier= */ true);
@@ -94,6 +94,7 @@ public final class ClientCore {
     cluster = Cluster.create(context, network, bootstrapServers);
     monitor = new HealthMonitor(context, cluster);
     pipeline = new WritePipeline(context, cluster, monitor, dispatcher, failureLog);
+    deduplicator = new WriteDeduplicator(pipeline.getBuffer(), context.bufferBytes(), failureLog);
     operations = new Operations(context, cluster);
     reader = new RowReader(context, cluster, monitor, operations);
     admin = new AsyncAdmin(context, () -> cluster, operations);
@@ -244,7 +245,7 @@ public final class ClientCore {
         pipeline.isOwnerOf(unknown),
         "resolve needs the client that made the %s",
         failure.getMutation());
-    return operations.submit(() -> pipeline.resolve(unknown, failure.getMutation()), dispatcher);
+    return operations.submit(() -> startResolve(failure, unknown), dispatcher);
   }
 
   public AsyncAdmin getAdmin() {
@@ -324,39 +325,26 @@ public final class ClientCore {
     try {
       write = MutationEncoder.encode(requireNonNull(mutation, "mutation"));
     } catch (IllegalArgumentException e) {
-      return refuseWrite(
-          createRefusal(mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      return deduplicator.refuseWrite(
+          WriteDeduplicator.createRefusal(
+              mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
     }
     write.callerExpiryNanos = expiryNanos;
     write.batch = failureLog.getOpenBatch();
-    if (mutation.getRepetitions() instanceof Repetitions repetitions) {
-      return repetitions.submitWrite(
-          write, failureLog, () -> admitWrite(write, mutation, mayExceedCapacity));
-    }
-    WriteException refusal = admitWrite(write, mutation, mayExceedCapacity);
-    return refusal == null ? write : refuseWrite(refusal);
+    return deduplicator.submitWrite(write, mutation, mayExceedCapacity);
   }
 
-  /** Adds {@code write} to the buffer and returns null, or returns its refusal. */
-  private @Nullable WriteException admitWrite(
-      PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
-    WriteBuffer.Admission admission = pipeline.getBuffer().add(write, mayExceedCapacity);
-    if (admission == WriteBuffer.Admission.ACCEPTED) {
-      return null; // Nothing may throw now, as a switch could when it loads its class.
-    }
-    return admission == WriteBuffer.Admission.FULL
-        ? createRefusal(
-            mutation, ErrorCode.BUFFER_FULL, "buffer_bytes=" + context.bufferBytes() + " is full")
-        : createRefusal(mutation, ErrorCode.CLIENT_CLOSED, "the client is closed");
-  }
-
-  private static WriteException createRefusal(Mutation mutation, ErrorCode code, String reason) {
-    return new WriteException(WriteStatus.NOT_APPLIED, code, mutation.createCopy(), reason, null);
-  }
-
-  private CompletableFuture<WriteResult> refuseWrite(WriteException failure) {
-    failureLog.addOnCallingThread(failure);
-    return CompletableFuture.failedFuture(failure);
+  private CompletableFuture<WriteStatus> startResolve(
+      WriteException failure, UnknownWrite unknown) {
+    return pipeline
+        .resolve(unknown, failure.getMutation())
+        .thenApply(
+            status -> {
+              if (status == WriteStatus.NOT_APPLIED) {
+                Repetitions.getRepetitions(failure).isResolvedAsNotApplied = true;
+              }
+              return status;
+            });
   }
 
   private CompletableFuture<Void> startFlush() {

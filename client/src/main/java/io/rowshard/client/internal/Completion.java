@@ -123,6 +123,10 @@ public class Completion<T> extends CompletableFuture<T> {
     return hasOutcome;
   }
 
+  public final @Nullable T getDecidedValue() {
+    return value;
+  }
+
   public final @Nullable Throwable getDecidedFailure() {
     return failure;
   }

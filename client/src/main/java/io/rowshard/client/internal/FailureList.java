@@ -83,14 +83,7 @@ final class FailureList {
   }
 
   @Nullable FlushException createException() {
-    if (count == 0) {
-      return null;
-    }
-    FlushException exception = new FlushException(count, getExamples());
-    for (WriteException failure : exception.getFailures()) {
-      Repetitions.countListing(failure);
-    }
-    return exception;
+    return count == 0 ? null : new FlushException(count, getExamples());
   }
 
   private static long computeBytes(Mutation mutation) {

@@ -6,7 +6,7 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
 import io.rowshard.client.internal.FlushReports.Batch;
-import io.rowshard.client.internal.Repetitions.Repetition;
+import io.rowshard.client.internal.WriteDeduplicator.Repetition;
 import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.client.MutationType;
@@ -37,7 +37,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Determines the flush that reports a failure. Null for a resolve, and once that is recorded. */
   public @Nullable Batch batch;
 
-  /** Set if other writes may join this one. Null once finished. */
+  /** Set if this writes a failure's mutation. Null once finished. */
   public @Nullable Repetition repetition;
 
   long sequence;
@@ -94,6 +94,15 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Returns a copy of the mutation as it was written. The user may have reused its arrays. */
   Mutation getMutation() {
     return compoundMutation != null ? compoundMutation : RowDecoder.decodeMutation(table, encoding);
+  }
+
+  /** Returns the position in the client's write order, once the write is buffered. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  public boolean isReadModifyWrite() {
+    return type.isReadModifyWrite();
   }
 
   Object getMutationIdentity() {

@@ -240,10 +240,10 @@ final class WriteLedger {
 
   /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
+    if (write.repetition != null) {
+      write.repetition.publishOutcome(failureLog, dispatcher);
+    }
     if (write.getDecidedFailure() instanceof WriteException failure && write.batch != null) {
-      if (write.repetition != null) {
-        write.repetition.recordFailure(failure, failureLog);
-      }
       failureLog.add(failure, write.batch);
       write.batch = null;
     }
