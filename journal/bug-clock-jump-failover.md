@@ -15,7 +15,7 @@ After a restart of all nodes, nothing distinguishes wrong clocks from an outage.
 15 minutes at once, because otherwise every ordinary restart would return expired cells.
 
 **Cost.**
-- After an outage of all nodes of more than 15 minutes, expiry is late, for about as long again. Snapshots taken meanwhile show the late time.
+- After an outage of all nodes of more than 15 minutes, expiry is late, for about as long again.
 - A true forward step, as after a suspension of all machines, is ignored until all nodes have been stopped together. `status` reports it.
 - `HeartbeatResponse`, `ClusterTime`, `ReadClockResponse` and `ClockStatus` have new fields.
 

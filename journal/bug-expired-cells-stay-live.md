@@ -1,12 +1,16 @@
-# Without heartbeats, a server treats expired cells as live
+# Without heartbeats, a server treated expired cells as live
 
 **Found by** a model-run test of the core, which cut a server off from the coordinators, or killed two of them.
 
 **Symptom.** Up to 40 s after a cell's expiry, gets and conditions saw it, an increment continued from it, and a put with an expired timestamp was saved.
 
-**Cause.** The expiry time advances only by the coordinator's commits. It also lags after a long outage of all nodes (`bug-clock-jump-failover.md`).
+**Cause.** The expiry time advances only by the coordinator's commits, and those also stopped without a quorum of clocks.
 
-**Open.** No fix was built. A server that extrapolates could hide a cell that the next owner returns, or delete one whose time to live was raised meanwhile.
-Refusing only the requests that meet such a cell is safe, but needs a second cutoff in every read and evaluation path, and makes scans of expiring tables fail while expiry lags.
+**Fix.** While the expiry time stalls, a server refuses each read or mutation that depends on a cell over 1 s past its time to live, and the client retries.
+Without a precise vote, the coordinator advances the expiry time by its own and the running servers' monotonic clocks.
 
-**Tests.** Both tests of `LateExpiryScenarioTest` are expected to fail.
+Hiding such cells was rejected: the next owner, or a time to live that was raised meanwhile, could return them.
+
+**Cost.** Without a coordinator, those requests time out, as does a scan that reaches such a cell. A waiting mutation delays its client's later writes to that range.
+
+**Tests.** `LateExpiryScenarioTest`. What remains is in [late expiry after an outage](bug-outage-returns-expired-cells.md).

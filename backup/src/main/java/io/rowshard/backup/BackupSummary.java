@@ -1,7 +1,7 @@
 package io.rowshard.backup;
 
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.BackupManifest;
-import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.TableInfo;
 import java.time.Instant;
 import java.util.List;
@@ -15,10 +15,9 @@ public record BackupSummary(
     List<String> tables, Instant snapshotTime, long totalBytes, long copiedBytes) {
   static BackupSummary summarizeManifest(BackupManifest manifest, long copiedBytes) {
     TableInfo table = manifest.getTables(0);
-    ExpiryPause pause = table.getExpiryPauses(table.getExpiryPausesCount() - 1);
     return new BackupSummary(
         manifest.getTablesList().stream().map(TableInfo::getName).toList(),
-        Instant.ofEpochMilli(pause.getStartMillis()),
+        Instant.ofEpochMilli(TableExpiry.getSnapshotTimeMillis(table)),
         RunParts.sumLengths(RunParts.listRuns(manifest, manifest.getRangesList())),
         copiedBytes);
   }

@@ -136,8 +136,18 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     watches = new WatchService(loop, config, metadata, committer);
     admin =
         new AdminService(
-            loop, network, clocks, config, metadata, committer, assigner, replicas, snapshots,
-            purges, term);
+            loop,
+            network,
+            clocks,
+            expiryTime,
+            config,
+            metadata,
+            committer,
+            assigner,
+            replicas,
+            snapshots,
+            purges,
+            term);
   }
 
   void start(MetadataStore.Term term) {

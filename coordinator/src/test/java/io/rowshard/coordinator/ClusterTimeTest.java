@@ -74,12 +74,10 @@ final class ClusterTimeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expiryStopsWithoutMajorityUntilLostServersAreRemoved(boolean isDeclaredLost) {
+  void majorityIsMissingUntilLostServersAreRemovedAndExpiryStaysOnTime(boolean isDeclaredLost) {
     cluster.serverMachines.subList(0, 4).forEach(SimulatedMachine::cutPower);
     cluster.coordinatorMachines.get(2).cutPower();
-    cluster.runForSeconds(10);
-    long expiryTimeMillis = cluster.readCluster().getExpiryTimeMillis();
-    cluster.runForSeconds(30);
+    cluster.runForSeconds(40);
 
     assertThat(cluster.getStatus().getClocks())
         .isEqualTo(
@@ -88,14 +86,19 @@ final class ClusterTimeTest {
                 .setRespondingMachineCount(5)
                 .setMajorityMissing(true)
                 .build());
-    assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
+    assertExpiryIsOnTime();
 
     // Five of nine machines then respond, but only three of six servers.
     removeServer(1, isDeclaredLost);
     assertThat(cluster.getStatus().getClocks().getMajorityMissing()).isTrue();
-    assertThat(cluster.readCluster().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
+    assertExpiryIsOnTime();
 
     removeServer(0, isDeclaredLost);
+    assertThat(cluster.getStatus().getClocks().getMajorityMissing()).isFalse();
+    assertExpiryIsOnTime();
+  }
+
+  private void assertExpiryIsOnTime() {
     assertThat(
             cluster.getActiveCoordinator().getWallClockMillis()
                 - cluster.readCluster().getExpiryTimeMillis())

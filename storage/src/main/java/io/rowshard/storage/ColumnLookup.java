@@ -51,6 +51,7 @@ final class ColumnLookup {
     long deleteMarkerMillis = Version.NO_DELETE_MARKER;
     Need need = Need.COUNTER;
 
+    private long expiryTimestampMillis;
     private boolean isResolved;
 
     /** Whether a guarded cell was offered, so that an older one may replace the current cell. */
@@ -179,6 +180,13 @@ final class ColumnLookup {
     return true;
   }
 
+  /** Returns whether {@code laterCutoffMillis} would expire a cell that was found. */
+  boolean hasCellBelow(long laterCutoffMillis) {
+    return columns.stream()
+        .limit(columnCount)
+        .anyMatch(column -> column.exists && column.expiryTimestampMillis < laterCutoffMillis);
+  }
+
   /** Returns the total size of each {@link Column#value}. */
   long sumValueBytes() {
     long byteCount = 0;
@@ -224,6 +232,7 @@ final class ColumnLookup {
     Column column = columns.get(index);
     if (stored.isLive(cutoffMillis) && stored.timestampMillis() >= column.getMinOlderMillis()) {
       column.setCell(stored.timestampMillis(), true);
+      column.expiryTimestampMillis = stored.expiryTimestampMillis();
       column.valueLength = stored.valueLength();
       column.value = stored.value();
     } else if (!column.isGuarded) {
@@ -261,8 +270,9 @@ final class ColumnLookup {
       isCurrent = !column.isGuarded || (!isTombstone && timestampMillis > column.timestampMillis);
       column.isGuarded |= isGuarded;
       if (isCurrent) {
+        column.expiryTimestampMillis = cell.readExpiryTimestampMillis();
         column.setCell(
-            timestampMillis, !isTombstone && cell.readExpiryTimestampMillis() >= cutoffMillis);
+            timestampMillis, !isTombstone && column.expiryTimestampMillis >= cutoffMillis);
         column.deleteMarkerMillis = cell.readDeleteMarkerMillis();
       }
     }

@@ -77,6 +77,7 @@ final class PageScan {
   private final int rowLimit;
   private final int byteLimit;
   private final long cutoffMillis;
+  private final long overdueCutoffMillis;
   private final List<MemtableSnapshot> memtables;
   private final List<Run> runs;
   private final MergingCursor cursor;
@@ -113,7 +114,8 @@ final class PageScan {
     fetchBudget = new FetchBudget(computeFetchBudgetBytes(state, request));
     direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
     projection = Projection.parse(request.getSelection());
-    projector = new RowProjector(projection);
+    overdueCutoffMillis = state.clock.readOverdueCutoffMillis();
+    projector = new RowProjector(projection, overdueCutoffMillis);
     exclusions = new RowExclusions(request.getExclusionsList());
     config = state.engine.config();
     Cutoffs cutoffs = state.clock.readCutoffs();
@@ -369,7 +371,12 @@ final class PageScan {
     }
     loop.observe(
         pagedReads.startRead(
-            caller, EntryKey.copyOf(cursor.getKey()), versions, runs, projection, cutoffMillis),
+            caller,
+            EntryKey.copyOf(cursor.getKey()),
+            versions,
+            runs,
+            new RowProjector(projection, overdueCutoffMillis),
+            cutoffMillis),
         this::addLargeRow,
         this::handleLargeRowFailure);
   }

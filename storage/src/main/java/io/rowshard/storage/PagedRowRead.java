@@ -13,7 +13,6 @@ import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.FragmentSource.Footprint;
-import io.rowshard.storage.entry.Projection;
 import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.ReadQueue;
@@ -112,7 +111,7 @@ final class PagedRowRead {
       long rangeId,
       long id,
       List<FragmentSource> versions,
-      Projection projection,
+      RowProjector projector,
       long cutoffMillis,
       Runnable onEnd) {
     loop = engine.loop();
@@ -123,7 +122,7 @@ final class PagedRowRead {
     this.onEnd = onEnd;
     int pageBytes = engine.config().rowPageBytes();
     laterPageBytes = pageBytes;
-    projector = new RowProjector(projection);
+    this.projector = projector;
     merger = projector.openMerger(versions, cutoffMillis);
     Footprint total = Footprint.sum(versions);
     // A read of one page never waits for a read whose duration depends on its client.

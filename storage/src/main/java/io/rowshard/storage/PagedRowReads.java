@@ -5,7 +5,7 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.FragmentSource;
-import io.rowshard.storage.entry.Projection;
+import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.run.Run;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +38,7 @@ final class PagedRowReads {
       EntryKey key,
       List<FragmentSource> versions,
       List<Run> runs,
-      Projection projection,
+      RowProjector projector,
       long cutoffMillis) {
     long id = generateId();
     Runnable unpinRuns = pins.pinRuns(runs);
@@ -48,7 +48,7 @@ final class PagedRowReads {
             state.rangeId,
             id,
             versions,
-            projection,
+            projector,
             cutoffMillis,
             () -> {
               readsById.remove(id);

@@ -72,6 +72,17 @@ final class RangeClock {
         TableExpiry.computeKeyCutoffMillis(info, retentionMillis));
   }
 
+  /**
+   * Returns the cutoff below which a cell is {@linkplain StorageClock#getDueExpiryTimeMillis
+   * overdue} unless it has expired, or 0 if none is.
+   */
+  long readOverdueCutoffMillis() {
+    long dueMillis = clock.getDueExpiryTimeMillis();
+    return getTimeToLiveMillis() > 0 && dueMillis > clock.getExpiryTimeMillis()
+        ? TableExpiry.computeRowCutoffMillis(table.get(), dueMillis)
+        : 0;
+  }
+
   Cutoffs readCutoffs() {
     long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();

@@ -9,6 +9,7 @@ import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.FragmentSource;
+import io.rowshard.storage.entry.OverdueCellException;
 import io.rowshard.storage.entry.Projection;
 import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.SingleFragmentSource;
@@ -39,6 +40,7 @@ final class RowGet {
   private final PeerIdentity caller;
   private final EntryKey key;
   private final Projection projection;
+  private final RowProjector projector;
   private final Cutoffs cutoffs;
 
   /** All versions, newest first. */
@@ -61,6 +63,7 @@ final class RowGet {
     this.key = key;
     this.projection = projection;
     cutoffs = state.clock.readCutoffs();
+    projector = new RowProjector(projection, state.clock.readOverdueCutoffMillis());
   }
 
   CompletableFuture<Page> readFirstPage() {
@@ -159,7 +162,7 @@ final class RowGet {
         slices ->
             isLarge(Slice.sumLengths(slices))
                 ? startPagedRead(runs)
-                : completedFuture(mergeVersions(slices)));
+                : Futures.callNow(() -> mergeVersions(slices)));
   }
 
   private static List<Slice> addIfPresent(List<Slice> slices, Slice version) {
@@ -169,8 +172,8 @@ final class RowGet {
     return slices;
   }
 
-  private Page mergeVersions(List<Slice> slices) {
-    Slice cells = new RowProjector(projection).projectRow(slices, cutoffs.rowMillis());
+  private Page mergeVersions(List<Slice> slices) throws OverdueCellException {
+    Slice cells = projector.projectRow(slices, cutoffs.rowMillis());
     return new Page(ColumnPage.NO_READ_ID, 0, cells, Slice.sumLengths(slices));
   }
 
@@ -178,6 +181,6 @@ final class RowGet {
     return Futures.collectAll(versions)
         .thenCompose(
             sources ->
-                pagedReads.startRead(caller, key, sources, runs, projection, cutoffs.rowMillis()));
+                pagedReads.startRead(caller, key, sources, runs, projector, cutoffs.rowMillis()));
   }
 }

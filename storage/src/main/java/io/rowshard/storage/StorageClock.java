@@ -18,6 +18,15 @@ public interface StorageClock {
   long getExpiryTimeMillis();
 
   /**
+   * Returns the time that {@link #getExpiryTimeMillis} should have reached, or 0. A cell that is
+   * expired only at this time is <em>overdue</em>: it is not live, but a later owner or a longer
+   * time to live could return it, so no result may depend on it.
+   */
+  default long getDueExpiryTimeMillis() {
+    return 0;
+  }
+
+  /**
    * Returns the time by which flushes and compactions remove entries. It is below {@link
    * #getExpiryTimeMillis} while a snapshot that is being created needs entries that have expired.
    */

@@ -3,13 +3,18 @@ package io.rowshard.coordinator.clock;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
+import io.rowshard.coordinator.clock.ClockVote.Interval;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.protocol.cluster.ExtrapolatedTime;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,9 +26,6 @@ import java.util.function.LongSupplier;
  * options.
  */
 public final class ExpiryTime {
-  /** Each step is a transaction, and delays expiry by up to its length. */
-  private static final long STEP_MILLIS = 500;
-
   /**
    * Expiry closes a gap that no monotonic clock has measured at this multiple of real time. After a
    * restart of all nodes, a long outage looks like a faulty time server, and this leaves time to
@@ -37,6 +39,12 @@ public final class ExpiryTime {
    */
   private static final long MAX_UNMEASURED_GAP_MILLIS = MINUTES.toMillis(15);
 
+  /** A server whose map is older than this many steps receives none. */
+  private static final int MAX_RECENT_STEP_COUNT = 32;
+
+  /** A value that only servers with the table changes up to {@code mapVersion} may use. */
+  private record Step(long timeMillis, long mapVersion) {}
+
   private final EventLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
@@ -44,7 +52,12 @@ public final class ExpiryTime {
   /** The time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
   private final LongSupplier snapshotTimeMillis;
 
-  private long committedMillis;
+  /** The next value to commit. The monotonic clock advances it while the vote has no result. */
+  private final ExtrapolatedTime target;
+
+  private final long termStartMillis;
+  private final Queue<Step> committedSteps = EvictingQueue.create(MAX_RECENT_STEP_COUNT);
+  private long votedMillis;
 
   /** Whether this term has committed what passed while no coordinator was active. */
   private boolean hasCaughtUp;
@@ -64,7 +77,10 @@ public final class ExpiryTime {
     this.metadata = metadata;
     this.committer = committer;
     this.snapshotTimeMillis = snapshotTimeMillis;
-    committedMillis = metadata.getExpiryTimeMillis();
+    termStartMillis = metadata.getExpiryTimeMillis();
+    committedSteps.add(new Step(termStartMillis, metadata.getTableChangeVersion()));
+    target = new ExtrapolatedTime(loop);
+    target.setMillis(termStartMillis);
     limitNanos = loop.getMonotonicNanos();
   }
 
@@ -86,18 +102,45 @@ public final class ExpiryTime {
               : time.getEarliestMillis();
       limitNanos = loop.getMonotonicNanos();
       if (hasTables && mayAdvance) {
-        commitStep(Math.min(time.getEarliestMillis(), limitMillis));
+        updateTarget(time);
       }
     }
+    if (mayAdvance && target.isSet() && !isPrecise(time)) {
+      // Running servers have measured the interval in which no coordinator was active.
+      target.advanceTo(Math.min(time.getInitialMillis(), serverLimitMillis));
+    }
+    commitStep(target.getMillis());
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
     }
   }
 
+  private static boolean isPrecise(ClusterTime time) {
+    return time.getLatestMillis() != 0
+        && new Interval(time.getEarliestMillis(), time.getLatestMillis()).isWithinTolerance();
+  }
+
+  private void updateTarget(ClusterTime time) {
+    votedMillis = time.getEarliestMillis();
+    // The lower bound of an imprecise vote may be the reading of one slow clock.
+    target.setMillis(
+        Math.min(
+            limitMillis,
+            isPrecise(time) ? votedMillis : Math.max(votedMillis, target.getMillis())));
+  }
+
+  /**
+   * Returns the time that has passed according to the clocks, which expiry may not have reached.
+   */
+  public long getVotedMillis() {
+    return Math.max(votedMillis, metadata.getExpiryTimeMillis());
+  }
+
   private void commitStep(long targetMillis) {
-    if (targetMillis - metadata.getExpiryTimeMillis() >= STEP_MILLIS) {
+    if (targetMillis - metadata.getExpiryTimeMillis() >= TableExpiry.STEP_MILLIS) {
       metadata.setExpiryTimeMillis(targetMillis);
-      committer.runAfterCommit(() -> committedMillis = targetMillis);
+      Step step = new Step(targetMillis, metadata.getTableChangeVersion());
+      committer.runAfterCommit(() -> committedSteps.add(step));
     }
   }
 
@@ -106,7 +149,8 @@ public final class ExpiryTime {
     boolean isVoteTrusted =
         expiryMillis == 0 || time.getEarliestMillis() - expiryMillis <= MAX_UNMEASURED_GAP_MILLIS;
     return Longs.max(
-        Math.max(limitMillis, expiryMillis) + MAX_RATE * getLimitAgeMillis(),
+        Math.max(limitMillis, termStartMillis) + MAX_RATE * getLimitAgeMillis(),
+        expiryMillis,
         serverLimitMillis,
         isVoteTrusted ? time.getEarliestMillis() : 0);
   }
@@ -123,10 +167,14 @@ public final class ExpiryTime {
     if (limitMillis != 0) {
       response.setExpiryLimitMillis(limitMillis + getLimitAgeMillis());
     }
-    if (metadata.enforcesTableChanges(log)) {
-      response
-          .setExpiryTimeMillis(committedMillis)
-          .setRetentionTimeMillis(Math.min(committedMillis, snapshotTimeMillis.getAsLong()));
+    long committedMillis = 0;
+    for (Step step : committedSteps) {
+      if (metadata.enforcesTableChanges(log) || log.enforcesMapVersion(step.mapVersion())) {
+        committedMillis = step.timeMillis();
+      }
     }
+    response
+        .setExpiryTimeMillis(committedMillis)
+        .setRetentionTimeMillis(Math.min(committedMillis, snapshotTimeMillis.getAsLong()));
   }
 }

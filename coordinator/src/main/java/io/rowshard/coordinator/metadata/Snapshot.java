@@ -1,6 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
-import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.cluster.TableExpiry;
 import java.util.List;
 
 /**
@@ -35,9 +35,16 @@ public record Snapshot(List<Table> tables) {
   }
 
   /** Returns the expiry time at which the snapshot began. */
+  public long getExpiryTimeMillis() {
+    return tables.stream()
+        .mapToLong(table -> TableExpiry.getSnapshotPause(table.getInfo()).getStartMillis())
+        .min()
+        .orElseThrow();
+  }
+
+  /** Returns the cluster time at which the snapshot began. */
   public long getTimeMillis() {
-    TableInfo info = tables.get(0).getInfo();
-    return info.getExpiryPauses(info.getExpiryPausesCount() - 1).getStartMillis();
+    return TableExpiry.getSnapshotTimeMillis(tables.get(0).getInfo());
   }
 
   public List<String> listTableNames() {

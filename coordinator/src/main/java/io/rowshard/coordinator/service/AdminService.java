@@ -3,6 +3,7 @@ package io.rowshard.coordinator.service;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.clock.ClockMonitor;
+import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
@@ -59,6 +60,7 @@ public final class AdminService {
   private final EventLoop loop;
   private final ClusterNetwork network;
   private final ClockMonitor clocks;
+  private final ExpiryTime expiryTime;
   private final CoordinatorConfig config;
   private final Metadata metadata;
   private final GroupCommitter committer;
@@ -77,6 +79,7 @@ public final class AdminService {
       EventLoop loop,
       ClusterNetwork network,
       ClockMonitor clocks,
+      ExpiryTime expiryTime,
       CoordinatorConfig config,
       Metadata metadata,
       GroupCommitter committer,
@@ -88,6 +91,7 @@ public final class AdminService {
     this.loop = loop;
     this.network = network;
     this.clocks = clocks;
+    this.expiryTime = expiryTime;
     this.term = term;
     this.config = config;
     this.metadata = metadata;
@@ -198,7 +202,8 @@ public final class AdminService {
       }
       case CREATE_SNAPSHOT -> {
         snapshots.validateCreation(request.getCreateSnapshot(), baseVersion);
-        return () -> snapshots.advanceCreation(request.getCreateSnapshot());
+        return () ->
+            snapshots.advanceCreation(request.getCreateSnapshot(), expiryTime.getVotedMillis());
       }
       case RESTORE_SNAPSHOT -> {
         long timeMillis = clocks.findPreciseLatestMillis();
@@ -216,7 +221,8 @@ public final class AdminService {
         return startBackupCommand(request.getBackupCommand());
       }
       case START_PURGE -> {
-        tables.startPurge(request.getStartPurge().getTableName(), baseVersion);
+        tables.startPurge(
+            request.getStartPurge().getTableName(), baseVersion, expiryTime.getVotedMillis());
         return COMPLETE;
       }
       case SPLIT_RANGE -> {

@@ -13,6 +13,7 @@ import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ExpiryPause;
@@ -92,7 +93,8 @@ public final class SnapshotService {
   }
 
   /** Returns what the creation waits for, or null if the snapshot is complete. */
-  @Nullable String advanceCreation(AdminRequest.CreateSnapshot command) throws RpcException {
+  @Nullable String advanceCreation(AdminRequest.CreateSnapshot command, long timeMillis)
+      throws RpcException {
     Snapshot existing = metadata.getSnapshot(command.getName());
     if (existing != null && (existing.isComplete() || existing.isImported())) {
       if (existing.getCreationToken() != command.getToken()) {
@@ -125,7 +127,11 @@ public final class SnapshotService {
     checkCapacity(sources, ServerRangeBudget::estimateSnapshotRangeBytes);
     attempt =
         new SnapshotAttempt(
-            loop, metadata, addTables(command, sources), channelFactory, this::handleProgress);
+            loop,
+            metadata,
+            addTables(command, sources, timeMillis),
+            channelFactory,
+            this::handleProgress);
     committer.runAfterCommit(attempt::start);
     return "snapshot '%s' is being captured".formatted(command.getName());
   }
@@ -155,7 +161,8 @@ public final class SnapshotService {
             ranges.stream().map(Range::decodeRecord).mapToLong(serverBytesEstimator).sum());
   }
 
-  private Snapshot addTables(AdminRequest.CreateSnapshot command, List<Table> sources) {
+  private Snapshot addTables(
+      AdminRequest.CreateSnapshot command, List<Table> sources, long timeMillis) {
     int snapshotId = 0;
     for (Table source : sources) {
       int tableId = metadata.allocateTableId();
@@ -166,7 +173,11 @@ public final class SnapshotService {
               .setSnapshotId(snapshotId)
               .clearPurgeVersion()
               .addExpiryPauses(
-                  ExpiryPause.newBuilder().setStartMillis(metadata.getExpiryTimeMillis()));
+                  ExpiryPause.newBuilder()
+                      .setStartMillis(
+                          TableExpiry.computeTableTimeMillis(
+                              source.getInfo(), metadata.getExpiryTimeMillis()))
+                      .setClusterTimeMillis(timeMillis));
       // A restore must not revive a grant that has been revoked since.
       info.getOptionsBuilder().clearReaders().clearWriters();
       metadata.putTable(
@@ -198,7 +209,7 @@ public final class SnapshotService {
 
   /** Returns the time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
   public long getAttemptTimeMillis() {
-    return attempt == null ? Long.MAX_VALUE : attempt.getSnapshot().getTimeMillis();
+    return attempt == null ? Long.MAX_VALUE : attempt.getSnapshot().getExpiryTimeMillis();
   }
 
   boolean expectsCapture(Log log, RangeCapture capture) {
@@ -319,7 +330,8 @@ public final class SnapshotService {
     pause
         .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()))
         .setLeadMillis(Math.max(0, computeMaxTimestampMillis(source) + 1 - pause.getStartMillis()))
-        .setExpiredBeforeMillis(info.getExpiredBeforeMillis());
+        .setExpiredBeforeMillis(
+            TableExpiry.computeMinTimestampMillis(source.getInfo(), info.getExpiredBeforeMillis()));
     Table table = tables.addTable(info, token);
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();

@@ -193,14 +193,16 @@ final class TableCommands {
     }
   }
 
-  /** Makes the owners purge all that is obsolete or expired now. */
-  void startPurge(String name, long baseVersion) throws RpcException {
+  /** Makes the owners purge all that is obsolete now, or expired at {@code timeMillis}. */
+  void startPurge(String name, long baseVersion, long timeMillis) throws RpcException {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
       metadata.putTable(
           table.record.toBuilder()
               .setTable(
                   recordCutoffs(table.getInfo())
+                      .setExpiredBeforeMillis(
+                          TableExpiry.computeRowCutoffMillis(table.getInfo(), timeMillis))
                       .setPurgeVersion(metadata.getMap().getVersion() + 1)));
       LOG.info("Started a purge of table '{}'", name);
     }

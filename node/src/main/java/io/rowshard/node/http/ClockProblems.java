@@ -15,7 +15,7 @@ final class ClockProblems {
     List<String> problems = new ArrayList<>();
     if (clocks.getMajorityMissing()) {
       problems.add(
-          "no majority of the %d machines agrees on the time (%d respond), or no majority of the servers' machines does, so expiry can stop and ranges may not open"
+          "no majority of the %d machines agrees on the time (%d respond), or no majority of the servers' machines does, so expiry can lag and ranges may not open"
               .formatted(clocks.getMachineCount(), clocks.getRespondingMachineCount()));
     }
     if (clocks.getSetbackMillis() > 0) {

@@ -6,6 +6,9 @@ import io.rowshard.protocol.proto.TableInfo;
 
 /** Computes the timestamps below which a table's entries are expired at a given expiry time. */
 public final class TableExpiry {
+  /** The least advance of the expiry time. Each is a transaction, and delays expiry by as much. */
+  public static final long STEP_MILLIS = 500;
+
   private TableExpiry() {}
 
   public static long computeRowCutoffMillis(TableInfo table, long expiryTimeMillis) {
@@ -61,6 +64,30 @@ public final class TableExpiry {
     return table.getExpiryPausesList().stream().anyMatch(pause -> !pause.getClockStep());
   }
 
+  /**
+   * Returns {@code expiryTimeMillis}, or the time of the table's restore if that is later. Cutoffs
+   * for an earlier time could be below those of the snapshot.
+   */
+  public static long computeTableTimeMillis(TableInfo table, long expiryTimeMillis) {
+    long timeMillis = expiryTimeMillis;
+    for (int index = 0; index < table.getExpiryPausesCount(); index++) {
+      ExpiryPause pause = table.getExpiryPauses(index);
+      timeMillis = Math.max(timeMillis, pause.getClockStep() ? 0 : pause.getEndMillis());
+    }
+    return timeMillis;
+  }
+
+  /** Returns the pause that the snapshot of {@code table} started. */
+  public static ExpiryPause getSnapshotPause(TableInfo table) {
+    return table.getExpiryPauses(table.getExpiryPausesCount() - 1);
+  }
+
+  /** Returns the cluster time at which the snapshot of {@code table} began. */
+  public static long getSnapshotTimeMillis(TableInfo table) {
+    ExpiryPause pause = getSnapshotPause(table);
+    return Math.max(pause.getStartMillis(), pause.getClusterTimeMillis());
+  }
+
   private static boolean isLoweredBy(ExpiryPause pause, long timestampMillis) {
     return pause.hasExpiredBeforeMillis()
         && timestampMillis > pause.getExpiredBeforeMillis()
@@ -71,8 +98,11 @@ public final class TableExpiry {
     return Math.max(0, pause.getEndMillis() - pause.getStartMillis());
   }
 
-  /** Returns the time {@code ageMillis} before {@code timeMillis}, not counting the pauses. */
-  private static long subtractAge(TableInfo table, long timeMillis, long ageMillis) {
+  /**
+   * Returns the time {@code ageMillis} before {@code expiryTimeMillis}, not counting the pauses.
+   */
+  private static long subtractAge(TableInfo table, long expiryTimeMillis, long ageMillis) {
+    long timeMillis = computeTableTimeMillis(table, expiryTimeMillis);
     long cutoffMillis = timeMillis - ageMillis;
     for (int index = table.getExpiryPausesCount() - 1; index >= 0; index--) {
       ExpiryPause pause = table.getExpiryPauses(index);

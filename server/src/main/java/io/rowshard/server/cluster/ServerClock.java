@@ -3,6 +3,7 @@ package io.rowshard.server.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.cluster.ExtrapolatedTime;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TimeEstimate;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -22,6 +23,9 @@ public final class ServerClock implements StorageClock {
   /** The first measurement can be wrong by its whole round trip. */
   private static final long MAX_INITIAL_ROUND_TRIP_NANOS = SECONDS.toNanos(1);
 
+  /** A cell is treated as live for at most this long after its time to live. */
+  private static final long MAX_EXPIRY_DELAY_MILLIS = 2 * TableExpiry.STEP_MILLIS;
+
   private final TimeEstimate time;
   private final TimestampClock timestamps;
 
@@ -29,6 +33,7 @@ public final class ServerClock implements StorageClock {
   private final ExtrapolatedTime measuredTime;
 
   private final ExtrapolatedTime expiryLimit;
+  private final ExtrapolatedTime extrapolatedExpiryTime;
   private final CompletableFuture<Void> firstMeasurement = new CompletableFuture<>();
   private long expiryTimeMillis;
   private long retentionTimeMillis;
@@ -38,6 +43,7 @@ public final class ServerClock implements StorageClock {
     timestamps = new TimestampClock(loop);
     measuredTime = new ExtrapolatedTime(loop);
     expiryLimit = new ExtrapolatedTime(loop);
+    extrapolatedExpiryTime = new ExtrapolatedTime(loop);
   }
 
   /** Returns the cluster time, or 0 until it {@link #isSet}. No range opens before that. */
@@ -64,6 +70,14 @@ public final class ServerClock implements StorageClock {
   @Override
   public long getExpiryTimeMillis() {
     return expiryTimeMillis;
+  }
+
+  /** No cell is overdue merely because the coordinator lets expiry lag after a long outage. */
+  @Override
+  public long getDueExpiryTimeMillis() {
+    return Math.min(
+        extrapolatedExpiryTime.getMillis() - TableExpiry.STEP_MILLIS,
+        time.getMillis() - MAX_EXPIRY_DELAY_MILLIS);
   }
 
   @Override
@@ -109,5 +123,6 @@ public final class ServerClock implements StorageClock {
   /** Adopts a committed expiry time. The map must hold the table options that preceded it. */
   public void advanceExpiryTime(long committedMillis) {
     expiryTimeMillis = Math.max(expiryTimeMillis, committedMillis);
+    extrapolatedExpiryTime.advanceTo(committedMillis);
   }
 }

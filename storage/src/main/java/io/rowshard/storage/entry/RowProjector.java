@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowProjector {
   private final Projection projection;
+  private final long overdueCutoffMillis;
   private final VersionMerger merger = new VersionMerger();
   private final ByteBuilder selectedBytes = new ByteBuilder();
   private final List<Slice> selectedVersions = new ArrayList<>();
@@ -22,12 +23,14 @@ public final class RowProjector {
   private final Slice result = new Slice();
   private int cellCount;
 
-  public RowProjector(Projection projection) {
+  /** A selected, unexpired cell below {@code overdueCutoffMillis} fails the read. */
+  public RowProjector(Projection projection, long overdueCutoffMillis) {
+    this.overdueCutoffMillis = overdueCutoffMillis;
     this.projection = projection;
   }
 
   /** Returns the cells of a row whose {@code versions} are newest first. */
-  public Slice projectRow(List<Slice> versions, long cutoffMillis) {
+  public Slice projectRow(List<Slice> versions, long cutoffMillis) throws OverdueCellException {
     cellCount = 0;
     int cellLimit = projection.hasTimeRange() ? Integer.MAX_VALUE : projection.columnLimit();
     Slice row =
@@ -54,9 +57,11 @@ public final class RowProjector {
   }
 
   /** Returns the cells of the row's next merged fragment. */
-  public Slice projectFragment(Slice fragment) {
+  public Slice projectFragment(Slice fragment) throws OverdueCellException {
     boolean isUnchanged =
-        projection.keepsWholeColumns() && !Version.hasFlag(fragment, Version.HAS_EXPIRY_TIMESTAMPS);
+        projection.keepsWholeColumns()
+            && overdueCutoffMillis == 0
+            && !Version.hasFlag(fragment, Version.HAS_EXPIRY_TIMESTAMPS);
     Slice version = isUnchanged ? fragment : filterCells(fragment);
     int skippedBytes =
         version.getLength() == Version.HEADER_BYTES
@@ -85,12 +90,15 @@ public final class RowProjector {
     return cellCount == projection.columnLimit();
   }
 
-  private Slice filterCells(Slice fragment) {
+  private Slice filterCells(Slice fragment) throws OverdueCellException {
     output.clear().append(Version.sliceHeader(fragment));
     for (VersionCursor cell = new VersionCursor().wrap(fragment);
         !isRowComplete() && cell.next(); ) {
       long timestampMillis = cell.getTimestampMillis();
       if (timestampMillis >= projection.startMillis() && timestampMillis < projection.endMillis()) {
+        if (cell.getExpiryTimestampMillis() < overdueCutoffMillis) {
+          throw new OverdueCellException();
+        }
         int flags = cell.hasFlag(Version.CELL_TIMESTAMP) ? Version.CELL_TIMESTAMP : 0;
         if (projection.isKeysOnly()) {
           cell.appendPrefix(output, flags, 0);

@@ -2,12 +2,28 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import io.rowshard.client.Condition;
+import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
+import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteResult;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read must not return an expired cell while the committed expiry time is behind. */
@@ -32,9 +48,6 @@ final class LateExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a coordinator advances the expiry time",
-      withExceptions = AssertionError.class)
   void cellExpiresWithoutACoordinator() {
     scenario.cluster.getCoordinators().forEach(Node::kill);
     scenario.simulation.runFor(Duration.ofSeconds(70));
@@ -43,14 +56,163 @@ final class LateExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No monotonic clock has measured the outage",
-      withExceptions = AssertionError.class)
-  void firstReadAfterLongOutageReturnsNoExpiredCell() {
+  void onlyRequestsForOverdueCellsWaitForACoordinator() {
+    byte[] conditionKey = Bytes.concat(KEY, toBytes("condition"));
+    byte[] largeKey = Bytes.concat(KEY, toBytes("large"));
+    byte[] liveKey = Bytes.concat(KEY, toBytes("live"));
+    scenario.save(createIncrement(100));
+    scenario.save(new Put(TABLE, conditionKey).add("value", toBytes("old")));
+    scenario.save(new Put(TABLE, largeKey).add("value", new byte[100_000]));
+    long writeMillis = scenario.observerProcess.getWallClockMillis();
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.simulation.runFor(Duration.ofSeconds(30));
+    scenario.save(new Increment(TABLE, liveKey).add("count", 1));
+    scenario.simulation.runFor(Duration.ofMillis(31_100));
+
+    assertThat(scenario.save(new Increment(TABLE, liveKey).add("count", 1)).getLong("count"))
+        .isEqualTo(2);
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, liveKey))).isPresent();
+    CompletableFuture<WriteResult> increment = writeWithNewClient("increment", createIncrement(1));
+    CompletableFuture<WriteResult> conditionalPut =
+        writeWithNewClient(
+            "condition",
+            new Put(TABLE, conditionKey)
+                .add("value", toBytes("new"))
+                .condition(Condition.isAbsent("value")));
+    CompletableFuture<WriteResult> expiredPut =
+        writeWithNewClient("timestamp", createPut("expired").timestamp(writeMillis));
+    CompletableFuture<Optional<Row>> largeRow = scenario.observer.get(TABLE, largeKey);
+    scenario.simulation.runFor(Duration.ofMillis(500));
+    scenario.cluster.getCoordinators().forEach(Node::start);
+
+    assertThat(scenario.simulation.await(increment).getLong("count")).isEqualTo(1);
+    assertThat(scenario.simulation.await(conditionalPut).isApplied()).isTrue();
+    assertThat(scenario.simulation.await(largeRow)).isEmpty();
+    scenario.simulation.runUntil(expiredPut::isDone);
+    assertThatThrownBy(expiredPut::join).hasMessageContaining("has already expired");
+  }
+
+  private CompletableFuture<WriteResult> writeWithNewClient(String name, Mutation mutation) {
+    return scenario.addClient(name, Scenario.DELIVERY_TIMEOUT).write(mutation);
+  }
+
+  /** Three of six servers are down, or two of five are down and a third is a day behind. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cellExpiresOnTimeWithoutAMajorityOfCorrectClocks(boolean hasSlowClocks) {
+    List<Node> nodes =
+        scenario.cluster.getNodes().stream()
+            .filter(
+                node ->
+                    node != scenario.cluster.findActiveCoordinator() && node != scenario.getOwner())
+            .toList();
+    List<Node> servers = nodes.stream().filter(scenario.cluster.getServers()::contains).toList();
+    if (hasSlowClocks) {
+      servers.subList(0, 2).forEach(Node::kill);
+      servers.get(2).getMachine().jumpWallClock(Duration.ofDays(-1));
+    } else {
+      List<Node> addedServers = List.of(scenario.cluster.addServer(""));
+      scenario.simulation.runUntil(() -> addedServers.stream().allMatch(scenario.cluster::isReady));
+      for (Node server : List.of(addedServers.get(0), servers.get(0), servers.get(1))) {
+        server.kill();
+        scenario.simulation.runFor(Duration.ofSeconds(90));
+      }
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(20));
+    scenario.save(createPut("latest"));
+
+    scenario.simulation.runFor(Duration.ofSeconds(59));
+    assertThat(scenario.readText("value")).isEqualTo("latest");
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+  }
+
+  @Test
+  void cellExpiresOnTimeDuringOverlappingChangesOfOtherTables() {
+    for (int index = 0; index < 16; index++) {
+      scenario.simulation.await(scenario.getAdmin().createTable("other" + index, List.of()));
+    }
+    scenario.save(createPut("latest"));
+    scenario.simulation.runFor(Duration.ofSeconds(58));
+    for (int index = 0; index < 16; index++) {
+      alterTableRepeatedly("other" + index, 1);
+      scenario.simulation.runFor(Duration.ofMillis(7));
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(3));
+
+    CompletableFuture<Optional<Row>> row = scenario.observer.get(TABLE, KEY);
+    scenario.simulation.runFor(Duration.ofMillis(100));
+    assertThat(row).isCompletedWithValue(Optional.empty());
+  }
+
+  private void alterTableRepeatedly(String table, int dayCount) {
+    var unused =
+        scenario
+            .getAdmin()
+            .alterTable(table, TableOptions.DEFAULT.withTimeToLive(Duration.ofDays(dayCount)))
+            .thenRun(() -> alterTableRepeatedly(table, dayCount + 1));
+  }
+
+  private void restartAfterLongOutage() {
     List<Node> nodes = scenario.cluster.getNodes();
     nodes.forEach(node -> node.getMachine().cutPower());
     nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(8)));
     nodes.forEach(Node::start);
+  }
+
+  @Test
+  void snapshotAfterLongOutageHasTheCurrentTime() {
+    restartAfterLongOutage();
+    scenario.simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)));
+
+    Instant now =
+        Instant.ofEpochMilli(scenario.observerProcess.getWallClockMillis())
+            .plus(Duration.ofDays(8));
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots()).get(0).time())
+        .isBetween(now.minusSeconds(5), now.plusSeconds(1));
+  }
+
+  @Test
+  void successiveRestoresAfterLongOutageReviveNoCell() {
+    scenario.simulation.runFor(Duration.ofSeconds(50));
+    // This row keeps the run from being removed as a whole.
+    scenario.save(new Put(TABLE, Bytes.concat(KEY, KEY)).add("value", toBytes("live")));
+    scenario.flushTable();
+    scenario.simulation.runFor(Duration.ofSeconds(12));
+    restartAfterLongOutage();
+    String source = TABLE;
+    for (String target : List.of("first", "second")) {
+      scenario.simulation.await(scenario.getAdmin().createSnapshot(target, List.of(source)));
+      scenario.simulation.await(scenario.getAdmin().restoreSnapshot(target, source, target));
+      source = target;
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(60));
+    scenario.cluster.getServers().forEach(Node::kill);
+    scenario.cluster.getServers().forEach(Node::start);
+
+    assertThat(scenario.simulation.await(scenario.observer.get(source, KEY))).isEmpty();
+    assertThat(scenario.simulation.await(scenario.observer.get(source, Bytes.concat(KEY, KEY))))
+        .isPresent();
+  }
+
+  @Test
+  void purgeAfterLongOutageCoversExpiredCells() {
+    restartAfterLongOutage();
+    byte[] liveKey = Bytes.concat(KEY, toBytes("live"));
+    scenario.simulation.await(
+        writeWithNewClient("later", new Put(TABLE, liveKey).add("value", toBytes("live"))));
+    scenario.simulation.await(scenario.getAdmin().startPurge(TABLE));
+
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, liveKey))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No monotonic clock has measured the outage",
+      withExceptions = AssertionError.class)
+  void firstReadAfterLongOutageReturnsNoExpiredCell() {
+    restartAfterLongOutage();
 
     assertReadReturnsNoRow();
   }

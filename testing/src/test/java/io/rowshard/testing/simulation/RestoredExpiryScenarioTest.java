@@ -173,6 +173,17 @@ final class RestoredExpiryScenarioTest {
     assertThat(readRow()).isPresent();
   }
 
+  @Test
+  void putFromASecondPauseIsSavedIfTheTimeToLiveWasRemovedAfterTheFirst() {
+    restoreAfterPause(SOURCE, "intermediate");
+    setTimeToLive("intermediate", 0);
+    restoreAfterPause("intermediate", RESTORED);
+
+    scenario.save(createCounterPut(RESTORED, -40));
+
+    assertThat(readRow()).isPresent();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cellWithAFutureTimestampKeepsItsRemainingLifetime(boolean isRestoredTwice) {

@@ -1,0 +1,13 @@
+# After a long outage, snapshots were dated too early
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** After a stop of two days, a new snapshot and its backup were "as of" two days ago.
+
+**Cause.** They reported the [late expiry time](bug-clock-jump-failover.md).
+
+**Fix.** They store and report the voted time.
+
+**Cost.** `ExpiryPause.cluster_time_millis` is a new stored field.
+
+**Test.** `LateExpiryScenarioTest.snapshotAfterLongOutageHasTheCurrentTime`.

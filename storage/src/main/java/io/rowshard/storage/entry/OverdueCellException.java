@@ -1,0 +1,15 @@
+package io.rowshard.storage.entry;
+
+import java.io.IOException;
+
+/** A read has met a cell that is past its time to live, but not past the committed expiry time. */
+public final class OverdueCellException extends IOException {
+  public static final String MESSAGE =
+      "a cell is past its time to live, and no coordinator has committed its expiry";
+
+  private static final long serialVersionUID = 1;
+
+  OverdueCellException() {
+    super(MESSAGE);
+  }
+}
