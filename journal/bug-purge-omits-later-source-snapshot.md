@@ -8,6 +8,6 @@
 
 **Fix.** A restored table records the first name of its data, which snapshots and backups copy. A purge names the snapshots with the same origin. Dropping a restored table marks them, because its own record is later pruned.
 
-**Cost.** The stored field `TableInfo.origin_name`. A purge now reports a related table's snapshots unless that table was purged in between. Tables that earlier releases restored have no origin, and a snapshot of the source that follows the restored table's drop is not named.
+**Cost.** The stored field `TableInfo.origin_name`. A purge now reports a related table's snapshots unless that table was purged in between. Tables that earlier releases restored have no origin. Dropped tables needed [another fix](bug-purge-of-dropped-restored-table.md).
 
 **Test.** `BackupScenarioTest.purgeNamesLaterSnapshotsOfTheSourceUntilThatIsPurged`, `BackupScenarioTest.purgeNamesSnapshotsAcrossARestoreWithASuffix`.

@@ -75,7 +75,8 @@ public interface Admin {
 
   /**
    * Waits for the table's latest {@link #startPurge}, and then has all servers delete their
-   * obsolete files. It does not time out while ranges are being rewritten, and may be repeated.
+   * obsolete files. It does not time out while ranges are being rewritten, and may be repeated. If
+   * an earlier call has already succeeded for that purge, this one starts another.
    *
    * <p>Fails with {@link ErrorCode#PURGE_INCOMPLETE}, after all else is purged, if a snapshot or an
    * unreachable server may hold the data.

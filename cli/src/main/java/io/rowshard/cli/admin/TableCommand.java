@@ -206,7 +206,8 @@ public final class TableCommand {
       @Parameters(paramLabel = "TABLE") String table,
       @Option(
               names = "--resume",
-              description = "Finishes the latest purge instead of rewriting the table again.")
+              description =
+                  "Finishes the latest purge, which omits later deletes. If that has succeeded, starts another.")
           boolean isResumed,
       @Mixin AdminOptions options) {
     options.apply(

@@ -6,20 +6,43 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.PrunedTableNames;
+import io.rowshard.protocol.proto.PrunedTableNames.RestoredTable;
+import io.rowshard.protocol.proto.TableInfo;
 import java.util.Queue;
+import java.util.stream.LongStream;
 
 /** The names of the latest pruned tables, so that a purge can tell them from misspelled names. */
 final class PrunedNameHistory {
   private static final int MAX_NAME_COUNT = 1_000;
 
   private final Queue<Long> nameHashes = EvictingQueue.create(MAX_NAME_COUNT);
+  private final Queue<RestoredTable> restoredTables = EvictingQueue.create(MAX_NAME_COUNT);
 
   PrunedNameHistory(ByteString record) {
-    nameHashes.addAll(MetadataCodec.decode(PrunedTableNames.parser(), record).getNameHashesList());
+    PrunedTableNames names = MetadataCodec.decode(PrunedTableNames.parser(), record);
+    nameHashes.addAll(names.getNameHashesList());
+    restoredTables.addAll(names.getRestoredTablesList());
   }
 
-  void addName(String name) {
-    nameHashes.add(hashName(name));
+  void addTable(TableInfo table) {
+    nameHashes.add(hashName(table.getName()));
+    if (!table.getOriginName().isEmpty()) {
+      restoredTables.add(
+          RestoredTable.newBuilder()
+              .setNameHash(hashName(table.getName()))
+              .setOriginNameHash(hashName(table.getOriginName()))
+              .setDropVersion(table.getMapVersion())
+              .build());
+    }
+  }
+
+  LongStream streamDropVersions(String name, String originName) {
+    long nameHash = hashName(name);
+    long originNameHash = hashName(originName);
+    return restoredTables.stream()
+        .filter(
+            table -> table.getNameHash() == nameHash && table.getOriginNameHash() == originNameHash)
+        .mapToLong(RestoredTable::getDropVersion);
   }
 
   boolean containsName(String name) {
@@ -27,7 +50,11 @@ final class PrunedNameHistory {
   }
 
   ByteString encodeRecord() {
-    return PrunedTableNames.newBuilder().addAllNameHashes(nameHashes).build().toByteString();
+    return PrunedTableNames.newBuilder()
+        .addAllNameHashes(nameHashes)
+        .addAllRestoredTables(restoredTables)
+        .build()
+        .toByteString();
   }
 
   private static long hashName(String name) {

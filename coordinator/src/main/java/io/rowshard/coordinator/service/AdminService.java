@@ -148,7 +148,8 @@ public final class AdminService {
       if (request.hasFinishPurge()) {
         respond(
             responder,
-            AdminResponse.newBuilder().setPurge(purges.pollPurge(request.getFinishPurge())));
+            AdminResponse.newBuilder()
+                .setPurge(purges.pollPurge(request.getFinishPurge(), tables)));
         return;
       }
       PendingCommand command =

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.PurgeWait;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finishes purges. Owners rewrite their ranges unasked, and manifests record that. This class waits
- * for them and then runs a {@link FileSweep}. It stores nothing, so a new term repeats only the
- * sweep.
+ * for them and then runs a {@link FileSweep}. It stores only a purge's success, so a new term
+ * repeats the sweep.
  */
 public final class PurgeService {
   /** A purge is forgotten when no command has polled it for this long. */
@@ -54,7 +55,8 @@ public final class PurgeService {
     return purges.containsKey(command);
   }
 
-  PurgeStatus pollPurge(AdminRequest.FinishPurge command) throws RpcException {
+  PurgeStatus pollPurge(AdminRequest.FinishPurge command, TableCommands tables)
+      throws RpcException {
     Purge purge = purges.get(command);
     if (purge == null) {
       String name = command.getTableName();
@@ -62,6 +64,10 @@ public final class PurgeService {
       TableCommands.requireValid(
           table == null || table.getInfo().getPurgeVersion() > 0,
           "no purge of table '" + name + "' has been started");
+      if (table != null && !table.record.getPurgeUnfinished()) {
+        // The caller's own start may have failed, and the finished purge omits later deletes.
+        tables.startPurge(name, Long.MAX_VALUE);
+      }
       purge = new Purge(name, table);
       purges.put(command, purge);
     }
@@ -106,6 +112,14 @@ public final class PurgeService {
 
     private PurgeStatus pollStatus() {
       pollNanos = loop.getMonotonicNanos();
+      if (wait == null
+          && result.getSnapshotNamesCount() == 0
+          && result.getUnreachableServersCount() == 0
+          && table != null
+          && !table.getInfo().getDropped()
+          && table.getInfo().getPurgeVersion() == version) {
+        metadata.markPurgeFinished(table);
+      }
       return wait == null
           ? result.build()
           : PurgeStatus.newBuilder().setWait(canWriteFiles() ? wait : describeOutage(wait)).build();
@@ -163,8 +177,11 @@ public final class PurgeService {
           copy.getInfo().getName().equals(tableName)
               || copy.getInfo().getOriginName().equals(tableName)
               || (table != null && copy.isRelatedTo(table));
+      long purgedVersion = copy.record.getSnapshot().getPurgedVersion();
       return copy.wasRestoredAs(tableName)
-          || (hasSameOrigin && copy.record.getSnapshot().getPurgedVersion() < version);
+          || (hasSameOrigin && purgedVersion < version)
+          || purgedVersion
+              < metadata.findDropVersion(tableName, TableOrigins.getOriginName(copy.getInfo()));
     }
 
     private void reportUnsweptServer(Server server) {

@@ -189,7 +189,7 @@ final class TableCommands {
     if (isCurrent || !options.equals(table.getInfo().getOptions())) {
       requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
       metadata.putTable(
-          recordCutoffs(table.getInfo()).setOptions(options), table.record.getCreationToken());
+          table.record.toBuilder().setTable(recordCutoffs(table.getInfo()).setOptions(options)));
     }
   }
 
@@ -199,6 +199,7 @@ final class TableCommands {
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
       metadata.putTable(
           table.record.toBuilder()
+              .setPurgeUnfinished(true)
               .setTable(
                   recordCutoffs(table.getInfo())
                       .setExpiredBeforeMillis(

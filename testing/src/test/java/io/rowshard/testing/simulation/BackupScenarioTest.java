@@ -54,8 +54,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
 @ForEachSeed
@@ -282,9 +280,6 @@ class BackupScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A dropped table keeps no origin, so later snapshots of its source are not named",
-      withExceptions = MultipleFailuresError.class)
   void purgeOfADroppedTableNamesLaterSnapshotsOfItsSource() {
     createSource(3, 1);
     AsyncAdmin admin = scenario.getAdmin();
@@ -296,6 +291,30 @@ class BackupScenarioTest {
     assertAll(
         () ->
             assertThatThrownBy(() -> purgeTable("copy")).hasMessageContaining("snapshots [later]"));
+  }
+
+  @Test
+  void purgeOfAPrunedTableNamesLaterSnapshotsUntilItsSourceIsPurged() {
+    createSource(3, 1);
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.restoreSnapshot("first", TABLE, "copy"));
+    scenario.simulation.await(admin.deleteSnapshot("first"));
+    scenario.simulation.await(admin.dropTable("copy"));
+    for (int index = 0; index < 20; index++) {
+      scenario.simulation.await(admin.createTable("other", List.of()));
+      scenario.simulation.await(admin.dropTable("other"));
+    }
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    createSnapshot("later");
+
+    purgeTable("other");
+    assertThatThrownBy(() -> purgeTable("copy")).hasMessageContaining("snapshots [later]");
+
+    scenario.simulation.await(admin.deleteSnapshot("later"));
+    purgeTable(TABLE);
+    createSnapshot("clean");
+    purgeTable("copy");
   }
 
   @Test

@@ -13,8 +13,6 @@ import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** {@code table purge --resume}, which calls only {@link AsyncAdmin#finishPurge}. */
 @ForEachSeed
@@ -30,9 +28,6 @@ final class ResumedPurgeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing records that the latest purge was already completed",
-      withExceptions = MultipleFailuresError.class)
   void resumeOfAPurgeThatNeverStartedFailsOrErases() {
     AsyncAdmin admin = scenario.getAdmin();
     scenario.save(new Put(TABLE, KEY).add("value", createSecret(1)));
